@@ -5,7 +5,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/ledger"
 	"github.com/rootfence/rootfence/internal/pb"
 )
 
@@ -15,11 +14,6 @@ const (
 	OverdueAfter = 10 * time.Second
 	// contestedAfter is the silence after which resolvers take a permit whose key is being retried.
 	contestedAfter = time.Second
-)
-
-const (
-	pageRows  = 1000
-	pageBytes = 1 << 20
 )
 
 // leaf signs what the partition knows about a fenced root.
@@ -44,22 +38,6 @@ func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
 	}
 	out.Open, out.Signed = leaf.Open, m.signer.SignLeaf(leaf)
 	return out
-}
-
-func (m *machine) listAcceptances(request *pb.ListAcceptances) *pb.AcceptancePage {
-	root, page := ident.Root(request.Root), &pb.AcceptancePage{}
-	rows, size := 0, 0
-	m.ledger.Book(root).Scan(request.After, func(row *ledger.Row) bool {
-		if row.Outcome.Accepted() {
-			page.Acceptances = append(page.Acceptances, m.names.Receipt(root, row))
-			size += len(row.Result) + len(row.ExternalRef)
-		}
-		if rows++; rows == pageRows || size >= pageBytes {
-			page.Next = row.Sequence
-		}
-		return page.Next == 0
-	})
-	return page
 }
 
 // age is by the wall clock, since the permit may be from another leader. It
