@@ -8,6 +8,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The fence is an entry in the sink's own log](fence-in-the-log.md)
 - [Sink-side fencing against a central ledger](central-ledger.md)
 - [REVOKED and replays are answered without a quorum](refusing-without-a-quorum.md)
+- [A repeated rebind gets the first answer](repeated-rebind.md)
 - [Permits and the guard](permits-and-the-guard.md)
 - [Tokens carry one MAC for each service](tokens.md)
 - [The certificate's format](certificate-format.md)

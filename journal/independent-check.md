@@ -26,8 +26,7 @@ The seed fixes the draws, not the timing, so a failure may not repeat. The clust
 
 **A rebind that happened was answered `REVOKED`** (seed 1, check 13). The carrier committed 36 effects under a root that it had been
 refused. The audit log showed the rebind, the new root's revoke 26 ms later, and then came a pause of an authority node. The node's own
-retry met the release. That call now says `OUTCOME_UNKNOWN`. The caller's next one is still `REVOKED`, and the API's page says what that means.
-Answering it with success was not chosen: an operator would take a dead root for a safe one.
+retry met the release. The home shard now [remembers the rebind](repeated-rebind.md), and the retry succeeds.
 
 **Lists of permits took a partition down for good** (seed 2, check 27). Three minutes after the last fault, one external partition still
 had an election every few seconds. The first guess, many failed rows under one key, was wrong: those are already filed apart. Each

@@ -49,7 +49,7 @@ type AuthorityClient interface {
 	Spawn(ctx context.Context, in *SpawnRequest, opts ...grpc.CallOption) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SpawnBatch, SpawnAnswers], error)
-	// Needs the issuer role.
+	// Needs the issuer role. A repeat of a rebind that happened succeeds and changes nothing, also after a revoke.
 	Rebind(ctx context.Context, in *RebindRequest, opts ...grpc.CallOption) (*RebindResponse, error)
 	// Needs the revoker role.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
@@ -241,7 +241,7 @@ type AuthorityServer interface {
 	Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(grpc.BidiStreamingServer[SpawnBatch, SpawnAnswers]) error
-	// Needs the issuer role.
+	// Needs the issuer role. A repeat of a rebind that happened succeeds and changes nothing, also after a revoke.
 	Rebind(context.Context, *RebindRequest) (*RebindResponse, error)
 	// Needs the revoker role.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)

@@ -45,8 +45,15 @@ func sharedOrdinals(birth *pb.RootRecord) []uint32 {
 	return ordinals
 }
 
-func holds(h *pb.Holding, root []byte) bool {
-	return slices.ContainsFunc(h.GetHolders(), func(holder []byte) bool { return bytes.Equal(holder, root) })
+func names(roots [][]byte, root []byte) bool {
+	return slices.ContainsFunc(roots, func(named []byte) bool { return bytes.Equal(named, root) })
+}
+
+func holds(h *pb.Holding, root []byte) bool { return names(h.GetHolders(), root) }
+
+// wasRebound reports that a rebind to the root has happened, whether or not that root still holds the carrier.
+func wasRebound(h *pb.Holding, root []byte) bool {
+	return holds(h, root) || names(h.GetReboundTo(), root)
 }
 
 // releaseBy returns the answer that a root's release got, or nil.
@@ -99,12 +106,10 @@ func (m *machine) adoptOne(root ident.Root, record *pb.RootRecord, a *pb.Adoptio
 	at, listed := findAdoption(record, a.Carrier)
 	carrier := ident.CarrierFromKey(a.Carrier)
 	switch {
-	case listed: // An earlier try may have got further, so the home shard must decide.
+	case listed, carrier.Birth == root: // An earlier try may have got further, so the home shard must decide.
 		return nil
 	case record.Cut != nil:
 		return revokedTarget(root)
-	case carrier.Birth == root:
-		return nil
 	}
 	if _, lacking := scopeOf(a.Spec.Services, record.Services); lacking != "" {
 		return reason.Forbidden.Errorf("root %q does not cover the service %q of carrier %s; rebind to a root that does", root.Name(), lacking, carrier)
@@ -118,14 +123,16 @@ func (m *machine) adoptOne(root ident.Root, record *pb.RootRecord, a *pb.Adoptio
 	return nil
 }
 
-// mayHold checks that a root can be added to a carrier, or holds it already.
+// mayHold checks that a root can be added to a carrier, or has been. A refusal is for good,
+// so it also speaks for every earlier try whose answer was lost.
 func mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error {
 	switch h := holdingOf(birth, carrier.Ordinal); {
+	case wasRebound(h, []byte(root)):
 	case ended(birth, h):
 		return reason.Revoked.Errorf("carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
 	case root == carrier.Birth && birth.Cut != nil, releaseBy(h, root) != nil:
 		return revokedTarget(root)
-	case h.GetGrants() >= limits.RebindsPerCarrier && !holds(h, []byte(root)):
+	case h.GetGrants() >= limits.RebindsPerCarrier:
 		return reason.TooLarge.Errorf("carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
 	}
 	return nil
@@ -138,15 +145,18 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 	for i, key := range command.Carriers {
 		carrier := ident.CarrierFromKey(key)
 		birth := m.root(carrier.Birth)
-		if errs[i] = mayHold(carrier, birth, root); errs[i] != nil || root == carrier.Birth {
+		if errs[i] = mayHold(carrier, birth, root); errs[i] != nil || wasRebound(holdingOf(birth, carrier.Ordinal), command.Root) {
 			continue
 		}
-		if h := m.editHolding(carrier, birth); !holds(h, command.Root) {
-			h.Holders = append(h.Holders, command.Root)
-			h.Grants++
-			m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}})
-			m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
+		h := m.editHolding(carrier, birth)
+		if root == carrier.Birth {
+			h.ReboundTo = append(h.ReboundTo, command.Root)
+			continue
 		}
+		h.Holders = append(h.Holders, command.Root)
+		h.Grants++
+		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}})
+		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
 	}
 	return errs
 }
@@ -161,14 +171,17 @@ func (m *machine) releases(command *pb.Releases) *pb.Releases {
 }
 
 // release takes a drained root from a carrier whose home is here, and says who
-// still holds it. The record also turns away a rebind to that root that comes late.
+// still holds it. The record also turns away a first rebind to that root that comes late.
 func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool) *pb.Release {
 	birth := m.root(carrier.Birth)
 	if answer := releaseBy(holdingOf(birth, carrier.Ordinal), root); answer != nil {
 		return answer
 	}
 	h := m.editHolding(carrier, birth)
-	held := root == carrier.Birth || holds(h, []byte(root))
+	granted := holds(h, []byte(root))
+	if granted {
+		h.ReboundTo = append(h.ReboundTo, []byte(root))
+	}
 	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
 	h.Abandoned = h.Abandoned || abandoned
 	answer := &pb.Release{Carrier: carrier.Key(), Abandoned: h.Abandoned}
@@ -178,7 +191,7 @@ func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool
 		answer.HeldBy = h.Holders[len(h.Holders)-1]
 	case !birth.Final && releaseBy(h, carrier.Birth) == nil:
 		answer.HeldBy = []byte(carrier.Birth)
-	case held:
+	case granted || root == carrier.Birth:
 		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Ended: answer.Carrier})
 	}
 	return answer

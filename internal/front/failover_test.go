@@ -125,20 +125,21 @@ func TestALostSpawnIsNeverCalledHarmless(t *testing.T) {
 	equal(t, "attempts", attempts.Load(), 3)
 }
 
-// The first attempt rebinds the carrier, and its answer is lost. The new root is revoked before the second.
-func TestALostRebindIsNeverSaidNotToHaveHappened(t *testing.T) {
+// A shard's REVOKED speaks for the attempt whose answer was lost too. Its other refusals do not.
+func TestALostRebindIsSettledOnlyByAFinalAnswer(t *testing.T) {
 	t.Parallel()
-	var attempts atomic.Int32
-	r := newRig(t, nil, func(_ *topology.Group, _ proto.Message, reply replica.Reply) {
-		if attempts.Add(1) == 1 {
-			reply(nil, errLost)
-		} else {
-			reply(&pb.CarrierResults{Errors: []*apiv1.Error{reason.ToProto(reason.Revoked.Errorf("b is revoked"))}}, nil)
-		}
-	})
-	request := &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1}
-	got(r.authority.Rebind(t.Context(), request)).fails(t, reason.OutcomeUnknown, "b is revoked", "certificate")
-	got(r.authority.Rebind(t.Context(), request)).fails(t, reason.Revoked)
+	for second, want := range map[reason.Reason]reason.Reason{reason.Revoked: reason.Revoked, reason.Overloaded: reason.OutcomeUnknown} {
+		var attempts atomic.Int32
+		r := newRig(t, nil, func(_ *topology.Group, _ proto.Message, reply replica.Reply) {
+			if attempts.Add(1) == 1 {
+				reply(nil, errLost)
+			} else {
+				reply(&pb.CarrierResults{Errors: []*apiv1.Error{reason.ToProto(second.Errorf("b says no"))}}, nil)
+			}
+		})
+		request := &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1}
+		got(r.authority.Rebind(t.Context(), request)).fails(t, want, "b says no")
+	}
 }
 
 func TestListsNeverHideAPartition(t *testing.T) {

@@ -38,22 +38,12 @@ func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*
 		err = cmp.Or(err, checkAnswers(c.shard, len(results.GetErrors()), len(c.items)))
 		for i, place := range c.places {
 			if failures[place] = err; err == nil {
-				failures[place] = qualifyRebind(q, reason.FromProto(results.Errors[i]))
+				failures[place] = q.qualify(reason.FromProto(results.Errors[i]))
 			}
 		}
 		return nil
 	})
 	return concludeRebind(carriers, failures)
-}
-
-// qualifyRebind also doubts REVOKED. An attempt whose answer was lost may have rebound
-// the carrier, which then acted under the new root until that was revoked in its turn.
-func qualifyRebind(q *question, err error) error {
-	if q.uncertain && reason.Of(err) == reason.Revoked {
-		return reason.OutcomeUnknown.Errorf("an attempt whose answer was lost may have rebound it, and if so that root's certificate counts what it did; the next attempt got: %s",
-			reason.ToProto(err).Message)
-	}
-	return q.qualify(err)
 }
 
 func checkRebind(r *apiv1.RebindRequest) ([]ident.Carrier, error) {

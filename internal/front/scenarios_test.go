@@ -224,6 +224,12 @@ func rebinding(u *user) {
 	}
 	all, pages := u.acceptances(to.Root)
 	equal(u, "acceptances and pages", [2]int{len(all), pages}, [2]int{len(tokens), 1})
+
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, to.Root)}).ok(u)
+	equal(u, "repeated after the revoke", fmt.Sprint(got(u.authority.Rebind(u.ctx, request)).ok(u).Rebound), fmt.Sprint(carriers))
+	for _, token := range tokens {
+		u.commit(u.tickets, token, "late", "").fails(u, reason.Revoked)
+	}
 }
 
 func pagesOfAcceptances(u *user) {

@@ -851,9 +851,12 @@ type Holding struct {
 	// Roots other than its birth root that hold it now, oldest first.
 	Holders [][]byte `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	// How many grants it has had. With any, it is shared.
-	Grants        uint32         `protobuf:"varint,3,opt,name=grants,proto3" json:"grants,omitempty"`
-	Released      []*RootRelease `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
-	Abandoned     bool           `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Grants    uint32         `protobuf:"varint,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	Released  []*RootRelease `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
+	Abandoned bool           `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The roots that a rebind gave it to, and that are not among the holders: those that have
+	// released it, and its birth root. They give no authority, and only answer a repeated rebind.
+	ReboundTo     [][]byte `protobuf:"bytes,6,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +924,13 @@ func (x *Holding) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Holding) GetReboundTo() [][]byte {
+	if x != nil {
+		return x.ReboundTo
+	}
+	return nil
 }
 
 // The items that a partition is not yet known to have applied.
@@ -1359,13 +1369,15 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06forced\x18\v \x01(\bR\x06forced\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x01\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
 	"\x06grants\x18\x03 \x01(\rR\x06grants\x12>\n" +
 	"\breleased\x18\x04 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleased\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"U\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1d\n" +
+	"\n" +
+	"rebound_to\x18\x06 \x03(\fR\treboundTo\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
 	"\x05items\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\"\x1f\n" +

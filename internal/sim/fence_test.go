@@ -19,6 +19,7 @@ func TestFenceScripts(t *testing.T) {
 		{"rebound parent repeats itself", three, reboundParentRepeatsItself},
 		{"grant and fence arrive together", three, grantAndFenceArriveTogether},
 		{"rebind comes after the cut", three, rebindComesAfterTheCut},
+		{"rebind is repeated after its roots are gone", three, rebindIsRepeated},
 		{"sink is paused for twenty seconds", three, sinkIsPaused},
 		{"authority is out of reach", three, authorityIsOutOfReach},
 	})
@@ -124,6 +125,20 @@ func rebindComesAfterTheCut(w *world) {
 	w.revoke(first)
 	w.rebind(second, carrier)
 	w.pay(7, carrier)
+}
+
+func rebindIsRepeated(w *world) {
+	first, carrier := w.agent()
+	second := w.rootIn(1)
+	w.rebind(second, carrier)
+	w.rebind(first, carrier)
+	for _, root := range []*history.Root{second, first} {
+		w.revoke(root)
+		w.rebind(second, carrier)
+		w.rebind(first, carrier)
+		w.pay(7, carrier)
+	}
+	w.rebind(w.rootIn(1), carrier)
 }
 
 // The leader takes an effect, and wakes long after the acknowledgement.

@@ -48,11 +48,39 @@ func TestRevokingTheNewRootFirstLeavesTheCarrierWithItsBirthRoot(t *testing.T) {
 	w.must(w.rebind(c, q))
 	w.acknowledge(q)
 	w.certified(q, c, certificate.Rebound, 0)
+	w.must(w.rebind(c, q))
 	w.check(w.expect(commit(c, "k"), sink.Recorded).Root == r, "not accepted under the birth root")
-	w.want(w.rebind(c, q), reason.Revoked)
 	w.acknowledge(r)
 	w.certified(r, c, certificate.AcceptedBeforeCut, 1)
 	w.want(w.do(commit(c, "late")).Err(), reason.Revoked)
+}
+
+func TestARepeatedRebindSucceedsAndRevivesNothing(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	other := w.carrier(r, "other", both...)
+	w.must(w.rebind(c, q))
+	w.must(w.rebind(c, r))
+	w.expect(commit(c, "k"), sink.Recorded)
+	w.acknowledge(q)
+	w.acknowledge(r)
+	w.restart()
+
+	w.hold = func(_, _ *topology.Group, request proto.Message) bool {
+		deliver, _ := request.(*pb.Deliver)
+		w.check(len(deliver.GetItems()) == 0, "a repeat added to a feed: %v", deliver)
+		return false
+	}
+	for _, root := range []ident.Root{q, r} {
+		w.must(w.rebind(c, root))
+		w.want(w.rebind(other, root), reason.Revoked)
+	}
+	w.hold = nil
+	w.want(w.do(commit(c, "late")).Err(), reason.Revoked)
+	_, err := w.startSpawn(c, both, "child").spawned()
+	w.want(err, reason.Revoked)
+	w.want(w.rebind(c, w.root("late", 0, both...)), reason.Revoked)
+	w.certified(q, c, certificate.Rebound, 1)
+	w.certified(r, c, certificate.Rejected, 0)
 }
 
 func TestARebindThatLosesToTheCutDoesNothing(t *testing.T) {

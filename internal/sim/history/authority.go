@@ -49,6 +49,7 @@ type Carrier struct {
 	refused  map[string]bool
 	// settledBy is the first root whose certificate said that it can never act again.
 	settledBy *Root
+	settledAt time.Duration
 	// revokedAt has the services that have answered it REVOKED.
 	revokedAt map[string]moment
 }
@@ -56,9 +57,12 @@ type Carrier struct {
 // bond is a carrier's tie to one root.
 type bond struct {
 	root *Root
-	// possible counts the requests for it that were not refused.
-	possible           int
+	// possible counts the requests for it that were not refused, and timely those of them
+	// that left before the root's revoke had ended and before the carrier was settled.
+	possible, timely   int
 	confirmed, revoked moment
+	// happened says that a rebind succeeded, or that the carrier made use of one.
+	happened bool
 }
 
 func (c *Carrier) String() string { return c.ID.String() }
@@ -91,6 +95,16 @@ func (c *Carrier) bondTo(root *Root) *bond {
 		return c.bonds[len(c.bonds)-1]
 	}
 	return c.bonds[at]
+}
+
+// actUnder records an effect or a child under the root, and reports whether the answers so far allow one.
+func (c *Carrier) actUnder(root *Root) bool {
+	if root.ID == c.ID.Birth {
+		return true
+	}
+	b := c.bondTo(root)
+	b.happened = true
+	return b.possible > 0 && !b.revoked.seen
 }
 
 func newCarrier(id ident.Carrier, services []string, birth *Root) *Carrier {
@@ -153,7 +167,7 @@ func (h *History) born(parent *Carrier, spec *apiv1.CarrierSpec, id ident.Carrie
 	switch {
 	case child != h.carriers[id.String()]:
 		Violate(NoTwins, "the child %q of %s is %s, but that name was %v, or that id another's", spec.Name, parent, id, child)
-	case birth == nil || parent.bondTo(birth).possible == 0:
+	case birth == nil || !parent.actUnder(birth):
 		Violate(Truthful, "%s spawned %s under a root that it was never rebound to", parent, id)
 	case child == nil:
 		child = newCarrier(id, spec.Services, birth)
@@ -162,27 +176,33 @@ func (h *History) born(parent *Carrier, spec *apiv1.CarrierSpec, id ident.Carrie
 	return child
 }
 
-// Rebind records a request to add a root to a carrier.
+// Rebind records a request to add a root to a carrier. A late one may succeed only as the repeat of a timely one.
 func (h *History) Rebind(c *Carrier, to *Root) func(error) {
-	sent, b := h.now(), c.bondTo(to)
-	b.possible++
-	settledBy := c.settledBy
+	b, timely := c.bondTo(to), 0
+	if c.settledBy == nil && !to.Ended() {
+		timely = 1
+	}
+	b.possible, b.timely = b.possible+1, b.timely+timely
 	return func(err error) {
 		switch {
-		case err == nil && b.revoked.before(sent):
-			Violate(Final, "the rebind of %s to %s was answered REVOKED, and later succeeded", c, to)
-		case err == nil && settledBy != nil:
-			Violate(P4, "%s was rebound to %s after the certificate of %s had settled it", c, to, settledBy)
+		case err == nil && c.settledBy != nil && !to.asked.before(c.settledAt+1):
+			Violate(P4, "%s was rebound to %s, which was live when the certificate of %s settled it", c, to, c.settledBy)
+		case err == nil && b.timely == 0:
+			Violate(P4, "%s was rebound to %s after a certificate had settled it, or that root's revoke had ended", c, to)
 		case err == nil:
 			b.confirmed.mark(h.now())
+			b.happened = true
 		case errors.Is(err, reason.Revoked):
 			b.revoked.mark(h.now())
 			if to.Live() {
 				c.refuseFinally(h.now())
 			}
 		}
+		if b.happened && b.revoked.seen {
+			Violate(Final, "the rebind of %s to %s was answered REVOKED, and also happened", c, to)
+		}
 		if didNothing(err) {
-			b.possible--
+			b.possible, b.timely = b.possible-1, b.timely-timely
 		}
 	}
 }

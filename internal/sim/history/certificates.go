@@ -61,7 +61,7 @@ func (h *History) find(root *Root, entry certificate.Carrier, final bool, sent t
 		if live := c.liveSince(h.now() + 1); live != nil {
 			Violate(P4, "the certificate of %s settles %s, which the live root %s holds", root, c, live)
 		}
-		c.settledBy = root
+		c.settledBy, c.settledAt = root, h.now()
 	}
 }
 

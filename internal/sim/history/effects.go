@@ -191,8 +191,8 @@ func (h *History) happened(e *Effect, d *deed) {
 // checkAuthority checks the root that an acceptance used. The deed is nil if it never happened.
 func (h *History) checkAuthority(e *Effect, id ident.Root, sent time.Duration, d *deed, abandoned bool) {
 	switch root := h.roots[id]; {
-	case root == nil || e.Carrier.bondTo(root).possible == 0:
-		Violate(Truthful, "%s ran under %s, and every rebind to that root was refused", e, id)
+	case root == nil || !e.Carrier.actUnder(root):
+		Violate(Truthful, "%s ran under %s, and its rebind to that root was refused", e, id)
 	case d != nil && root.ended.before(d.at) && (!abandoned || !root.forced):
 		Violate(P1, "%s happened at %v under %s, whose revoke ended at %v", e, d.at, root, root.ended.at)
 	case root.cut.before(sent - h.lease):

@@ -87,6 +87,12 @@ var mutants = []mutant{
 	{"spent-holder", []edit{
 		{sink + "past.go", "found || !m.past.sawFailure {", "true {"},
 	}},
+	{"forgotten-rebind", []edit{
+		{shard + "holdings.go", "holds(h, root) || names(h.GetReboundTo(), root)", "holds(h, root)"},
+	}},
+	{"repeat-grants", []edit{
+		{shard + "holdings.go", "|| wasRebound(holdingOf(", "|| holds(holdingOf("},
+	}},
 	{"twins", []edit{
 		{shard + "births.go", "if !parentIsShared {", "if true {"},
 	}},
