@@ -34,7 +34,8 @@ type chunk struct {
 	// of is the checkpoint that the snapshot holds.
 	of    position
 	final bool
-	// pairs is keys and values in turn, each with its length.
+	// pairs is the next part of one sequence: keys and values in turn, each with its length.
+	// It may begin or end inside a pair, since a value can be larger than a frame.
 	pairs []byte
 }
 
@@ -44,16 +45,18 @@ func (c *chunk) appendTo(b []byte) []byte {
 
 func readChunk(r *codec.Reader) *chunk {
 	c := &chunk{transfer: r.Uvarint(), sequence: r.Uvarint(), of: readPosition(r), final: readBool(r)}
-	for c.pairs = r.Rest; len(r.Rest) > 0; {
-		r.Bytes()
-		r.Bytes()
-	}
+	c.pairs, r.Rest = slices.Clip(r.Rest), nil
 	return c
 }
 
-func (c *chunk) writeTo(w store.Writer) {
-	for r := (codec.Reader{Rest: c.pairs}); len(r.Rest) > 0; {
-		w.Set(r.Bytes(), r.Bytes())
+// writePairs writes the whole pairs, and returns what follows them.
+func writePairs(w store.Writer, pairs []byte) (rest []byte) {
+	for r := (codec.Reader{Rest: pairs}); ; pairs = r.Rest {
+		key, value := r.Bytes(), r.Bytes()
+		if r.Failed {
+			return pairs
+		}
+		w.Set(key, value)
 	}
 }
 
@@ -78,11 +81,40 @@ type outgoingSnapshot struct {
 	to   topology.NodeID
 	run  uint64
 	view store.Snapshot
-	// chunk is the last one read, and resume the key after it.
+	// chunk is the last one read. While the next is being read, the cursor belongs to that job.
 	chunk          *chunk
-	resume         []byte
+	cursor         snapshotCursor
 	reading, ended bool
 	sent, answered Instant
+}
+
+// snapshotCursor cuts a store into chunks.
+type snapshotCursor struct {
+	// unsent has been read from the store, and resume is the key after it, unless the store is exhausted.
+	unsent, resume []byte
+	exhausted      bool
+}
+
+// next returns at most twice the size. It splits a pair only to keep to that, since the receiver must copy the parts.
+func (c *snapshotCursor) next(view store.Reader, size int) (pairs []byte, final bool) {
+	if !c.exhausted && len(c.unsent) < size {
+		var resume []byte
+		view.Scan(c.resume, nil, func(key, value []byte) bool {
+			if len(c.unsent) >= size {
+				resume = slices.Clone(key)
+				return false
+			}
+			c.unsent = codec.AppendBytes(codec.AppendBytes(c.unsent, key), value)
+			return true
+		})
+		c.resume, c.exhausted = resume, resume == nil
+	}
+	if pairs = c.unsent; len(pairs) > 2*size {
+		c.unsent = pairs[size:]
+		return pairs[:size], false
+	}
+	c.unsent = nil
+	return pairs, c.exhausted
 }
 
 type incomingSnapshot struct {
@@ -90,6 +122,17 @@ type incomingSnapshot struct {
 	transfer, next uint64
 	queued         *chunk
 	heard          Instant
+	// partial is the beginning of a pair. It belongs to the job that has the incoming store.
+	partial []byte
+}
+
+func (in *incomingSnapshot) write(w store.Writer, pairs []byte) {
+	if len(in.partial) > 0 {
+		pairs = append(in.partial, pairs...)
+	}
+	if in.partial = writePairs(w, pairs); len(in.partial) == 0 {
+		in.partial = nil // Or it would keep the memory of all that went before.
+	}
 }
 
 // describeSnapshot offers only a checkpoint that names the present members.
@@ -112,22 +155,14 @@ func (r *replica) beginTransfer(to topology.NodeID) {
 
 func (r *replica) readChunk(s *outgoingSnapshot, c *chunk) {
 	s.reading = true
-	from, limit := s.resume, r.node.config.Tuning.ChunkBytes
-	var resume []byte
+	size := r.node.config.Tuning.ChunkBytes
 	r.background(func() error {
 		saved, err := readCheckpoint(s.view)
-		s.view.Scan(from, nil, func(key, value []byte) bool {
-			if len(c.pairs) >= limit {
-				resume = slices.Clone(key)
-				return false
-			}
-			c.pairs = codec.AppendBytes(codec.AppendBytes(c.pairs, key), value)
-			return true
-		})
-		c.of, c.final = saved.position, resume == nil
+		c.of = saved.position
+		c.pairs, c.final = s.cursor.next(s.view, size)
 		return err
 	}, func() {
-		s.reading, s.chunk, s.resume = false, c, resume
+		s.reading, s.chunk = false, c
 		r.sendChunk(s)
 	})
 }
@@ -248,11 +283,16 @@ func (r *replica) storeChunk() {
 	c := in.queued
 	in.queued, in.next = nil, in.next+1
 	r.ackChunk(in.from, chunkAck{in.transfer, in.next, verdictMore})
-	r.storeIncoming(func() error { return r.stores.receive(c.sequence == 0, c.writeTo) }, func() {
-		if c.final && r.receiving == in {
-			r.install(in, c.of)
-		} else {
+	fill := func(w store.Writer) { in.write(w, c.pairs) }
+	r.storeIncoming(func() error { return r.stores.receive(c.sequence == 0, fill) }, func() {
+		switch {
+		case !c.final || r.receiving != in:
 			r.storeChunk()
+		case len(in.partial) > 0:
+			r.logger.Warn("a snapshot ends inside a value; refusing it", "from", in.from)
+			r.ackChunk(in.from, chunkAck{transfer: in.transfer, verdict: verdictRefused})
+		default:
+			r.install(in, c.of)
 		}
 	})
 }

@@ -1,0 +1,57 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/replicatest"
+)
+
+// The world's chunks have 256 bytes, and here a frame stands to them as MaxFrame does to real ones.
+func TestASnapshotCarriesValuesLargerThanAFrame(t *testing.T) {
+	const maxFrame = 8 * 256
+	for seed := range uint64(8) {
+		w := newWorld(t, seed, 3, A, B, C)
+		// The ends of values fall all over their chunks. With an even seed, the store's last value is large.
+		for _, size := range []int{maxFrame, 1, 5 * maxFrame, 3 * maxFrame, 400, 1, 2 * maxFrame} {
+			var value strings.Builder
+			for size += w.random.IntN(256); value.Len() < size; {
+				fmt.Fprint(&value, w.random.Uint32())
+			}
+			w.node(A).Call(group, replicatest.Append(value.String()), replica.CallOptions{Timeout: time.Second}, func(_ proto.Message, err error) {
+				w.outcomes[value.String()] = err
+			})
+			if w.pump(A, B, C); !w.confirmed(value.String()) {
+				t.Fatalf("seed %d: a value of %d bytes was not appended", seed, value.Len())
+			}
+		}
+		w.mustWrite(int(seed%2), A, A, B, C)
+		w.run(10*time.Second, A, B, C)
+
+		chunks := 0
+		w.carry = func(p packet) []packet {
+			if p.lane != replica.LaneSnapshots {
+				return []packet{p}
+			}
+			if len(p.frame) > maxFrame {
+				return nil
+			}
+			if p.to == C {
+				chunks++
+			}
+			return slices.Repeat([]packet{p}, min(w.random.IntN(32), 2))
+		}
+		w.restore(C, w.node(C).emptied(), A, B)
+		w.await("the snapshot", func() bool { return w.ready(C) })
+		if chunks < 11 {
+			t.Fatalf("seed %d: C caught up with %d chunks, so the large values did not come in them", seed, chunks)
+		}
+		w.heal(A, B, C)
+	}
+}
