@@ -101,5 +101,6 @@ scanned, encoded, decoded and encoded again by the authority, and decoded by the
 ## Decoding before checking
 
 8 MiB of empty carriers decoded to 418 MiB, with no credential. A request over 512 KiB now has its items counted first, in all three
-codecs, and a node decodes only a few large requests at once. The bytes of requests that wait their turn are bounded only by the
-limits on connections and streams.
+codecs, and a node decodes only a few large requests at once. Those that wait their turn share 256 MiB, and past it are refused.
+Requests larger than a client's batch get half of that, since refusing a batch ends its stream. Bytes are counted once a request is whole.
+Counting them as they arrive was not chosen: a few stalled senders with no credential could then hold all the room for nothing.

@@ -140,8 +140,8 @@ var errTooLarge = reason.TooLarge.Errorf("the request has more than %d bytes; sp
 
 // unreadable gives a reason to a decoder's error.
 func unreadable(cause error) error {
-	if errors.Is(cause, errTooManyItems) {
-		return errTooManyItems
+	if refusal, ok := errors.AsType[*reason.Error](cause); ok {
+		return refusal
 	}
 	return reason.Invalid.Errorf("the request cannot be read (%.300s); check its syntax, and its fields' names and types", cause.Error())
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -24,10 +25,19 @@ const (
 	maxDecoding = 8
 	// maxUnqueued is the largest request that does not wait its turn, so that a revoke of a few roots never does.
 	maxUnqueued = 4 << 10
+	// maxBacklog bounds the bytes of the other requests, while they wait and while they are decoded.
+	maxBacklog = 256 << 20
+	// maxOrdinary covers a client's batch. Larger requests get half the backlog, so a flood of them ends no stream.
+	maxOrdinary = 2 << 20
 )
 
 // decoders is shared by every server, as the memory that it protects is.
 var decoders = semaphore.NewWeighted(maxDecoding * maxUncounted)
+
+// backlog is in bytes, and shared likewise.
+var backlog atomic.Int64
+
+var errBacklog = reason.Overloaded.Errorf("this node has too many bytes of requests waiting to be decoded; slow down, and try again or send smaller requests")
 
 var errTooManyItems = reason.TooLarge.Errorf("the request has more than %d fields and list items, with a nested object counted as %d; split it", maxItems, itemsPerObject)
 
@@ -40,20 +50,38 @@ func unmarshalJSON(text []byte, into proto.Message) error {
 	return bounded(len(text), func() int { return jsonItems(text) }, func() error { return protojson.Unmarshal(text, into) })
 }
 
-// bounded decodes a request of that size when there is room, unless it has too many items.
+// bounded decodes a request of that size in its turn, unless too much waits already or it has too many items.
 func bounded(size int, count func() int, decode func() error) error {
+	if size <= maxUnqueued {
+		return decode()
+	}
+	if !joinBacklog(int64(size)) {
+		return errBacklog
+	}
+	defer backlog.Add(-int64(size))
 	if size > maxUncounted && count() > maxItems {
 		return errTooManyItems
 	}
-	if size > maxUnqueued {
-		weight := int64(min(size, maxUncounted))
-		// Those ahead only compute, so the wait ends without a deadline.
-		if err := decoders.Acquire(context.Background(), weight); err != nil {
-			return err
-		}
-		defer decoders.Release(weight)
+	weight := int64(min(size, maxUncounted))
+	// Those ahead only compute, so the wait ends without a deadline.
+	if err := decoders.Acquire(context.Background(), weight); err != nil {
+		return err
 	}
+	defer decoders.Release(weight)
 	return decode()
+}
+
+func joinBacklog(size int64) bool {
+	limit := int64(maxBacklog)
+	if size > maxOrdinary {
+		limit /= 2
+	}
+	for held := backlog.Load(); held+size <= limit; held = backlog.Load() {
+		if backlog.CompareAndSwap(held, held+size) {
+			return true
+		}
+	}
+	return false
 }
 
 // binaryItems stops where the decoder will: at the first malformed field. No request's type contains itself.

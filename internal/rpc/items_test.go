@@ -15,6 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/limits"
+	"github.com/rootfence/rootfence/reason"
 )
 
 func TestSmallItemsCannotFillMemory(t *testing.T) {
@@ -61,6 +62,54 @@ func TestLargeRequestsAreDecodedAFewAtATime(t *testing.T) {
 	if err := bounded(maxUnqueued, none, func() error { return io.EOF }); !errors.Is(err, io.EOF) {
 		t.Errorf("a small request was not decoded: %v", err)
 	}
+}
+
+func TestTheBytesThatWaitAreBounded(t *testing.T) {
+	var waiting sync.WaitGroup
+	counting, finish := make(chan struct{}), make(chan struct{})
+	// offer reports whether a request was let in. It then stays until the end.
+	offer := func(size int) bool {
+		refused := make(chan error, 1)
+		waiting.Go(func() {
+			refused <- bounded(size, func() int {
+				counting <- struct{}{}
+				<-finish
+				return 0
+			}, func() error { return nil })
+		})
+		select {
+		case <-counting:
+			return true
+		case err := <-refused:
+			if reason.Of(err) != reason.Overloaded {
+				t.Errorf("a request of %d bytes ended with %v", size, err)
+			}
+			return false
+		}
+	}
+	held := 0
+	for _, c := range []struct{ size, limit int }{{limits.Message, maxBacklog / 2}, {maxOrdinary, maxBacklog}} {
+		for held <= maxBacklog && offer(c.size) {
+			held += c.size
+		}
+		if held != c.limit {
+			t.Errorf("requests of %d bytes were let in up to %d bytes, want %d", c.size, held, c.limit)
+		}
+	}
+	close(finish)
+	waiting.Wait()
+	for _, items := range []int{0, maxItems + 1} {
+		_ = bounded(limits.Message, func() int { return items }, func() error { return io.EOF })
+	}
+	if left := backlog.Load(); left != 0 {
+		t.Errorf("%d bytes are still counted", left)
+	}
+}
+
+// FillBacklog leaves no room for a request to wait, until the test ends.
+func FillBacklog(t *testing.T) {
+	backlog.Add(maxBacklog)
+	t.Cleanup(func() { backlog.Add(-maxBacklog) })
 }
 
 type bodyCodec interface {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -157,6 +160,50 @@ func serveConnect(r *http.Request, headers ...string) *httptest.ResponseRecorder
 
 func post(path, body string) *http.Request {
 	return httptest.NewRequest(http.MethodPost, path, strings.NewReader(body))
+}
+
+func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
+	_, address := serveGRPC(t, echo{})
+	sink := apiv1.NewSinkClient(dial(t, address))
+	rpc.FillBacklog(t)
+	small, large := &apiv1.CommitRequest{}, &apiv1.CommitRequest{Payload: make([]byte, 64<<10)}
+	unary := func(request *apiv1.CommitRequest) reason.Reason {
+		_, err := sink.Commit(t.Context(), request)
+		return reason.Of(rpc.FromGRPC(err))
+	}
+	overConnect := func(contentType string, marshal func(proto.Message) ([]byte, error), request *apiv1.CommitRequest) reason.Reason {
+		body, err := marshal(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return reason.Reason(serveConnect(post(apiv1.Sink_Commit_FullMethodName, string(body)), "Content-Type", contentType).Header().Get(reason.Header))
+	}
+	streamed := func(call *apiv1.SinkCall) reason.Reason {
+		stream, err := sink.Stream(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := stream.Send(&apiv1.SinkBatch{Service: "mail", Calls: []*apiv1.SinkCall{call}}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return ""
+		}
+		return reason.Of(rpc.FromGRPC(err))
+	}
+	for name, c := range map[string]struct{ got, want reason.Reason }{
+		"large, over gRPC":   {unary(large), reason.Overloaded},
+		"small, over gRPC":   {unary(small), ""},
+		"large, as JSON":     {overConnect("application/json", protojson.Marshal, large), reason.Overloaded},
+		"small, as JSON":     {overConnect("application/json", protojson.Marshal, small), ""},
+		"large, binary":      {overConnect("application/proto", proto.Marshal, large), reason.Overloaded},
+		"a batch of commits": {streamed(&apiv1.SinkCall{Id: 1, Commit: large}), ""},
+		"another batch":      {streamed(&apiv1.SinkCall{Id: 1, Settle: &apiv1.SettleRequest{Result: large.Payload}}), reason.Overloaded},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s: got %q, want %q", name, c.got, c.want)
+		}
+	}
 }
 
 func TestConnectFailuresCarryTheirReason(t *testing.T) {
