@@ -1722,7 +1722,10 @@ type AddServiceRequest struct {
 	// At least three. Each partition gets three of them.
 	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// 1 when unset.
-	Partitions    uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// Each node must answer, so that its configuration can be checked. This excuses those that hold no group:
+	// the caller has made their configuration and keys for this service, and starts them afterwards.
+	NewNodes      bool `protobuf:"varint,4,opt,name=new_nodes,json=newNodes,proto3" json:"new_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1779,13 @@ func (x *AddServiceRequest) GetPartitions() uint32 {
 		return x.Partitions
 	}
 	return 0
+}
+
+func (x *AddServiceRequest) GetNewNodes() bool {
+	if x != nil {
+		return x.NewNodes
+	}
+	return false
 }
 
 type MapChange struct {
@@ -2307,13 +2317,14 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\bR\x04dead\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"z\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x97\x01\n" +
 	"\x11AddServiceRequest\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.rootfence.v1.ServiceR\aservice\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
-	"partitions\"7\n" +
+	"partitions\x12\x1b\n" +
+	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"7\n" +
 	"\tMapChange\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\"\xab\x01\n" +
 	"\x03Key\x12\x12\n" +

@@ -29,7 +29,7 @@ func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*a
 // AddService implements apiv1.ClusterServer.
 func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceRequest) (*apiv1.MapChange, error) {
 	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}, func(c *cluster) error {
-		return c.checkHosts(request.Service.Name, request.Nodes)
+		return c.checkHosts(request)
 	})
 }
 
@@ -133,10 +133,17 @@ func canHold(n *apiv1.NodeStatus, g *apiv1.GroupHealth) bool {
 	return n.Authority
 }
 
-// checkHosts refuses a running node that could not open the service's partitions. New nodes start only afterwards.
-func (c *cluster) checkHosts(service string, nodes []string) error {
-	for _, name := range nodes {
-		if n := c.nodes[name]; n != nil && !slices.Contains(n.Services, service) {
+// checkHosts refuses a node that might be unable to open the service's partitions. It would
+// stop at every start, with all its other groups, and a service cannot be removed.
+func (c *cluster) checkHosts(add *apiv1.AddServiceRequest) error {
+	service := add.Service.Name
+	for _, name := range add.Nodes {
+		n := c.nodes[name]
+		isNew := add.NewNodes && !slices.ContainsFunc(c.groups, func(g *apiv1.GroupHealth) bool { return involves(g, name) })
+		switch {
+		case n == nil && !isNew:
+			return reason.Unavailable.Errorf("node %s does not answer, so it may lack the configuration and keys for %s; start it and try again, or have `rootfence service add` make new nodes", name, service)
+		case n != nil && !slices.Contains(n.Services, service):
 			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; `rootfence service add` makes nodes that have them", name, service)
 		}
 	}

@@ -211,6 +211,26 @@ func TestAddingAService(t *testing.T) {
 	finish()
 }
 
+// A node that came back to a partition without the service's handler would stop, with all its other groups.
+func TestAServiceIsNotAddedOnANodeThatCannotBeChecked(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	for _, spare := range []string{"spare-0", "spare-1", "spare-2"} {
+		r.run("node add " + spare + " --like authority-0")
+	}
+	r.must(r.Kill("authority-2"))
+	for silent, request := range map[string]*apiv1.AddServiceRequest{
+		"spare-0":     {Nodes: []string{"spare-0", "spare-1", "spare-2"}},
+		"authority-2": {Nodes: []string{"spare-0", "spare-1", "authority-2"}, NewNodes: true},
+	} {
+		request.Service = &apiv1.Service{Name: "notes"}
+		_, err := r.client.Cluster(client.Options{Node: "authority-0"}).AddService(r.ctx(), request)
+		if !errors.Is(err, reason.Invalid) || !strings.Contains(err.Error(), "node "+silent+" does not answer") {
+			t.Errorf("adding a service on %v: %v", request.Nodes, err)
+		}
+	}
+	r.run("service add notes --handler generic")
+}
+
 func TestKeysActOnEveryNodeAndTheAuditLogSurvivesACrash(t *testing.T) {
 	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
 	secret := strings.TrimSpace(r.run("key create audit --role auditor"))

@@ -92,7 +92,9 @@ func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescript
 }
 
 func registerService(command *cobra.Command, cluster *clusterFlags, service config.ServiceDescription, nodes []config.Newcomer) (*apiv1.ClusterMap, error) {
-	request := &apiv1.AddServiceRequest{Service: &apiv1.Service{Name: service.Name, External: service.External}, Partitions: uint32(service.Partitions)}
+	request := &apiv1.AddServiceRequest{
+		Service: &apiv1.Service{Name: service.Name, External: service.External}, Partitions: uint32(service.Partitions), NewNodes: true,
+	}
 	for _, n := range nodes {
 		if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddNode, &apiv1.AddNodeRequest{Node: n.Entry}); err != nil {
 			return nil, err
