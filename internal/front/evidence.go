@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/authority"
 	"github.com/rootfence/rootfence/internal/pb"
+	"github.com/rootfence/rootfence/internal/sink"
 	"github.com/rootfence/rootfence/internal/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -52,15 +53,20 @@ func (a *authorityServer) ListAcceptances(ctx context.Context, r *apiv1.ListAcce
 	if err != nil {
 		return nil, err
 	}
-	root, out := []byte(ident.NewRoot(r.Root, dossier.Root.GetEpoch())), &apiv1.ListAcceptancesResponse{}
-	for size := 0; len(partitions) > 0 && len(out.Acceptances) < fullPage && size < fullPageBytes; {
-		request := &pb.ListAcceptances{Root: root, After: at.number}
+	root, out := ident.NewRoot(r.Root, dossier.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
+	for len(partitions) > 0 && len(out.Acceptances) < fullPage && proto.Size(out) < fullPageBytes {
+		// Pages double, so that a glance costs a partition little, and a long list few round trips.
+		request := sink.ListPacked(root, at.number, max(fullPage, at.listed))
 		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, &question{to: partitions[0], request: request})
 		if err != nil {
 			return nil, err
 		}
-		at, size = cursor{number: page.Next}, size+proto.Size(page)
-		out.Acceptances, out.NextPageToken = append(out.Acceptances, page.Acceptances...), list.advance(&partitions, at)
+		receipts, err := sink.Names{Cluster: a.cluster, Group: partitions[0]}.Unpack(root, page)
+		if err != nil {
+			return nil, err
+		}
+		at = cursor{number: page.Next, listed: at.listed + uint64(len(receipts))}
+		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.advance(&partitions, at)
 	}
 	return out, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	pageTokenVersion = 1
+	pageTokenVersion = 2
 	maxPageToken     = 512
 	// A page is sent once it has this many items or bytes.
 	fullPage      = 1000
@@ -27,6 +27,8 @@ type cursor struct {
 	// A group continues after a number or after a key.
 	number uint64
 	key    []byte
+	// listed counts the items before this place, in a list whose pages grow.
+	listed uint64
 }
 
 // listing makes and reads the page tokens of one query. A token ends with a
@@ -41,8 +43,7 @@ func listingOf(query proto.Message) listing {
 }
 
 func (l listing) token(at cursor) string {
-	b := binary.AppendUvarint([]byte{pageTokenVersion}, uint64(at.group))
-	b = codec.AppendBytes(binary.AppendUvarint(b, at.number), at.key)
+	b := codec.AppendBytes(codec.AppendNumbers([]byte{pageTokenVersion}, uint64(at.group), at.number, at.listed), at.key)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Update(l.query, crc32.IEEETable, b)))
 }
 
@@ -54,7 +55,7 @@ func (l listing) resume(token string, groups []*topology.Group) ([]*topology.Gro
 	raw, _ := base64.RawURLEncoding.DecodeString(token[:min(len(token), maxPageToken)])
 	in := codec.Reader{Rest: raw}
 	in.Byte()
-	at := cursor{group: topology.GroupID(in.Uvarint()), number: in.Uvarint(), key: in.Bytes()}
+	at := cursor{group: topology.GroupID(in.Uvarint()), number: in.Uvarint(), listed: in.Uvarint(), key: in.Bytes()}
 	first := slices.IndexFunc(groups, func(g *topology.Group) bool { return g.ID == at.group })
 	if first < 0 || l.token(at) != token {
 		return nil, cursor{}, reason.Invalid.Errorf("pageToken is damaged or from another listing; send the last nextPageToken with the same request, or start again without one")

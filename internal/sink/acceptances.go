@@ -1,28 +1,126 @@
 package sink
 
 import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/codec"
 	"github.com/rootfence/rootfence/internal/ledger"
 	"github.com/rootfence/rootfence/internal/pb"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
 	pageRows  = 1000
 	pageBytes = 1 << 20
+	// maxPackedRows bounds how long one page keeps the partition from its effects.
+	maxPackedRows = 8000
+	countBytes    = 2
+	// sampleRows are packed before the rest of a page gets its room at once.
+	sampleRows = 32
 )
 
+// fieldPacked follows the declared fields of a pb.ListAcceptances, with a number of rows, and those of
+// its pb.AcceptancePage, with the rows. A node that does not know it answers with receipts, which Unpack also takes.
+const fieldPacked protowire.Number = 15
+
+func setPacked(m proto.Message, value []byte) {
+	m.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, fieldPacked, protowire.BytesType), value))
+}
+
+func packedOf(m proto.Message) codec.Reader {
+	in := codec.Reader{Rest: m.ProtoReflect().GetUnknown()}
+	if in.Uvarint() != protowire.EncodeTag(fieldPacked, protowire.BytesType) {
+		return codec.Reader{}
+	}
+	return codec.Reader{Rest: in.Bytes()}
+}
+
+// ListPacked asks for up to so many of a root's rows, packed: the asker, and not the
+// partition's one goroutine, then spells and encodes the receipts. Unpack reads the page.
+func ListPacked(root ident.Root, after, rows uint64) *pb.ListAcceptances {
+	request := &pb.ListAcceptances{Root: []byte(root), After: after}
+	setPacked(request, binary.AppendUvarint(nil, rows))
+	return request
+}
+
 func (m *machine) listAcceptances(request *pb.ListAcceptances) *pb.AcceptancePage {
-	root, page := ident.Root(request.Root), &pb.AcceptancePage{}
-	rows, size := 0, 0
-	m.ledger.Book(root).Scan(request.After, func(row *ledger.Row) bool {
+	root, asked := ident.Root(request.Root), packedOf(request)
+	if rows := asked.Uvarint(); rows > 0 {
+		return m.packRows(root, request.After, min(rows, maxPackedRows))
+	}
+	page := m.packRows(root, request.After, pageRows)
+	receipts, err := m.names.Unpack(root, page)
+	if err != nil {
+		panic(err)
+	}
+	return &pb.AcceptancePage{Acceptances: receipts, Next: page.Next}
+}
+
+// packRows writes the number of acceptances, and then each as a Result followed by its carrier and key.
+// Roots are left out where they are the one asked for.
+func (m *machine) packRows(root ident.Root, after, limit uint64) *pb.AcceptancePage {
+	// What spelling adds to a row counts too, since the page that must fit is the client's.
+	const labelsAndDigits = 32
+	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits
+	page, count := &pb.AcceptancePage{}, 0
+	packed := make([]byte, countBytes, 4<<10)
+	m.ledger.Book(root).Scan(after, func(row *ledger.Row) bool {
 		if row.Outcome.Accepted() {
-			page.Acceptances = append(page.Acceptances, m.names.Receipt(root, row))
-			size += len(row.Result) + len(row.ExternalRef)
+			birth := row.Carrier.Birth
+			if birth == root {
+				birth = ""
+			}
+			if count == sampleRows {
+				packed = slices.Grow(packed, min(pageBytes, len(packed)*(int(limit)/sampleRows+1)*9/8))
+			}
+			packed = (&Result{Status: Recorded, Row: *row}).append(packed)
+			packed = binary.AppendUvarint(codec.AppendBytes(packed, birth), uint64(row.Carrier.Ordinal))
+			packed = codec.AppendBytes(packed, row.Key)
+			count++
 		}
-		if rows++; rows == pageRows || size >= pageBytes {
+		if limit--; limit == 0 || len(packed)+count*spelling >= pageBytes {
 			page.Next = row.Sequence
 		}
 		return page.Next == 0
 	})
+	binary.BigEndian.PutUint16(packed, uint16(count))
+	setPacked(page, packed)
 	return page
+}
+
+// Unpack returns the receipts of a page of this partition. They share memory with the page and with each other.
+func (n Names) Unpack(root ident.Root, page *pb.AcceptancePage) ([]*apiv1.Receipt, error) {
+	in := packedOf(page)
+	if in.Rest == nil {
+		return page.Acceptances, nil
+	}
+	count := int(in.Byte())<<8 | int(in.Byte())
+	slab, digests, receipts := make([]apiv1.Receipt, count), make([][32]byte, count), make([]*apiv1.Receipt, count)
+	var result Result
+	ids := make([]byte, 0, len(slab)*len(root))
+	for i := range slab {
+		result.Decode(&in)
+		carrier := ident.Carrier{Birth: viewRoot(in.Bytes()), Ordinal: uint32(in.Uvarint())}
+		if carrier.Birth == "" {
+			carrier.Birth = root
+		} else if ident.RootLen(carrier.Birth) != len(carrier.Birth) {
+			in.Failed = true
+			break
+		}
+		out, start := &slab[i], len(ids)
+		ids, digests[i] = carrier.AppendID(ids), result.Row.PayloadDigest
+		out.Carrier, out.Service, out.Key, out.PayloadDigest = codec.View(ids[start:]), n.Group.Service, codec.View(in.Bytes()), digests[i][:]
+		n.FillReceipt(out, root, &result.Row)
+		receipts[i] = out
+	}
+	if in.Failed || len(in.Rest) > 0 {
+		return nil, reason.Unavailable.Errorf("a page of the ledger of %s cannot be read; check that all nodes run the same version", n.Group.Name)
+	}
+	return receipts, nil
 }
