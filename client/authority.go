@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/backoff"
 	"github.com/rootfence/rootfence/internal/limits"
+	"github.com/rootfence/rootfence/internal/receipts"
 	"github.com/rootfence/rootfence/internal/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -182,17 +183,49 @@ func (c *Client) ListCarriers(ctx context.Context, epoch *apiv1.RootEpoch) (*api
 	return c.reader(epoch.GetRoot()).ListCarriers(ctx, epoch)
 }
 
-// ListAcceptances returns one page of an epoch's ledger.
+// ListAcceptances returns one page of an epoch's ledger. Its receipts share the page's
+// memory, about 3 MiB at most: to keep a few out of many, copy them and their strings.
 func (c *Client) ListAcceptances(ctx context.Context, request *apiv1.ListAcceptancesRequest) (*apiv1.ListAcceptancesResponse, error) {
-	return c.reader(request.GetRoot()).ListAcceptances(ctx, request)
+	body, err := encode(request, limits.Message)
+	if err != nil {
+		return nil, err
+	}
+	u := c.toShardOf(request.GetRoot())
+	u.reads = true
+	answer, err := u.group.await(&call{ctx: ctx, body: body, unary: u, method: apiv1.Authority_ListAcceptances_FullMethodName})
+	if err != nil {
+		return nil, err
+	}
+	page, err := receipts.DecodePage(answer.([]byte))
+	if err != nil {
+		return nil, reason.Unavailable.Errorf("a page of the ledger cannot be read (%v); check the versions of client and cluster", err)
+	}
+	return page, nil
 }
 
-// Acceptances yields an epoch's whole ledger. An error is the last thing that it yields.
+// Acceptances yields an epoch's whole ledger, and reads one page ahead. An error is the
+// last thing that it yields. Receipts share memory, as those of ListAcceptances do.
 func (c *Client) Acceptances(ctx context.Context, epoch *apiv1.RootEpoch) iter.Seq2[*apiv1.Receipt, error] {
-	return pages(func(pageToken string) ([]*apiv1.Receipt, string, error) {
-		page, err := c.ListAcceptances(ctx, &apiv1.ListAcceptancesRequest{Root: epoch.GetRoot(), Epoch: epoch.GetEpoch(), PageToken: pageToken})
-		return page.GetAcceptances(), page.GetNextPageToken(), err
-	})
+	return func(yield func(*apiv1.Receipt, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var page *apiv1.ListAcceptancesResponse
+		read := make(chan error, 1)
+		ask := func(pageToken string) {
+			var err error
+			page, err = c.ListAcceptances(ctx, &apiv1.ListAcceptancesRequest{Root: epoch.GetRoot(), Epoch: epoch.GetEpoch(), PageToken: pageToken})
+			read <- err
+		}
+		ask("")
+		pages(func(string) ([]*apiv1.Receipt, string, error) {
+			err := <-read
+			rows, next := page.GetAcceptances(), page.GetNextPageToken()
+			if next != "" {
+				go ask(next)
+			}
+			return rows, next, err
+		})(yield)
+	}
 }
 
 // ListRoots returns one page of the roots that match.
