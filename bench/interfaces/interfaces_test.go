@@ -109,19 +109,36 @@ func post(web *http.Client, url, body string) error {
 	return err
 }
 
-// BenchmarkExport reads one root's ledger, all of it in one partition, as "ledger export" does.
+// BenchmarkExport reads one root's ledger, all of it in one partition, through the client and as "ledger export" does.
 func BenchmarkExport(b *testing.B) {
 	f := startFleet(b)
 	for i, rows := range []int{1000, 1_000_000} {
 		b.Run(fmt.Sprint("rows=", rows), func(b *testing.B) {
 			f.fill(b, f.tokens[i], rows)
-			for b.Loop() {
-				var written lineCounter
-				err := incident.ExportLedger(b.Context(), f.Client, incident.Epochs{{Root: fmt.Sprint("root-", i), Epoch: 1}}, incident.JSONLines, &written)
-				if err != nil || int(written) != rows {
-					b.Fatalf("exported %d of %d rows: %v", written, rows, err)
+			root := fmt.Sprint("root-", i)
+			run := func(name string, want int, read func(*lineCounter) error) {
+				b.Run(name, func(b *testing.B) {
+					for b.Loop() {
+						var lines lineCounter
+						if err := read(&lines); err != nil || int(lines) != want {
+							b.Fatalf("got %d of %d lines: %v", lines, want, err)
+						}
+					}
+				})
+			}
+			export := func(format incident.LedgerFormat) func(*lineCounter) error {
+				return func(lines *lineCounter) error {
+					return incident.ExportLedger(b.Context(), f.Client, incident.Epochs{{Root: root, Epoch: 1}}, format, lines)
 				}
 			}
+			run("Acceptances", rows, func(lines *lineCounter) (err error) {
+				for _, err = range f.Acceptances(b.Context(), &apiv1.RootEpoch{Root: root, Epoch: 1}) {
+					*lines++
+				}
+				return err
+			})
+			run("JSONLines", rows, export(incident.JSONLines))
+			run("CSV", 1+rows, export(incident.CSV))
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,7 @@ Exit status: 0 if all are quiescent; 3 if it was written, and any is indetermina
 		if err != nil {
 			return err
 		}
+		defer runtime.KeepAlive(heapFloor())
 		say(command.ErrOrStderr(), "Gathering the evidence of %s.", count(len(set), "root"))
 		bundle, err := incident.WriteBundle(command.Context(), c, trust, set, cmp.Or(title, sharedReason(set)), path)
 		if err != nil {

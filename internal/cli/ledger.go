@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,7 @@ that a spreadsheet would run as a formula gets an apostrophe in front.`,
 		if err != nil {
 			return err
 		}
+		defer runtime.KeepAlive(heapFloor())
 		if path == "" {
 			if err := incident.ExportLedger(command.Context(), c, set, format, command.OutOrStdout()); err != nil {
 				return fmt.Errorf("the export is incomplete: %w", err)
@@ -55,6 +57,10 @@ that a spreadsheet would run as a formula gets an apostrophe in front.`,
 	command.AddCommand(export)
 	return command
 }
+
+// heapFloor makes collections rare while it is alive. An export keeps little, so each page would
+// otherwise start one. The floor is never touched, and counts towards the heap without using memory.
+func heapFloor() []byte { return make([]byte, 64<<20) }
 
 // checkOutFile refuses, before the work is done, a path that a finished file must not be renamed over.
 func checkOutFile(path string) error {

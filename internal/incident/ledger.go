@@ -2,6 +2,7 @@ package incident
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
@@ -10,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
@@ -67,26 +68,68 @@ func emitLedger[T any](ctx context.Context, c *client.Client, epoch *apiv1.Revoc
 // usualRowSize spares a page's buffer most of its growing.
 const usualRowSize = 320
 
+// encodeJSONLines writes what json.Marshal would for each certificate.Row, made printable.
 func encodeJSONLines(receipts []*apiv1.Receipt) ([]byte, error) {
-	lines := make([]byte, 0, len(receipts)*usualRowSize)
+	out := jsonLines{text: make([]byte, 0, len(receipts)*usualRowSize)}
 	for _, r := range receipts {
-		line, err := json.Marshal(&certificate.Row{
-			ID: r.Id, Root: r.Root, Epoch: r.Epoch, Outcome: r.Outcome, Carrier: r.Carrier, Service: r.Service, Key: r.Key, PayloadDigest: r.PayloadDigest,
-			TimeMs: r.TimeMs, Result: r.Result, AttemptID: r.AttemptId, Operation: r.Operation, ExternalRef: r.ExternalRef,
-		})
-		if err != nil {
-			return nil, fmt.Errorf("row %s: %w", r.Id, err)
+		out.quote(`{"id":`, r.Id)
+		out.quote(`,"root":`, r.Root)
+		out.text = strconv.AppendUint(append(out.text, `,"epoch":`...), uint64(r.Epoch), 10)
+		out.quote(`,"outcome":`, r.Outcome)
+		out.quote(`,"carrier":`, r.Carrier)
+		out.quote(`,"service":`, r.Service)
+		out.quote(`,"key":`, r.Key)
+		out.base64(`,"payloadDigest":"`, r.PayloadDigest)
+		if r.TimeMs != 0 {
+			out.text = append(strconv.AppendInt(append(out.text, `,"timeMs":"`...), r.TimeMs, 10), '"')
 		}
-		lines = append(append(lines, certificate.Printable(string(line))...), '\n')
+		if len(r.Result) > 0 {
+			out.base64(`,"result":"`, r.Result)
+		}
+		out.optional(`,"attemptId":`, r.AttemptId)
+		out.optional(`,"operation":`, r.Operation)
+		out.optional(`,"externalRef":`, r.ExternalRef)
+		if out.text = append(out.text, "}\n"...); out.err != nil {
+			return nil, fmt.Errorf("row %s: %w", r.Id, out.err)
+		}
 	}
-	return lines, nil
+	return out.text, nil
+}
+
+// jsonLines has methods that append what leads up to a value, and then the value. It keeps the first error.
+type jsonLines struct {
+	text []byte
+	err  error
+}
+
+func (j *jsonLines) quote(before, value string) {
+	if j.text = append(j.text, before...); isPlain(value) {
+		j.text = append(append(append(j.text, '"'), value...), '"')
+		return
+	}
+	quoted, err := jsontext.AppendQuote(nil, value)
+	j.text, j.err = append(j.text, certificate.Printable(string(quoted))...), cmp.Or(j.err, err)
+}
+
+func (j *jsonLines) optional(before, value string) {
+	if value != "" {
+		j.quote(before, value)
+	}
+}
+
+func (j *jsonLines) base64(before string, value []byte) {
+	j.text = append(base64.StdEncoding.AppendEncode(append(j.text, before...), value), '"')
 }
 
 func encodeCSV(receipts []*apiv1.Receipt) ([]byte, error) {
 	rows := bytes.NewBuffer(make([]byte, 0, len(receipts)*usualRowSize))
 	sheet := NewSheet(rows)
-	for _, r := range receipts {
-		at := time.UnixMilli(r.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z")
+	var at string
+	for i, r := range receipts {
+		// The effects of one log entry share their time.
+		if i == 0 || r.TimeMs != receipts[i-1].TimeMs {
+			at = time.UnixMilli(r.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z")
+		}
 		sheet.Row(r.Id, r.Root, strconv.FormatUint(uint64(r.Epoch), 10), r.Carrier, r.Service, r.Key, r.Outcome, at,
 			hex.EncodeToString(r.PayloadDigest), r.AttemptId, r.Operation, r.ExternalRef, base64.StdEncoding.EncodeToString(r.Result))
 	}

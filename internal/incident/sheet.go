@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"bufio"
 	"encoding/csv"
 	"encoding/json"
 	"io"
@@ -21,24 +22,60 @@ var (
 )
 
 // Sheet writes CSV whose cells act neither as formulas nor on a terminal. A List reads such cells back.
-type Sheet struct{ out *csv.Writer }
+type Sheet struct {
+	// out keeps its first error, for Flush. quoting writes straight into it.
+	out     *bufio.Writer
+	quoting *csv.Writer
+}
 
 // NewSheet starts a sheet. Call Flush after the last row.
-func NewSheet(w io.Writer) *Sheet { return &Sheet{csv.NewWriter(w)} }
+func NewSheet(w io.Writer) *Sheet {
+	out := bufio.NewWriter(w)
+	return &Sheet{out, csv.NewWriter(out)}
+}
 
 // Row adds cells, which may be users' text.
 func (s *Sheet) Row(cells ...string) {
+	line := s.out.AvailableBuffer()
+	for i, cell := range cells {
+		if !isPlain(cell) || cell != "" && strings.IndexByte(formulaStarts, cell[0]) >= 0 {
+			s.carefully(cells)
+			return
+		}
+		if i > 0 {
+			line = append(line, ',')
+		}
+		line = append(line, cell...)
+	}
+	_, _ = s.out.Write(append(line, '\n'))
+}
+
+func (s *Sheet) carefully(cells []string) {
 	safe := make([]string, len(cells))
 	for i, cell := range cells {
 		safe[i] = defuse(cell)
 	}
-	_ = s.out.Write(safe) // The writer keeps its first error, for Flush.
+	_ = s.quoting.Write(safe)
 }
 
 // Flush writes what is buffered, and returns the first error of any row.
-func (s *Sheet) Flush() error {
-	s.out.Flush()
-	return s.out.Error()
+func (s *Sheet) Flush() error { return s.out.Flush() }
+
+// plainBytes need no quotes or escapes, in CSV or in JSON.
+var plainBytes = func() (plain [256]bool) {
+	for b := byte('!'); b <= '~'; b++ {
+		plain[b] = strings.IndexByte(`"\,;`, b) < 0
+	}
+	return plain
+}()
+
+func isPlain(text string) bool {
+	for i := range len(text) {
+		if !plainBytes[text[i]] {
+			return false
+		}
+	}
+	return true
 }
 
 func defuse(cell string) string {
