@@ -1,11 +1,10 @@
 package front
 
 import (
-	"fmt"
-	"strings"
 	"sync"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/phrase"
 	"github.com/rootfence/rootfence/internal/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -71,15 +70,4 @@ func checkAnswers(group *topology.Group, got, want int) error {
 	return nil
 }
 
-// someOf spells out the start of a list, for a message.
-func someOf[T any](items []T, spell func(T) string) string {
-	const shown = 5
-	var parts []string
-	for _, item := range items[:min(len(items), shown)] {
-		parts = append(parts, spell(item))
-	}
-	if len(items) > shown {
-		parts = append(parts, fmt.Sprintf("and %d more", len(items)-shown))
-	}
-	return strings.Join(parts, ", ")
-}
+func someOf[T any](items []T, spell func(T) string) string { return phrase.SomeOf(items, spell) }

@@ -14,13 +14,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/phrase"
 )
 
 const (
@@ -54,17 +54,7 @@ func IsPending(r *apiv1.Revocation) bool { return !IsLive(r) && !IsFinal(r) }
 func Name(r *apiv1.Revocation) string { return fmt.Sprintf("%s/%d", r.Root, r.Epoch) }
 
 // Some names the first few, for a message.
-func (e Epochs) Some() string {
-	const shown = 5
-	var names []string
-	for _, r := range e[:min(len(e), shown)] {
-		names = append(names, Name(r))
-	}
-	if len(e) > shown {
-		names = append(names, fmt.Sprintf("and %d more", len(e)-shown))
-	}
-	return strings.Join(names, ", ")
-}
+func (e Epochs) Some() string { return phrase.SomeOf(e, Name) }
 
 // CheckCut refuses a set in which some epoch has no certificate.
 func (e Epochs) CheckCut() error {

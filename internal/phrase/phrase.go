@@ -1,0 +1,20 @@
+// Package phrase words the parts that messages have in common.
+package phrase
+
+import (
+	"fmt"
+	"strings"
+)
+
+// SomeOf spells out the start of a list, and counts the rest.
+func SomeOf[T any](items []T, spell func(T) string) string {
+	const shown = 5
+	var parts []string
+	for _, item := range items[:min(len(items), shown)] {
+		parts = append(parts, spell(item))
+	}
+	if len(items) > shown {
+		parts = append(parts, fmt.Sprintf("and %d more", len(items)-shown))
+	}
+	return strings.Join(parts, ", ")
+}
