@@ -56,7 +56,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	proxies.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))
 	flags.IntVar(&spec.Partitions, "partitions", 0, "partitions of each service (default 1)")
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
 }

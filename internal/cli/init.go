@@ -40,7 +40,7 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the `DIR` to write to")
-	cobra.CheckErr(command.MarkFlagRequired("out"))
+	requireFlags(command, "out")
 	cobra.CheckErr(command.MarkFlagDirname("out"))
 	return command
 }

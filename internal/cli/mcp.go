@@ -61,7 +61,7 @@ On SIGINT or SIGTERM it waits for the calls under way, so that their permits set
 	flags.StringVar(&f.certificateFile, "tls-certificate", "", "a PEM `FILE` with the certificate that agents are served with")
 	flags.StringVar(&f.keyFile, "tls-key", "", "a PEM `FILE` with its key")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
-	cobra.CheckErr(command.MarkFlagRequired("service"))
+	requireFlags(command, "service")
 	return command
 }
 

@@ -71,7 +71,7 @@ give it replicas with "rootfence node replace" or "rootfence node move".`,
 	command.Flags().StringVar(&site.Host, "host", "", "the name or address of its machine (default: that of --like)")
 	command.Flags().StringVar(&site.Zone, "zone", "", "the zone of a new machine (default: the machine alone)")
 	command.Flags().IntVar(&site.Port, "port", 0, "the first of its consecutive ports (default: the host's next)")
-	cobra.CheckErr(command.MarkFlagRequired("like"))
+	requireFlags(command, "like")
 	return command
 }
 
@@ -135,6 +135,6 @@ It holds for this start only, and goes into the audit log.`,
 		},
 	}
 	command.Flags().StringVar(&note, "note", "", "how you know that the disk is current, for the audit log")
-	cobra.CheckErr(command.MarkFlagRequired("note"))
+	requireFlags(command, "note")
 	return command
 }

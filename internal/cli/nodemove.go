@@ -38,7 +38,7 @@ If you interrupt the wait the move goes on, and the same command waits again.`,
 	}
 	command.Flags().StringVar(&request.From, "from", "", "the node that holds the replica")
 	command.Flags().StringVar(&request.To, "to", "", "the node that takes it")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("from"), command.MarkFlagRequired("to")))
+	requireFlags(command, "from", "to")
 	return command
 }
 

@@ -45,7 +45,7 @@ first, and one that has lost its disk catches up from its peers.`,
 
 func addConfigFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "config", "", "the node's node.json `FILE`")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
+	requireFlags(command, "config")
 	cobra.CheckErr(command.MarkFlagFilename("config", "json"))
 }
 
