@@ -95,7 +95,7 @@ func (a *authorityServer) abandon(ctx context.Context, partition *topology.Group
 	op := opOn(permit, sink.Settle)
 	op.Outcome, op.Holder, op.ExternalRef = ident.Abandoned, codec.BytesOf(actor), codec.BytesOf(note)
 	err = persist(ctx, &question{to: partition, writes: true}, func(time.Duration) error {
-		answer, err := a.send(partition, &op)
+		answer, err := a.send(partition, &op, false)
 		receipt = answer.Receipt
 		return err
 	})

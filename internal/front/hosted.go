@@ -144,7 +144,7 @@ func (h *hosted) do(call *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 		return nil, err
 	}
 	if op.Kind != sink.Commit || !partition.External {
-		return h.front.send(partition, &op)
+		return h.front.send(partition, &op, h.verified)
 	}
 	if err := h.external.places.Enter(op.Carrier); err != nil {
 		return nil, err

@@ -16,21 +16,26 @@ type lane struct {
 	mu       sync.Mutex
 	boarding *sharedFlight
 	lastSize int
+	// passengers are the embedded effects that are about to board, and answered
+	// those that have landed with their receipts and are about to post them.
+	passengers, answered muster
 }
 
 type sharedFlight struct {
 	flight
 	answers []*apiv1.SinkAnswer
-	done    chan struct{}
+	// embedded says that its passengers go on to their next step at once.
+	embedded bool
+	done     chan struct{}
 }
 
 // send carries out one checked operation. It returns within about flightTimeout, with an answer that is never nil.
-func (f *Front) send(partition *topology.Group, op *sink.Op) (*apiv1.SinkAnswer, error) {
-	l := f.laneTo(laneOf(partition, op.Kind))
+func (f *Front) send(partition *topology.Group, op *sink.Op, embedded bool) (*apiv1.SinkAnswer, error) {
+	l := f.laneTo(laneKey{partition.ID, op.Kind})
 	l.mu.Lock()
 	shared := l.boarding
 	if shared == nil {
-		shared = &sharedFlight{flight: f.newFlight(partition, l.lastSize+1), done: make(chan struct{})}
+		shared = &sharedFlight{flight: f.newFlight(partition, l.lastSize+1), embedded: embedded, done: make(chan struct{})}
 		shared.whole, l.boarding = true, shared
 	}
 	seat := len(shared.ops)
@@ -38,7 +43,7 @@ func (f *Front) send(partition *topology.Group, op *sink.Op) (*apiv1.SinkAnswer,
 		l.boarding = nil
 	}
 	l.mu.Unlock()
-	if seat == 0 {
+	if l.passengers.arrive(1); seat == 0 {
 		l.fly(shared)
 	}
 	<-shared.done
@@ -46,14 +51,11 @@ func (f *Front) send(partition *topology.Group, op *sink.Op) (*apiv1.SinkAnswer,
 	return answer, reason.FromProto(answer.Error)
 }
 
-// laneKey gives checks a lane of their own. They need no entry, and on a shared flight would wait for the others'.
+// laneKey gives each kind of operation a lane of its own. Checks need no entry, and
+// would wait for the others'. And no admission should wait for a settlement's stragglers.
 type laneKey struct {
 	partition topology.GroupID
-	checks    bool
-}
-
-func laneOf(partition *topology.Group, kind sink.OpKind) laneKey {
-	return laneKey{partition.ID, kind == sink.Check}
+	kind      sink.OpKind
 }
 
 func (f *Front) laneTo(key laneKey) *lane {
@@ -67,7 +69,9 @@ func (f *Front) laneTo(key laneKey) *lane {
 // fly waits only for the goroutines that are ready to board. The partition's
 // leader paces its entries, and a second timer here would add to that wait.
 func (l *lane) fly(shared *sharedFlight) {
-	runtime.Gosched()
+	if !l.passengers.wait() {
+		runtime.Gosched()
+	}
 	l.mu.Lock()
 	if l.boarding == shared {
 		l.boarding = nil
@@ -78,5 +82,24 @@ func (l *lane) fly(shared *sharedFlight) {
 	shared.launch(func() { close(landed) })
 	<-landed
 	shared.answers = shared.unpack(make([]*apiv1.SinkAnswer, 0, len(shared.ops)))
+	if shared.embedded {
+		l.announce(shared)
+	}
 	close(shared.done)
+}
+
+// announce tells the next step of a guard how many of a flight's passengers to expect.
+func (l *lane) announce(landed *sharedFlight) {
+	going := 0
+	for _, answer := range landed.answers {
+		going += count(answer.Permit != "" || answer.Proceed || answer.Receipt != nil && landed.ops[0].kind == sink.Settle)
+	}
+	switch landed.ops[0].kind {
+	case sink.Admit:
+		landed.front.laneTo(laneKey{landed.partition.ID, sink.Check}).passengers.expect(going)
+	case sink.Check:
+		landed.front.laneTo(laneKey{landed.partition.ID, sink.Settle}).passengers.expect(going)
+	case sink.Settle:
+		l.answered.expect(going)
+	}
 }

@@ -41,6 +41,8 @@ type intake struct {
 	routes  *topology.Map
 	out     *sinkOutbox
 	filling []*flight
+	// acts are the external effects. They start together, so that they share their flights.
+	acts []func()
 }
 
 func (t *intake) takeAll(calls []*apiv1.SinkCall) {
@@ -52,6 +54,9 @@ func (t *intake) takeAll(calls []*apiv1.SinkCall) {
 	}
 	for _, f := range t.filling {
 		t.launch(f)
+	}
+	for _, act := range t.acts {
+		act()
 	}
 	t.out.give(refused)
 }
@@ -68,9 +73,12 @@ func (t *intake) take(call *apiv1.SinkCall, left int) error {
 		return err
 	}
 	if op.Kind == sink.Commit && partition.External {
-		return t.act(h.external, op.Carrier, call)
+		return t.act(h.external, partition.ID, op.Carrier, call)
 	}
-	at := slices.IndexFunc(t.filling, func(f *flight) bool { return laneOf(f.partition, f.ops[0].kind) == laneOf(partition, op.Kind) })
+	at := slices.IndexFunc(t.filling, func(f *flight) bool {
+		// Checks need no entry, and on a shared flight would wait for the others'.
+		return f.partition == partition && (f.ops[0].kind == sink.Check) == (op.Kind == sink.Check)
+	})
 	if at < 0 {
 		// Clients route by leader, so the first partition of a batch is often its only one.
 		expected := min(left/(1+len(t.filling))+1, opsPerFlight)
@@ -91,14 +99,16 @@ func (t *intake) launch(f *flight) {
 }
 
 // act gives an external effect a goroutine, since its upstream may block.
-func (t *intake) act(e *external, carrier ident.Carrier, call *apiv1.SinkCall) error {
+func (t *intake) act(e *external, via topology.GroupID, carrier ident.Carrier, call *apiv1.SinkCall) error {
 	if err := e.places.Enter(carrier); err != nil {
 		return err
 	}
-	out, weight, via := t.out, weigh(1, len(call.Commit.Payload)), t.routes.Partition(e.service.name, carrier.Home()).ID
+	out, weight := t.out, weigh(1, len(call.Commit.Payload))
+	t.front.laneTo(laneKey{via, sink.Admit}).passengers.expect(1)
+	burst := &t.front.laneTo(laneKey{via, sink.Settle}).answered
 	out.owe(weight)
 	id, effect := call.Id, effectOf(call.Commit)
-	e.start(func() {
+	job := func() {
 		answer, err := e.commit(carrier, effect)
 		if err != nil {
 			answer = &apiv1.SinkAnswer{Error: rpc.Detail(err)}
@@ -106,9 +116,11 @@ func (t *intake) act(e *external, carrier ident.Carrier, call *apiv1.SinkCall) e
 			r.Carrier, r.Service, r.Key, r.PayloadDigest = "", "", "", nil
 		}
 		answer.Id = id
-		out.post(parcel[*apiv1.SinkAnswer]{weight: weight, via: via, single: true, unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
+		out.post(parcel[*apiv1.SinkAnswer]{weight: weight, via: via, burst: burst, unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
 			return append(all, answer)
 		}})
-	})
+		burst.arrive(1)
+	}
+	t.acts = append(t.acts, func() { e.start(job) })
 	return nil
 }

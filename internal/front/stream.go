@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 
 	"github.com/rootfence/rootfence/internal/limits"
@@ -26,8 +25,8 @@ type parcel[Answer any] struct {
 	weight int
 	// via is the group that was asked, or 0.
 	via topology.GroupID
-	// single marks one effect's answer. Those come in bursts, each from its own goroutine.
-	single bool
+	// burst, if set, has the other effects whose answers are about to be posted.
+	burst *muster
 	// unpack appends the answers. It runs on the stream's writer, and not on a group's goroutine.
 	unpack func(answers []Answer) []Answer
 }
@@ -117,10 +116,10 @@ func (o *outbox[Answer]) collect(sent []parcel[Answer]) ([]parcel[Answer], error
 		}
 		o.toWrite.Wait()
 	}
-	if o.ready[0].single {
+	if burst := o.ready[0].burst; burst != nil {
 		// A woken writer runs before the rest of the burst, and would send a message for each.
 		o.mu.Unlock()
-		runtime.Gosched()
+		burst.wait()
 		o.mu.Lock()
 	}
 	ready := o.ready
