@@ -18,6 +18,10 @@ const (
 	leavesPerDelivery = 32
 	// A revoke need not wait for a call that only carries grants, nor for one other revoke's.
 	maxAsking = 2
+	// For stormMemory after a revoke, grants wait up to rideWait to travel with the next fence.
+	// A call of their own costs as much as a fence's, and delays no carrier by waiting.
+	stormMemory = 500 * time.Millisecond
+	rideWait    = 40 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
@@ -35,6 +39,8 @@ type link struct {
 	// calls counts those under way, and asking those of them that want leaves.
 	calls, asking int
 	retryAt       replica.Instant
+	// Items that no revoke waits for are held until ridesUntil, which each call before stormUntil moves.
+	ridesUntil, stormUntil replica.Instant
 }
 
 type watcher struct {
@@ -87,7 +93,10 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 		case l.calls > 0 && (len(l.wanted) == 0 || l.asking >= maxAsking):
 		case now < l.retryAt:
 			wake = min(wake, l.retryAt)
-		case len(l.wanted) > 0 || l.applied < r.feedLength(l.partition):
+		case len(l.wanted) == 0 && l.applied >= r.feedLength(l.partition):
+		case len(l.wanted) == 0 && now < l.ridesUntil:
+			wake = min(wake, l.ridesUntil)
+		default:
 			r.call(l, now)
 		}
 		if len(l.open) > 0 {
@@ -115,6 +124,10 @@ func (r *role) call(l *link, now replica.Instant) {
 	if len(asked) == 0 && len(items) == 0 {
 		return
 	}
+	if len(asked) > 0 {
+		l.stormUntil = now + stormMemory
+	}
+	l.ridesUntil = min(now+rideWait, l.stormUntil)
 	asking := min(len(asked), 1)
 	l.calls, l.asking = l.calls+1, l.asking+asking
 	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/pb"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -45,36 +46,48 @@ func (b *rebind) finish() {
 func (r *role) takeRebind(request *pb.Rebind, reply replica.Reply) {
 	shard := r.leader.Map().Shard(ident.Root(request.To).Slot())
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
-	r.leader.Read(func() {
-		adopt := &pb.Adopt{Root: request.To}
-		for i, key := range request.Carriers {
-			var adoption *pb.Adoption
-			if adoption, b.errs[i] = r.adoption(ident.CarrierFromKey(key), ident.Root(request.To)); adoption != nil {
-				adopt.Carriers = append(adopt.Carriers, adoption)
+	// Every refusal rests on a fact that never changes, except that a carrier is unknown: a newer leader may have it.
+	if all(request.Carriers, func(key []byte) bool { return r.knows(ident.CarrierFromKey(key)) }) {
+		r.askAdoption(b)
+	} else {
+		r.leader.Read(func() { r.askAdoption(b) })
+	}
+}
+
+func (r *role) knows(carrier ident.Carrier) bool {
+	birth := r.root(carrier.Birth)
+	return birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= r.manifests.get(carrier.Birth, birth).len()
+}
+
+func (r *role) askAdoption(b *rebind) {
+	adopt := &pb.Adopt{Root: b.To}
+	for i, key := range b.Carriers {
+		var adoption *pb.Adoption
+		if adoption, b.errs[i] = r.adoption(ident.CarrierFromKey(key), ident.Root(b.To)); adoption != nil {
+			adopt.Carriers = append(adopt.Carriers, adoption)
+		}
+	}
+	if len(adopt.Carriers) == 0 {
+		b.finish()
+		return
+	}
+	r.leader.Call(topology.GroupID(b.shard), adopt, replica.CallOptions{Timeout: callTimeout}, func(adopted proto.Message, err error) {
+		for n, i := range b.remaining() {
+			if b.errs[i] = err; err == nil {
+				b.errs[i] = reason.FromProto(adopted.(*pb.CarrierResults).Errors[n])
 			}
 		}
-		if len(adopt.Carriers) == 0 {
-			b.finish()
-			return
-		}
-		r.leader.Call(shard.ID, adopt, replica.CallOptions{Timeout: callTimeout}, func(adopted proto.Message, err error) {
-			for n, i := range b.remaining() {
-				if b.errs[i] = err; err == nil {
-					b.errs[i] = reason.FromProto(adopted.(*pb.CarrierResults).Errors[n])
-				}
-			}
-			r.proposeHold(b)
-		})
+		r.proposeHold(b)
 	})
 }
 
 // adoption describes a carrier to the root that is to adopt it. It refuses one
 // that step 2 is sure to refuse, which would only clutter that root's manifest.
 func (r *role) adoption(carrier ident.Carrier, to ident.Root) (*pb.Adoption, error) {
-	birth := r.root(carrier.Birth)
-	if birth == nil || carrier.Ordinal == 0 || int(carrier.Ordinal) > r.manifests.get(carrier.Birth, birth).len() {
+	if !r.knows(carrier) {
 		return nil, reason.NotFound.Errorf("there is no carrier %s; send an id that Spawn returned", carrier)
 	}
+	birth := r.root(carrier.Birth)
 	if err := mayHold(carrier, birth, to); err != nil {
 		return nil, err
 	}
