@@ -172,9 +172,7 @@ func (j *judge) judgeRoots(ctx context.Context) error {
 func (j *judge) holders(id record.CarrierID, visit func(root record.RootID, surely bool)) {
 	visit(j.Carriers.At(id).Root, true)
 	for _, rebind := range j.rebinds[id] {
-		// REVOKED may answer the retry of a rebind that succeeded before its new root was revoked.
-		overtaken := rebind.Answer == record.Revoked && j.RevokeSent(rebind.To) <= rebind.Done
-		if rebind.Answer == record.Confirmed || rebind.Answer == record.Uncertain || overtaken {
+		if rebind.Answer == record.Confirmed || rebind.Answer == record.Uncertain {
 			visit(rebind.To, rebind.Answer == record.Confirmed)
 		}
 	}
