@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -21,7 +22,8 @@ type manifests struct {
 	open   map[ident.Root]*manifest
 	final  map[ident.Root]*manifest
 	// grown has roots with entries that no checkpoint has, and retired those that turned final since the last.
-	grown, retired []ident.Root
+	grown   []piece
+	retired []ident.Root
 }
 
 func newManifests(state store.Reader, prefix byte) *manifests {
@@ -67,7 +69,7 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 
 func (ms *manifests) add(root ident.Root, f *manifest, e entry) uint32 {
 	if f.frozen == len(f.data) {
-		ms.grown = append(ms.grown, root)
+		ms.grown = append(ms.grown, piece{root: root, of: f, offset: f.frozen})
 	}
 	return f.add(root, e)
 }
@@ -76,26 +78,33 @@ func (ms *manifests) add(root ident.Root, f *manifest, e entry) uint32 {
 func (ms *manifests) retire(root ident.Root) { ms.retired = append(ms.retired, root) }
 
 type manifestCheckpoint struct {
-	of           *manifests
-	keys, pieces [][]byte
-	retired      []ident.Root
+	of      *manifests
+	pieces  []piece
+	retired []ident.Root
+}
+
+// piece is what a manifest has gained, from an offset on.
+type piece struct {
+	root   ident.Root
+	of     *manifest
+	offset int
+	data   []byte
 }
 
 func (ms *manifests) checkpoint() store.Checkpoint {
-	c := &manifestCheckpoint{of: ms, retired: ms.retired}
-	slices.Sort(ms.grown)
-	for _, root := range ms.grown {
-		f := ms.open[root]
-		c.keys, c.pieces = append(c.keys, ms.key(root, uint32(f.frozen))), append(c.pieces, f.data[f.frozen:])
-		f.frozen = len(f.data)
+	c := &manifestCheckpoint{of: ms, pieces: ms.grown, retired: ms.retired}
+	for i := range c.pieces {
+		p := &c.pieces[i]
+		p.data, p.of.frozen = p.of.data[p.offset:], len(p.of.data)
 	}
 	ms.grown, ms.retired = nil, nil
 	return c
 }
 
 func (c *manifestCheckpoint) Write(w store.Writer) {
-	for i, key := range c.keys {
-		w.Set(key, c.pieces[i])
+	slices.SortFunc(c.pieces, func(a, b piece) int { return cmp.Compare(a.root, b.root) })
+	for _, p := range c.pieces {
+		w.Set(c.of.key(p.root, uint32(p.offset)), p.data)
 	}
 }
 

@@ -35,6 +35,10 @@ type Reader struct {
 
 // Uvarint reads a number.
 func (r *Reader) Uvarint() uint64 {
+	if rest := r.Rest; len(rest) > 0 && rest[0] < 0x80 {
+		r.Rest = rest[1:]
+		return uint64(rest[0])
+	}
 	value, n := binary.Uvarint(r.Rest)
 	if n <= 0 {
 		r.Rest, r.Failed = nil, true
@@ -64,4 +68,11 @@ func (r *Reader) Fixed(n uint64) []byte {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte { return r.Fixed(r.Uvarint()) }
+func (r *Reader) Bytes() []byte {
+	if rest := r.Rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		r.Rest = rest[end:]
+		return rest[1:end:end]
+	}
+	return r.Fixed(r.Uvarint())
+}

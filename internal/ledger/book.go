@@ -38,7 +38,7 @@ type Book struct {
 func (b *Book) Find(carrier ident.Carrier, key []byte, visit func(*Row) bool) {
 	b.load()
 	l := b.ledger
-	q := query{carrier: carrier, key: key, fingerprint: l.hasher.sum(carrier, key), visit: visit}
+	q := query{carrier: carrier, key: key, fingerprint: l.fingerprint(carrier, key), visit: visit}
 	if !l.active.find(b, &q) || !l.frozen.find(b, &q) || !b.findInTail(&q) {
 		return
 	}
@@ -104,21 +104,24 @@ func (b *Book) Append(row *Row) {
 	l.rows++
 	b.rows++
 	row.Sequence = l.rows
-	f := l.hasher.sum(row.Carrier, row.Key)
+	f := l.fingerprint(row.Carrier, row.Key)
 	pending := l.active.add(b, f, row)
 	tail := &b.tail
 	if b.sealedBy(l.frozen, &l.tuning) {
 		tail = &b.nextTail
 	}
-	if uint64(tail.rows) < l.tuning.sealRows {
-		tail.add(f)
+	grown := uint64(tail.rows) < l.tuning.sealRows && tail.add(f)
+	if pending == l.tuning.hotRows {
+		l.active.hot = append(l.active.hot, b)
 	}
 	if b.running != nil {
 		b.running.add(row)
 	} else if pending >= l.tuning.hotRows {
 		b.running = l.tally(b)
 	}
-	l.cache.reweigh(b)
+	if grown || b.running != nil {
+		l.cache.reweigh(b)
+	}
 }
 
 // Tallies returns the carriers that have an accepted row, ascending by carrier

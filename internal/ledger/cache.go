@@ -120,7 +120,7 @@ func (c *cache) chargeFilters(b *Book, bytes int64) {
 func (c *cache) reweigh(b *Book) {
 	weight := bookBytes + int64(len(b.root)+4*(len(b.tail.slots)+len(b.nextTail.slots))) + b.runsWeight
 	if b.running != nil {
-		weight += int64(cap(b.running.tallies)) * tallyBytes
+		weight += int64(cap(b.running.tallies))*tallyBytes + 4*int64(cap(b.running.native))
 	}
 	c.charge(weight - b.weight)
 	b.weight = weight

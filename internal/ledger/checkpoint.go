@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/rootfence/rootfence/internal/store"
 )
 
@@ -12,11 +14,13 @@ type checkpoint struct {
 	// before is the meta record that is in the store, and rows the last sequence to add to it.
 	before meta
 	rows   uint64
+	// tallies are the running ones of the hottest books, as they stood, which spares hashing their rows again.
+	tallies map[*Book][]Tally
 
 	// Write leaves these for Done.
 	after meta
 	seals []seal
-	spare slots[place]
+	spare *splitSlots
 }
 
 // seal is a book's new head, with the filters of the pages just written.
@@ -32,14 +36,21 @@ type pageFilter struct {
 }
 
 // Checkpoint freezes the rows appended since the last one, which must be done.
-// It takes constant time: the work is all in Write.
+// It copies at most one tally for every rowsPerCopy rows: the work is in Write.
 func (l *Ledger) Checkpoint() store.Checkpoint {
 	if l.frozen != nil {
 		panic("ledger: a checkpoint began before the last was done")
 	}
-	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), slots[place]{}
+	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), nil
+	const rowsPerCopy = 8
+	tallies := map[*Book][]Tally{}
+	for _, b := range l.frozen.hot {
+		if rowsPerCopy*uint64(len(b.running.tallies)) <= l.frozen.spanOf(b).rows {
+			tallies[b] = slices.Clone(b.running.tallies)
+		}
+	}
 	return &checkpoint{
-		ledger: l, tuning: l.tuning, before: l.meta, rows: l.rows,
+		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
 		history: history{state: l.state, stored: l.stored, frozen: l.frozen},
 	}
 }
@@ -62,8 +73,10 @@ func (c *checkpoint) Write(w store.Writer) {
 		writer.write(b)
 	}
 	w.Set(metaKey, appendMeta(nil, &c.after))
-	c.spare = newSlots[place](int(c.rows - c.before.rows))
-	clear(c.spare.table) // New pages fault at their first write, which is better taken here.
+	c.spare = newSplitSlots(int(c.rows - c.before.rows))
+	for _, part := range c.spare {
+		clear(part.table) // New pages fault at their first write, which is better taken here.
+	}
 }
 
 // Done implements store.Checkpoint.
@@ -112,13 +125,11 @@ type bookWriter struct {
 }
 
 func (w *bookWriter) write(b *Book) {
-	s := w.history.frozen.spanOf(b)
-	last := w.writeChunks(b)
-	h := &b.head
+	s, h := w.history.frozen.spanOf(b), &b.head
 	if b.sealedBy(w.history.frozen, &w.tuning) {
-		w.seals = append(w.seals, w.seal(b, mark{rows: s.end, sequence: last}))
+		w.seals = append(w.seals, w.seal(b))
 		h = &w.seals[len(w.seals)-1].head
-	} else if s.end > s.rows {
+	} else if w.writeChunks(b, nil); s.end > s.rows {
 		return
 	}
 	// Even a root with no runs gets a head, so that one filtered read shows a root to be new.
@@ -126,8 +137,8 @@ func (w *bookWriter) write(b *Book) {
 	w.out.Set(rootKey(headPrefix, b.root), w.value)
 }
 
-// writeChunks returns the last sequence.
-func (w *bookWriter) writeChunks(b *Book) uint64 {
+// writeChunks shows each row to visit, unless that is nil, and returns the last sequence.
+func (w *bookWriter) writeChunks(b *Book, visit func(*Row) bool) uint64 {
 	const prefetchRows = 32
 	g, row := w.history.frozen, &w.row
 	var previous origin
@@ -137,7 +148,9 @@ func (w *bookWriter) writeChunks(b *Book) uint64 {
 			w.noise += g.prefetch(w.places[w.written:min(w.written+prefetchRows, len(w.places))])
 		}
 		g.read(w.places[w.written], b, row)
-		w.written++
+		if w.written++; visit != nil {
+			visit(row)
+		}
 		w.value, previous = appendRow(w.value, b.root, row, previous), originOf(row)
 		if left == 1 || len(w.value) >= w.tuning.chunkBytes {
 			w.key = appendChunkKey(w.key[:0], b.root, row.Sequence)
@@ -148,23 +161,31 @@ func (w *bookWriter) writeChunks(b *Book) uint64 {
 	return row.Sequence
 }
 
-// seal indexes the tail, which ends at end. It folds the tallies too, unless
+// seal writes the chunks and indexes the tail. It folds the tallies too, unless
 // rewriting them would cost more than the rows that it would spare a reader.
-func (w *bookWriter) seal(b *Book, end mark) seal {
-	s := seal{book: b, head: b.head}
+func (w *bookWriter) seal(b *Book) seal {
+	s, end := seal{book: b, head: b.head}, mark{rows: w.history.frozen.spanOf(b).end}
 	after := s.head.sealed.sequence
 	var tallies *tallySet
-	if end.rows-s.head.folded.rows >= s.head.tallies {
+	known, running := w.tallies[b]
+	if running {
+		tallies = newTallySet(b.root, known)
+	} else if end.rows-s.head.folded.rows >= s.head.tallies {
 		tallies, after = w.history.storedTallies(b.root)
 		mustHold(after == s.head.folded.sequence, "a root's tallies and its head disagree")
 	}
 	w.fresh = w.fresh[:0]
-	w.history.scan(b, after, func(row *Row) bool {
+	visit := func(row *Row) bool {
 		if row.Sequence > s.head.sealed.sequence {
 			w.fresh = append(w.fresh, entry{w.hasher.sum(row.Carrier, row.Key), row.Sequence})
 		}
-		return tallies == nil || tallies.add(row)
-	})
+		return tallies == nil || running || tallies.add(row)
+	}
+	// A busy root was sealed by the last checkpoint too, and has no stored row to read back.
+	if stored := end.rows - w.history.frozen.spanOf(b).rows; stored > s.head.sealed.rows || after < s.head.sealed.sequence {
+		w.history.scanStored(b.root, after, visit)
+	}
+	end.sequence = w.writeChunks(b, visit)
 	mustHold(uint64(len(w.fresh)) == end.rows-s.head.sealed.rows, "rows are missing from a root's tail")
 	if tallies != nil {
 		w.value = appendTallies(w.value[:0], b.root, tallies.sorted(), end.sequence)

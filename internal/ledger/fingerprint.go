@@ -25,8 +25,21 @@ func newHasher(key [16]byte, mask uint64) hasher {
 }
 
 func (h *hasher) sum(carrier ident.Carrier, key []byte) fingerprint {
-	h.input = append(carrier.AppendKey(h.input[:0]), key...)
-	return fingerprint(siphash.Hash(h.k0, h.k1, h.input) & h.mask)
+	return h.hash(h.spell(carrier, key))
+}
+
+// spell returns the input of the hash, which is valid until the next call.
+func (h *hasher) spell(carrier ident.Carrier, key []byte) []byte {
+	h.input = appendInput(h.input[:0], carrier, key)
+	return h.input
+}
+
+func appendInput(b []byte, carrier ident.Carrier, key []byte) []byte {
+	return append(carrier.AppendKey(b), key...)
+}
+
+func (h *hasher) hash(input []byte) fingerprint {
+	return fingerprint(siphash.Hash(h.k0, h.k1, input) & h.mask)
 }
 
 // filter is a blocked Bloom filter of one page: a lookup reads one cache line,

@@ -53,9 +53,10 @@ type Ledger struct {
 	meta  meta
 	cache cache
 	// spare is an empty table for the next generation, made off this goroutine.
-	spare slots[place]
+	spare *splitSlots
 	// page is the buffer of lookups.
-	page []entry
+	page   []entry
+	warmed warmed
 	// noise keeps prefetching reads from being compiled away.
 	noise uint64
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/rootfence/rootfence/internal/codec"
 )
@@ -13,9 +14,11 @@ type generation struct {
 	number uint64
 	blocks [][]byte
 	// newest leads to the last row with each fingerprint, under any root.
-	newest slots[place]
+	newest *splitSlots
 	// books are those with a row here.
 	books []*Book
+	// hot are those of them with at least tuning.hotRows.
+	hot []*Book
 }
 
 // place is a block's number, from 1, and an offset in it. Zero is nowhere.
@@ -26,11 +29,11 @@ func placeOf(block, offset int) place { return place(block+1)<<32 | place(offset
 // A record is a header, with numbers at these offsets, and then the row. A twin
 // has the same fingerprint. The book is a position in the generation's list.
 const (
-	nextInBookAt   = 0
-	previousTwinAt = 8
-	bookAt         = 16
-	lengthAt       = 20
-	recordHeader   = 24
+	previousInBookAt = 0
+	previousTwinAt   = 8
+	bookAt           = 16
+	lengthAt         = 20
+	recordHeader     = 24
 )
 
 const (
@@ -41,17 +44,17 @@ const (
 
 // span is one book's rows in one generation.
 type span struct {
-	generation  uint64
-	first, last place
-	rows        uint64
-	book        uint32
+	generation uint64
+	last       place
+	rows       uint64
+	book       uint32
 	// end is the number of rows that the root had after the last of these.
 	end uint64
 }
 
-func newGeneration(number uint64, table slots[place]) *generation {
-	if table.table == nil {
-		table = newSlots[place](0)
+func newGeneration(number uint64, table *splitSlots) *generation {
+	if table == nil {
+		table = newSplitSlots(0)
 	}
 	return &generation{number: number, newest: table}
 }
@@ -73,17 +76,17 @@ func (g *generation) add(b *Book, f fingerprint, row *Row) uint64 {
 	at := placeOf(len(g.blocks)-1, start)
 	s := &b.spans[g.number%2]
 	if s.generation != g.number {
-		*s = span{generation: g.number, first: at, book: uint32(len(g.books))}
+		*s = span{generation: g.number, book: uint32(len(g.books))}
 		g.books = append(g.books, b)
-	} else {
-		binary.LittleEndian.PutUint64(g.record(s.last)[nextInBookAt:], uint64(at))
 	}
+	previous := s.last
 	s.last, s.end = at, b.rows
 	s.rows++
 
 	*block = appendRow((*block)[:start+recordHeader], b.root, row, origin{})
 	record := (*block)[start:]
-	binary.LittleEndian.PutUint64(record[previousTwinAt:], uint64(g.newest.swap(uint64(f), at)))
+	binary.LittleEndian.PutUint64(record[previousInBookAt:], uint64(previous))
+	binary.LittleEndian.PutUint64(record[previousTwinAt:], uint64(g.newest.of(f).swap(uint64(f), at)))
 	binary.LittleEndian.PutUint32(record[bookAt:], s.book)
 	binary.LittleEndian.PutUint32(record[lengthAt:], uint32(len(record)))
 	return s.rows
@@ -117,7 +120,7 @@ func (g *generation) find(b *Book, q *query) bool {
 	if s.rows == 0 {
 		return true
 	}
-	for at := g.newest.get(uint64(q.fingerprint)); at != 0; at = g.link(at, previousTwinAt) {
+	for at := g.newest.of(q.fingerprint).get(uint64(q.fingerprint)); at != 0; at = g.link(at, previousTwinAt) {
 		if binary.LittleEndian.Uint32(g.record(at)[bookAt:]) == s.book {
 			row := new(Row)
 			if g.read(at, b, row); !q.offer(row) {
@@ -129,11 +132,16 @@ func (g *generation) find(b *Book, q *query) bool {
 }
 
 func (g *generation) scan(b *Book, after uint64, visit func(*Row) bool) bool {
-	at := g.spanOf(b).first
-	if at == 0 {
+	s := g.spanOf(b)
+	if s.rows == 0 {
 		return true
 	}
-	for row := new(Row); at != 0; at = g.link(at, nextInBookAt) {
+	places := make([]place, 0, s.rows)
+	for at := s.last; at != 0; at = g.link(at, previousInBookAt) {
+		places = append(places, at)
+	}
+	row := new(Row)
+	for _, at := range slices.Backward(places) {
 		if g.read(at, b, row); row.Sequence > after && !visit(row) {
 			return false
 		}

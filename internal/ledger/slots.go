@@ -64,3 +64,18 @@ func (s *slots[V]) remove(key uint64) {
 	s.table[gap] = slot[V]{}
 	s.used--
 }
+
+// splitSlots is slots for fingerprints, in many small tables. Growing one large
+// table would keep a partition from its work for tens of milliseconds.
+type splitSlots [256]slots[place]
+
+func newSplitSlots(expected int) *splitSlots {
+	s := new(splitSlots)
+	for i := range s {
+		s[i] = newSlots[place](expected / len(s))
+	}
+	return s
+}
+
+// of goes by the high bits, since a table goes by the low ones.
+func (s *splitSlots) of(f fingerprint) *slots[place] { return &s[byte(f>>(fingerprintBits-8))] }

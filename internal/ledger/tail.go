@@ -21,8 +21,10 @@ func (s *tailSet) position(mark uint32) *uint32 {
 
 func (s *tailSet) mayHave(f fingerprint) bool { return s.rows > 0 && *s.position(f.mark()) != 0 }
 
-func (s *tailSet) add(f fingerprint) {
-	if s.rows++; 4*int(s.rows) > 3*len(s.slots) {
+// add reports whether the table has grown.
+func (s *tailSet) add(f fingerprint) (grown bool) {
+	s.rows++
+	if grown = 4*int(s.rows) > 3*len(s.slots); grown {
 		full := s.slots
 		s.slots = make([]uint32, max(8, 2*len(full)))
 		for _, mark := range full {
@@ -32,4 +34,5 @@ func (s *tailSet) add(f fingerprint) {
 		}
 	}
 	*s.position(f.mark()) = f.mark()
+	return grown
 }

@@ -9,18 +9,21 @@ import (
 	"github.com/rootfence/rootfence/ident"
 )
 
+// maxNative bounds the table by ordinal, which a root with few tallies must pay for too.
+const maxNative = 1 << 14
+
 // tallySet adds rows up by carrier.
 type tallySet struct {
 	root    ident.Root
 	tallies []Tally
 	// Positions in tallies, from 1. Nearly every carrier is born under the root
 	// that it uses, and is found by its ordinal alone.
-	native  map[uint32]int32
-	adopted map[ident.Carrier]int32
+	native []int32
+	others map[ident.Carrier]int32
 }
 
 func newTallySet(root ident.Root, tallies []Tally) *tallySet {
-	s := &tallySet{root: root, tallies: tallies, native: make(map[uint32]int32, len(tallies))}
+	s := &tallySet{root: root, tallies: tallies}
 	for i := range tallies {
 		s.place(&tallies[i].Carrier, int32(i+1))
 	}
@@ -29,24 +32,27 @@ func newTallySet(root ident.Root, tallies []Tally) *tallySet {
 
 // place records a carrier's position, and cuts it loose from any buffer.
 func (s *tallySet) place(c *ident.Carrier, position int32) {
-	if c.Birth == s.root {
+	if s.isNative(*c) {
 		c.Birth = s.root
+		s.native = append(s.native, make([]int32, max(0, int(c.Ordinal)+1-len(s.native)))...)
 		s.native[c.Ordinal] = position
 		return
 	}
-	if s.adopted == nil {
-		s.adopted = map[ident.Carrier]int32{}
+	if s.others == nil {
+		s.others = map[ident.Carrier]int32{}
 	}
 	c.Birth = ident.Root(strings.Clone(string(c.Birth)))
-	s.adopted[*c] = position
+	s.others[*c] = position
 }
+
+func (s *tallySet) isNative(c ident.Carrier) bool { return c.Ordinal < maxNative && c.Birth == s.root }
 
 func (s *tallySet) of(c ident.Carrier) *Tally {
 	var position int32
-	if c.Birth == s.root {
+	if !s.isNative(c) {
+		position = s.others[c]
+	} else if int(c.Ordinal) < len(s.native) {
 		position = s.native[c.Ordinal]
-	} else {
-		position = s.adopted[c]
 	}
 	if position == 0 {
 		position = int32(len(s.tallies) + 1)
@@ -82,7 +88,7 @@ func (s *tallySet) sorted() []Tally {
 		order[i] = uint64(s.tallies[i].Carrier.Ordinal)<<32 | uint64(i)
 	}
 	slices.Sort(order)
-	if len(s.adopted) > 0 {
+	if len(s.others) > 0 {
 		slices.SortStableFunc(order, func(a, b uint64) int {
 			return cmp.Compare(s.tallies[uint32(a)].Carrier.Birth, s.tallies[uint32(b)].Carrier.Birth)
 		})

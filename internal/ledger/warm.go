@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -15,36 +16,88 @@ type Lookup struct {
 	Key     []byte
 }
 
+// warmed is the lookups of the last Warm, with their fingerprints.
+type warmed struct {
+	// inputs has what each was hashed from, up to its end.
+	inputs []byte
+	ends   [WarmBatch + 1]int
+	prints [WarmBatch]fingerprint
+	// at is the one that was last asked for.
+	at, count int
+}
+
+// fingerprint spares a lookup that was warmed a second and a third hash, if it comes about in its turn.
+func (l *Ledger) fingerprint(carrier ident.Carrier, key []byte) fingerprint {
+	w, input := &l.warmed, l.hasher.spell(carrier, key)
+	for i := w.at; i < min(w.at+3, w.count); i++ {
+		if bytes.Equal(input, w.inputs[w.ends[i]:w.ends[i+1]]) {
+			w.at = i
+			return w.prints[i]
+		}
+	}
+	return l.hasher.hash(input)
+}
+
+// WarmBooks brings into the processor's cache what Book will read for each lookup. It changes no answer.
+func (l *Ledger) WarmBooks(lookups []Lookup) {
+	var books [WarmBatch]*Book
+	l.locate(lookups, &books)
+	var noise uint64
+	for _, b := range books[:len(lookups)] {
+		if b != nil {
+			noise += uint64(b.root[0])
+		}
+	}
+	l.noise += noise
+}
+
+// locate finds the book that each lookup probably has, or nil.
+func (l *Ledger) locate(lookups []Lookup, books *[WarmBatch]*Book) {
+	var hashes [WarmBatch]uint64
+	for i := range lookups {
+		hashes[i] = l.cache.hash(lookups[i].Carrier.Birth)
+	}
+	var noise uint64
+	for i := range lookups {
+		noise += l.cache.byHash.home(hashes[i]).key
+	}
+	for i := range lookups {
+		books[i] = l.cache.byHash.get(hashes[i])
+	}
+	l.noise += noise
+}
+
 // Warm brings into the processor's cache what the lookups, and the Appends after
 // them, will read, and into memory the books that they lack. It changes no answer.
 //
 // One lookup is a chain of reads that each wait for memory. Taking the same link
 // of many chains at a time lets the waits overlap.
 func (l *Ledger) Warm(lookups []Lookup) {
-	var prints [WarmBatch]fingerprint
-	var hashes [WarmBatch]uint64
+	w := &l.warmed
+	w.inputs, w.at, w.count = w.inputs[:0], 0, len(lookups)
 	for i := range lookups {
-		prints[i], hashes[i] = l.hasher.sum(lookups[i].Carrier, lookups[i].Key), l.cache.hash(lookups[i].Carrier.Birth)
-	}
-	var noise uint64
-	for i := range lookups {
-		noise += l.cache.byHash.home(hashes[i]).key + l.active.newest.home(uint64(prints[i])).key
-		if l.frozen != nil {
-			noise += l.frozen.newest.home(uint64(prints[i])).key
-		}
+		w.inputs = appendInput(w.inputs, lookups[i].Carrier, lookups[i].Key)
+		w.ends[i+1], w.prints[i] = len(w.inputs), l.hasher.hash(w.inputs[w.ends[i]:])
 	}
 	var books [WarmBatch]*Book
+	l.locate(lookups, &books)
+	var noise uint64
+	var prints [WarmBatch]fingerprint
 	n := 0
 	for i := range lookups {
-		if books[n], prints[n] = l.cache.byHash.get(hashes[i]), prints[i]; books[n] != nil {
+		noise += l.active.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
+		if l.frozen != nil {
+			noise += l.frozen.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
+		}
+		if books[n], prints[n] = books[i], w.prints[i]; books[n] != nil {
 			n++
 		}
 	}
 	for _, b := range books[:n] {
-		noise += uint64(len(b.root)) + b.rows + b.head.tallies + b.spans[0].end + b.spans[1].rows + uint64(b.weight)
+		noise += uint64(len(b.root)) + b.rows + b.head.tallies + b.spans[0].end + b.spans[1].rows
 	}
 	for i, b := range books[:n] {
-		noise += b.warmOwn(l.active, prints[i])
+		noise += b.warmOwn(prints[i])
 	}
 	l.noise += noise + warmFilters(books[:n], prints[:n])
 	if n < len(lookups) || slices.ContainsFunc(books[:n], func(b *Book) bool { return !b.loaded }) {
@@ -69,17 +122,14 @@ func (l *Ledger) loadAll(lookups []Lookup) {
 	}
 }
 
-// warmOwn reads the root's name, its tail, its runs and the row that the next will be linked to.
-func (b *Book) warmOwn(active *generation, f fingerprint) (noise uint64) {
+// warmOwn reads the root's name, its tail and its runs.
+func (b *Book) warmOwn(f fingerprint) (noise uint64) {
 	noise = uint64(b.root[0])
 	if slots := b.tail.slots; len(slots) > 0 {
 		noise += uint64(slots[f.mark()&uint32(len(slots)-1)])
 	}
 	for i := range b.head.runs {
 		noise += b.head.runs[i].entries + uint64(len(b.head.runs[i].filters))
-	}
-	if last := active.spanOf(b).last; last != 0 {
-		noise += uint64(active.record(last)[0])
 	}
 	return noise
 }

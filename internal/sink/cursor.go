@@ -8,8 +8,8 @@ import (
 // cursor decodes operations a few ahead of their use, so that the ledger can
 // fetch what they need all at once.
 type cursor struct {
-	ledger *ledger.Ledger
-	in     codec.Reader
+	warm func([]ledger.Lookup)
+	in   codec.Reader
 
 	ops     [ledger.WarmBatch]Op
 	encoded [ledger.WarmBatch][]byte
@@ -17,7 +17,9 @@ type cursor struct {
 	at, end int
 }
 
-func (c *cursor) reset(data []byte) { c.in, c.at, c.end = codec.Reader{Rest: data}, 0, 0 }
+func (c *cursor) reset(data []byte, warm func([]ledger.Lookup)) {
+	c.in, c.warm, c.at, c.end = codec.Reader{Rest: data}, warm, 0, 0
+}
 
 // next returns an operation and its bytes, which are valid until the next call,
 // or nil at the end. A malformed operation ends the data early, and sets in.Failed.
@@ -42,6 +44,6 @@ func (c *cursor) fill() {
 		c.encoded[c.end], c.lookups[c.end] = from[:len(from)-len(c.in.Rest)], ledger.Lookup{Carrier: op.Carrier, Key: op.Key}
 	}
 	if c.end > 1 {
-		c.ledger.Warm(c.lookups[:c.end])
+		c.warm(c.lookups[:c.end])
 	}
 }

@@ -90,15 +90,16 @@ func Open(config Config) replica.Open {
 		if stored := m.records.Get(recordKey); stored != nil {
 			proto.Merge(m.record, stored)
 		}
-		m.cursor.ledger = m.ledger
 		m.permits = loadPermits(m.record.Permits)
+		m.record.Permits = nil
 		return m
 	}
 }
 
 func (m *machine) Checkpoint() store.Checkpoint {
-	m.record.Permits = m.permits.records()
-	m.records.Put(recordKey, m.record)
+	record := proto.CloneOf(m.record)
+	record.Permits = m.permits.records()
+	m.records.Put(recordKey, record)
 	return store.Checkpoints{
 		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.table.Checkpoint(), m.ledger.Checkpoint(), m.audit.Checkpoint(),
 	}
@@ -137,7 +138,7 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 	out := &applied{}
 	for len(in.Rest) > 0 {
 		count := in.Uvarint()
-		m.cursor.reset(in.Bytes())
+		m.cursor.reset(in.Bytes(), m.ledger.Warm)
 		var results []byte
 		if entry.Awaited {
 			results = make([]byte, 0, count*typicalResultBytes)

@@ -67,7 +67,7 @@ func (r *role) takeOps(data []byte, reply replica.Reply) {
 	b := &batch{reply: reply, arrived: r.leader.Now(), logged: data, small: len(data) < smallBatchBytes}
 	r.queue.throttle.advance(b.arrived)
 	view, lowOnDisk := r.view.current(b.arrived), r.leader.LowOnDisk()
-	r.cursor.reset(data)
+	r.cursor.reset(data, r.ledger.WarmBooks)
 	for start := 0; start < len(data); {
 		op, encoded := r.cursor.next()
 		if op == nil || !r.names.Group.Owns(op.Carrier.Home()) || (op.Kind == Commit) == r.names.Group.External {

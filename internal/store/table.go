@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,7 +14,7 @@ import (
 // caches reads, absences too, and holds writes until the next checkpoint. What
 // is cached never changes an answer.
 //
-// A value may be changed in place if Put follows before the next Trim. Keys may
+// A value from Get may be changed in place if Put follows before the next Trim or Checkpoint. Keys may
 // point into a caller's buffer. A Table is not safe for concurrent use.
 type Table[V any] struct {
 	state  Reader
@@ -21,26 +22,33 @@ type Table[V any] struct {
 	encode func(V) []byte
 	decode func([]byte) V
 
-	// immutable values are encoded off the machine's goroutine.
-	immutable bool
+	// clone is nil if no value changes after Put.
+	clone func(V) V
 
 	// The cache has two generations, and Trim drops the older.
 	capacity      int
 	recent, older map[string]*cell[V]
 	// dirty is newer than the last checkpoint, and frozen is on its way to disk.
 	dirty, frozen map[string]*cell[V]
+	// generation numbers dirty.
+	generation uint64
+	// last is the cell in recent that was used last, since a Put mostly follows its Get.
+	last *cell[V]
 }
 
-// cell is the one copy of a key's value, whichever maps lead to it.
+// cell is a key's value, whichever maps lead to it. A frozen one never changes,
+// since the checkpoint reads it on another goroutine: its first use copies it.
 type cell[V any] struct {
-	key            string
-	value          V
-	present, dirty bool
+	key     string
+	value   V
+	present bool
+	// generation is that of its last write, or 0.
+	generation uint64
 }
 
 // NewBytesTable returns an immutable table of raw values that caches between capacity and twice as many keys.
 func NewBytesTable(state Reader, prefix byte, capacity int) *Table[[]byte] {
-	return newTable(state, prefix, capacity, func(v []byte) []byte { return v }, func(b []byte) []byte { return append([]byte{}, b...) }).Immutable()
+	return newTable(state, prefix, capacity, func(v []byte) []byte { return v }, func(b []byte) []byte { return append([]byte{}, b...) })
 }
 
 // NewTable returns a table of messages that caches between capacity and twice as many keys.
@@ -48,19 +56,21 @@ func NewTable[M any, V interface {
 	*M
 	proto.Message
 }](state Reader, prefix byte, capacity int) *Table[V] {
-	return newTable(state, prefix, capacity, func(v V) []byte { return Encode(v) }, func(b []byte) V {
+	t := newTable(state, prefix, capacity, func(v V) []byte { return Encode(v) }, func(b []byte) V {
 		v := V(new(M))
 		if err := proto.Unmarshal(b, v); err != nil {
 			panic(&ReadError{Err: fmt.Errorf("table %c: %w", prefix, err)})
 		}
 		return v
 	})
+	t.clone = proto.CloneOf[V]
+	return t
 }
 
 func newTable[V any](state Reader, prefix byte, capacity int, encode func(V) []byte, decode func([]byte) V) *Table[V] {
 	return &Table[V]{
 		state: state, prefix: string([]byte{prefix}), encode: encode, decode: decode,
-		capacity: capacity, recent: map[string]*cell[V]{}, dirty: map[string]*cell[V]{},
+		capacity: capacity, generation: 1, recent: map[string]*cell[V]{}, dirty: map[string]*cell[V]{},
 	}
 }
 
@@ -77,9 +87,9 @@ func AppendEncoded(b []byte, m proto.Message) []byte {
 }
 
 // Immutable returns the table, on the promise that no value changes after Put.
-// That makes Checkpoint quicker.
+// That spares copying the values that are used during a checkpoint.
 func (t *Table[V]) Immutable() *Table[V] {
-	t.immutable = true
+	t.clone = nil
 	return t
 }
 
@@ -97,12 +107,22 @@ func (t *Table[V]) Get(key string) V {
 }
 
 func (t *Table[V]) cached(key string) *cell[V] {
+	if t.last != nil && t.last.key == key {
+		return t.last
+	}
 	c := t.recent[key]
 	if c == nil {
 		if c = cmp.Or(t.older[key], t.unwritten(key)); c != nil {
 			t.recent[c.key] = c
 		}
 	}
+	if c != nil && t.frozen != nil && c.generation == t.generation-1 {
+		if c = (&cell[V]{key: c.key, value: c.value, present: c.present}); c.present && t.clone != nil {
+			c.value = t.clone(c.value)
+		}
+		t.recent[c.key] = c
+	}
+	t.last = c
 	return c
 }
 
@@ -120,15 +140,15 @@ func (t *Table[V]) set(key string, value V, present bool) {
 		c = &cell[V]{key: strings.Clone(key)}
 		t.recent[c.key] = c
 	}
-	if c.value, c.present = value, present; !c.dirty {
-		c.dirty, t.dirty[c.key] = true, c
+	if c.value, c.present = value, present; c.generation != t.generation {
+		c.generation, t.dirty[c.key] = t.generation, c
 	}
 }
 
 // Trim keeps the cache within its capacity. Call it when no value is in use.
 func (t *Table[V]) Trim() {
 	if len(t.recent) > t.capacity {
-		t.older, t.recent = t.recent, map[string]*cell[V]{}
+		t.older, t.recent, t.last = t.recent, map[string]*cell[V]{}, nil
 	}
 }
 
@@ -167,41 +187,24 @@ func (t *Table[V]) Scan(after string, visit func(key string, value V) bool) {
 	}
 }
 
-// Checkpoint freezes the writes since the last one.
+// Checkpoint freezes the writes since the last one, in constant time.
 func (t *Table[V]) Checkpoint() Checkpoint {
-	t.frozen, t.dirty = t.dirty, map[string]*cell[V]{}
-	c := &tableCheckpoint[V]{table: t, changes: make([]change[V], 0, len(t.frozen))}
-	for _, frozen := range t.frozen {
-		frozen.dirty = false
-		next := change[V]{cell: *frozen}
-		if next.present && !t.immutable {
-			next.encoded = t.encode(next.value)
-		}
-		c.changes = append(c.changes, next)
-	}
-	return c
+	t.frozen, t.dirty, t.last = t.dirty, map[string]*cell[V]{}, nil
+	t.generation++
+	return &tableCheckpoint[V]{table: t, frozen: t.frozen}
 }
 
 type tableCheckpoint[V any] struct {
-	table   *Table[V]
-	changes []change[V]
-}
-
-type change[V any] struct {
-	cell[V]
-	encoded []byte
+	table  *Table[V]
+	frozen map[string]*cell[V]
 }
 
 func (c *tableCheckpoint[V]) Write(w Writer) {
-	slices.SortFunc(c.changes, func(a, b change[V]) int { return strings.Compare(a.key, b.key) })
-	for _, next := range c.changes {
-		switch key := []byte(c.table.prefix + next.key); {
-		case !next.present:
-			w.Delete(key)
-		case c.table.immutable:
+	for _, next := range slices.SortedFunc(maps.Values(c.frozen), func(a, b *cell[V]) int { return strings.Compare(a.key, b.key) }) {
+		if key := []byte(c.table.prefix + next.key); next.present {
 			w.Set(key, c.table.encode(next.value))
-		default:
-			w.Set(key, next.encoded)
+		} else {
+			w.Delete(key)
 		}
 	}
 }
