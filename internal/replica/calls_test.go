@@ -70,6 +70,27 @@ func TestTheLeadershipReturnsWithoutFailingACall(t *testing.T) {
 	w.heal(A, B, C)
 }
 
+// A member that has synced its log may still have seconds of it to apply, and serves nobody until it has.
+func TestTheLeadershipDoesNotReturnToAMemberThatIsStillApplying(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.catchUpBytes = 1 << 30
+	w.crash(B)
+	w.start(B)
+	w.await("B to be ready", func() bool { return w.ready(B) })
+	w.elect(B, A, C)
+	w.node(A).applyCost = 100 * time.Nanosecond
+	for range 40 {
+		w.submitPadded(B, 900<<10)
+	}
+	w.await("B to give up the lead", func() bool { return w.node(B).status().Role != replica.RoleLeader })
+	if took := w.resumes(D); took > 200*time.Millisecond {
+		t.Errorf("nothing was confirmed for %v of simulated time", took)
+	}
+	if leader := w.node(D).LeaderOf(group); leader != A {
+		t.Errorf("node %d leads, and the map prefers %d", leader, A)
+	}
+}
+
 func TestALongPollOutlastsTheSilenceLimit(t *testing.T) {
 	w := newWorld(t, 1, 4, A, B, C)
 	poll := w.call(D, replicatest.Wait(4*time.Second), 5*time.Second)

@@ -103,11 +103,12 @@ func (r *replica) votes() bool {
 	return voter
 }
 
+// health measures a backlog by its age: a new leader serves nobody until it has applied it, and entries differ a thousandfold in size.
 func (r *replica) health() (h health) {
 	if r.node.writer.lowOnDisk.Load() {
 		h |= healthLowOnDisk
 	}
-	if r.node.writer.delay(r.now) > slowDisk || r.node.resigned.Load() || r.applied.index+maxApplyLag < r.commit {
+	if r.node.writer.delay(r.now) > slowDisk || r.node.resigned.Load() || r.applied.index < r.earlierCommit {
 		h |= healthUnfit
 	}
 	return h

@@ -50,6 +50,9 @@ type replica struct {
 	committed position
 	applied   position
 	members   membership
+	// earlierCommit is the commit index of two or three ticks ago, and recentCommits has those since.
+	earlierCommit uint64
+	recentCommits [2]uint64
 	// writes counts those that the writer has not yet reported as durable.
 	writes int
 
@@ -180,6 +183,7 @@ func (r *replica) tick() {
 		r.leave()
 		return
 	}
+	r.earlierCommit, r.recentCommits = r.recentCommits[0], [2]uint64{r.recentCommits[1], r.commit}
 	r.tickPolls()
 	if r.raft != nil {
 		if r.state == raft.StateLeader {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,9 @@ type world struct {
 	// carry, if set, replaces each packet by those that are delivered now.
 	carry func(packet) []packet
 
+	// catchUpBytes, if set, spares a member that lags its snapshot, in nodes that start from now on.
+	catchUpBytes int
+
 	applied  map[uint64]string
 	outcomes map[string]error
 	appends  int
@@ -63,6 +67,9 @@ type node struct {
 	failed error
 	// stalled keeps the log's writer and the jobs from running.
 	stalled bool
+	// applyCost is how long each byte of an entry keeps its group's actor busy, until busyUntil.
+	applyCost time.Duration
+	busyUntil replica.Instant
 }
 
 // disks is all that a node finds at a start.
@@ -107,7 +114,7 @@ func (n *node) Spawn(name string, step func() replica.Instant) replica.Mailbox {
 // work runs each actor that is due, and one job.
 func (n *node) work() (worked bool) {
 	for _, a := range n.actors {
-		if a.wake > n.now || n.stalled && a.name == "log" || n.failed != nil {
+		if a.wake > n.now || n.stalled && a.name == "log" || n.failed != nil || n.now < n.busyUntil && strings.HasPrefix(a.name, "group") {
 			continue
 		}
 		events := a.events
@@ -138,9 +145,11 @@ func (n *node) status() replica.Status {
 type witness struct {
 	replica.Machine
 	w *world
+	n *node
 }
 
 func (m witness) Apply(e replica.Entry) any {
+	m.n.busyUntil = max(m.n.busyUntil, m.n.now) + time.Duration(len(e.Data))*m.n.applyCost
 	entry := fmt.Sprintf("%s in term %d", e.Data, e.Term)
 	if before, ok := m.w.applied[e.Index]; ok && before != entry {
 		m.w.t.Fatalf("index %d is both %s and %s", e.Index, before, entry)
@@ -187,7 +196,7 @@ func (w *world) everyone() (ids []nodeID) {
 func (w *world) start(id nodeID) {
 	n := w.node(id)
 	open := func(g *topology.Group, state store.Reader) replica.Machine {
-		return witness{replicatest.Open[g.Kind](g, state), w}
+		return witness{replicatest.Open[g.Kind](g, state), w, n}
 	}
 	var err error
 	n.Node, err = replica.Start(replica.Config{
@@ -195,7 +204,7 @@ func (w *world) start(id nodeID) {
 		Open: map[string]replica.Open{topology.KindAuthority: open, topology.KindControl: replicatest.Open[topology.KindControl]},
 		Tuning: replica.Tuning{
 			SegmentBytes: 1024, CheckpointBytes: 4096, CheckpointAge: 3 * time.Second,
-			TailBytes: 512, CatchUpBytes: 4096, ChunkBytes: 256, ReserveBytes: 1 << 20,
+			TailBytes: 512, CatchUpBytes: max(4096, w.catchUpBytes), ChunkBytes: 256, ReserveBytes: 1 << 20,
 		},
 	})
 	if err != nil {
@@ -319,8 +328,12 @@ func (w *world) call(via nodeID, request proto.Message, timeout time.Duration) *
 
 // submit begins to append a new value, and records how that ends.
 func (w *world) submit(via nodeID) (value string) {
+	return w.submitPadded(via, 0)
+}
+
+func (w *world) submitPadded(via nodeID, padding int) (value string) {
 	w.appends++
-	value = fmt.Sprint("value-", w.appends)
+	value = fmt.Sprint("value-", w.appends, strings.Repeat(".", padding))
 	w.node(via).Call(group, replicatest.Append(value), replica.CallOptions{Timeout: time.Second}, func(_ proto.Message, err error) { w.outcomes[value] = err })
 	return value
 }
