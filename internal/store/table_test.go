@@ -1,11 +1,14 @@
 package store_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/rootfence/rootfence/internal/store"
 )
@@ -62,5 +65,41 @@ func TestTableActsLikeAMap(t *testing.T) {
 			}
 		}
 		table.Trim()
+	}
+}
+
+// A checkpoint holds each message as it stood, however it is changed in place while that is written.
+func TestACheckpointIgnoresLaterChangesInPlace(t *testing.T) {
+	db, err := store.NewMemory().Open("state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const keys, rounds = 50, 20
+	open := func() *store.Table[*wrapperspb.Int64Value] { return store.NewTable[wrapperspb.Int64Value](db, 't', 8) }
+	table := open()
+	raise := func() {
+		for i := range keys {
+			key := fmt.Sprint(i)
+			value := cmp.Or(table.Get(key), &wrapperspb.Int64Value{})
+			value.Value++
+			table.Put(key, value)
+			table.Trim()
+		}
+	}
+	raise()
+	for round := range int64(rounds) {
+		checkpoint, written := table.Checkpoint(), make(chan error)
+		raise()
+		go func() { written <- db.Commit(checkpoint.Write) }()
+		raise()
+		if err := <-written; err != nil {
+			t.Fatal(err)
+		}
+		checkpoint.Done()
+		for i, stored := 0, open(); i < keys; i++ {
+			if was, is := stored.Get(fmt.Sprint(i)).GetValue(), table.Get(fmt.Sprint(i)).GetValue(); was != 2*round+1 || is != was+2 {
+				t.Fatalf("round %d: key %d is stored as %d, and is now %d", round, i, was, is)
+			}
+		}
 	}
 }
