@@ -95,8 +95,7 @@ The leader's linger is most of what is left. One run each, with `maxLinger` in `
 
 Giving the proxy's nodes 8 processors changed nothing (10.6 and 15.6 ms, against 12.4 and 9.7).
 
-The export is not fixed. At a load of 30 it takes 4.2 s, and pages of 1 MiB gave 3.9, so round trips are not the cause. Each page is
-scanned, encoded, decoded and encoded again by the authority, and decoded by the client, before the next is asked for.
+The export has [an entry of its own](ledger-export.md).
 
 ## Decoding before checking
 

@@ -37,7 +37,7 @@ rune by rune, was 27% of the client's profile. Now each piece is deflated where 
 
 ## A million rows of one root
 
-This is the gap that remains: 4 to 10 s, against 2.0 to 2.4 s to verify them. A page's token comes with the page before, so a thousand
+They took 4 to 10 s, against 2.0 to 2.4 s to verify them. A page's token comes with the page before, so a thousand
 round trips through the authority follow one another. Encoding is already off that path, and no process has a hot spot: in 4 s of an
 export the sink used 1.0 s of CPU and the authority 1.7 s.
 
@@ -46,4 +46,4 @@ export the sink used 1.0 s of CPU and the authority 1.7 s.
 | pages of 1 MiB in place of 1,000 rows (one after the other, not alternately) | 6.6, 7.0, 5.7 | 4.6, 4.5, 4.6 |
 | `GOGC=800` in the client, alternately | 7.0, 4.5 | 5.2, 3.9 |
 
-Each buys a quarter or so with memory. The cure is to read ranges of a ledger side by side, which the API cannot yet ask for.
+Each buys a quarter or so with memory. [Exporting a long ledger](ledger-export.md) has what worked.
