@@ -71,8 +71,6 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Delivered:
 		r.gather(request.Leaves)
 		reply(&pb.Empty{}, nil)
-	case *pb.Inspect:
-		r.takeInspect(request, reply)
 	case *pb.GetGauges:
 		reply(r.gauges(), nil)
 	case *pb.Pin:

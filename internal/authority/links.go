@@ -39,7 +39,7 @@ type link struct {
 	// calls counts those under way, and asking those of them that want leaves.
 	calls, asking int
 	retryAt       replica.Instant
-	// Items that no revoke waits for are held until ridesUntil, which each call before stormUntil moves.
+	// Grants alone are held until ridesUntil, which each call before stormUntil moves.
 	ridesUntil, stormUntil replica.Instant
 }
 
@@ -94,7 +94,7 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 		case now < l.retryAt:
 			wake = min(wake, l.retryAt)
 		case len(l.wanted) == 0 && l.applied >= r.feedLength(l.partition):
-		case len(l.wanted) == 0 && now < l.ridesUntil:
+		case len(l.wanted) == 0 && now < l.ridesUntil && all(r.undelivered(l), func(item *pb.FeedItem) bool { return item.Grant != nil }):
 			wake = min(wake, l.ridesUntil)
 		default:
 			r.call(l, now)
@@ -111,10 +111,16 @@ func (r *role) lacksLeaf(root ident.Root, partition uint32) bool {
 	return v != nil && !v.closed(partition)
 }
 
-func (r *role) call(l *link, now replica.Instant) {
+// undelivered returns the items of the link's next call.
+func (r *role) undelivered(l *link) []*pb.FeedItem {
 	feed := r.feed(l.partition)
 	items := feed.Items[l.applied-feed.Offset:]
-	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied, Items: slices.Clone(items[:min(len(items), itemsPerDelivery)])}
+	return items[:min(len(items), itemsPerDelivery)]
+}
+
+func (r *role) call(l *link, now replica.Instant) {
+	items := r.undelivered(l)
+	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied, Items: slices.Clone(items)}
 	var asked []ident.Root
 	for ; len(l.wanted) > 0 && len(asked) < leavesPerDelivery; l.wanted = l.wanted[1:] {
 		if root := l.wanted[0]; r.lacksLeaf(root, l.partition) {

@@ -32,6 +32,8 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 			}
 		}
 		r.await(roots, request.WaitMs, reply)
+	case *pb.Inspect:
+		r.inspect(request, reply)
 	case *pb.SelectRoots:
 		reply(r.page(keysAfter(r.unacknowledged.Scan, request.After), &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer}), nil)
 	case *pb.ListRoots:
@@ -85,15 +87,6 @@ func (r *role) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 	return &apiv1.Root{
 		Root: root.Name(), Epoch: root.Epoch(), Services: record.Services, Labels: record.Labels,
 		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
-	}
-}
-
-// takeInspect needs no quorum for a named epoch that is final, since nothing about that ever changes.
-func (r *role) takeInspect(request *pb.Inspect, reply replica.Reply) {
-	if _, record, _ := r.resolve(request.Root); request.Root.GetEpoch() != 0 && record.GetFinal() {
-		r.inspect(request, reply)
-	} else {
-		r.leader.Read(func() { r.inspect(request, reply) })
 	}
 }
 
