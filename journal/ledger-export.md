@@ -14,7 +14,6 @@ happens in a row, a thousand times over. The profiles of one such export:
 ## What changed
 
 - **Rows travel packed between nodes**, in the encoding of a commit's answer. The authority spells the receipts, in one slab.
-  A request that does not ask for packed rows gets the same page unpacked, so the simulator runs both halves.
 - **Pages double**, from 1,000 rows to 1 MiB or 8,000 rows. The token counts the rows so far, so no node keeps anything between pages.
 - **The client decodes a page in place.** A fuzz test holds that equal to the general decoder. `Acceptances` reads one page ahead.
 - **Plain rows skip the general JSON and CSV encoders.** A fuzz test holds the bytes equal.
@@ -54,7 +53,8 @@ The price is memory: the command peaks at 125 MB for the million, against 48, an
 ## Wrong guesses
 
 - Encoding was taken for the partition's main cost. It was the scan: rows that no checkpoint has stored yet are a linked list, which each
-  page walks from its start. Longer pages make a sixth as many walks, and those are still half of the partition's time in an export.
+  page walked from its start. Longer pages made a sixth as many walks, which were still half of the partition's time in the runs above.
+  The list now has a post at every 64th row.
 - Longer pages were written off, since alone they gave 3.9 s against 4.2. They pay once a row is cheap.
 - Packing and the fast encoders were expected to be enough for the command. It stayed at 1.5 s and more, with half its CPU in collections
   and page faults: its heap was smaller than two pages.

@@ -101,7 +101,7 @@ func paceCollector() (undo func()) {
 
 func addReportFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "report", "", "write the report to `FILE`")
-	cobra.CheckErr(command.MarkFlagRequired("report"))
+	requireFlags(command, "report")
 }
 
 func (f *drillFlags) workload(command *cobra.Command, path string, options *drill.Options) (*workload.Workload, error) {

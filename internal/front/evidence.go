@@ -56,7 +56,7 @@ func (a *authorityServer) ListAcceptances(ctx context.Context, r *apiv1.ListAcce
 	root, out := ident.NewRoot(r.Root, dossier.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
 	for len(partitions) > 0 && len(out.Acceptances) < fullPage && proto.Size(out) < fullPageBytes {
 		// Pages double, so that a glance costs a partition little, and a long list few round trips.
-		request := sink.ListPacked(root, at.number, max(fullPage, at.listed))
+		request := &pb.ListAcceptances{Root: []byte(root), After: at.number, Rows: max(fullPage, at.listed)}
 		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, &question{to: partitions[0], request: request})
 		if err != nil {
 			return nil, err

@@ -150,7 +150,7 @@ func TestListsNeverHideAPartition(t *testing.T) {
 			reply(&pb.Dossier{Root: &apiv1.Root{Root: "a", Epoch: 1}, Partitions: []uint32{4, 6}}, nil)
 		case *pb.ListAcceptances:
 			if to.Service == "tickets" {
-				reply(&pb.AcceptancePage{Acceptances: []*apiv1.Receipt{{}}}, nil)
+				reply(&pb.AcceptancePage{Packed: []byte{0, 0}}, nil)
 				return
 			}
 			reply(nil, errLost)

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
+	"sort"
 
 	"github.com/rootfence/rootfence/internal/codec"
 )
@@ -19,6 +19,15 @@ type generation struct {
 	books []*Book
 	// hot are those of them with at least tuning.hotRows.
 	hot []*Book
+	// posts has every rowsPerPost-th row of each book, so that a scan need not follow all the links.
+	posts map[*Book][]post
+}
+
+const rowsPerPost = 64
+
+type post struct {
+	at       place
+	sequence uint64
 }
 
 // place is a block's number, from 1, and an offset in it. Zero is nowhere.
@@ -56,7 +65,7 @@ func newGeneration(number uint64, table *splitSlots) *generation {
 	if table == nil {
 		table = newSplitSlots(0)
 	}
-	return &generation{number: number, newest: table}
+	return &generation{number: number, newest: table, posts: map[*Book][]post{}}
 }
 
 var emptySpan span
@@ -81,7 +90,9 @@ func (g *generation) add(b *Book, f fingerprint, row *Row) uint64 {
 	}
 	previous := s.last
 	s.last, s.end = at, b.rows
-	s.rows++
+	if s.rows++; s.rows%rowsPerPost == 0 {
+		g.posts[b] = append(g.posts[b], post{at, row.Sequence})
+	}
 
 	*block = appendRow((*block)[:start+recordHeader], b.root, row, origin{})
 	record := (*block)[start:]
@@ -136,14 +147,20 @@ func (g *generation) scan(b *Book, after uint64, visit func(*Row) bool) bool {
 	if s.rows == 0 {
 		return true
 	}
-	places := make([]place, 0, s.rows)
-	for at := s.last; at != 0; at = g.link(at, previousInBookAt) {
-		places = append(places, at)
-	}
-	row := new(Row)
-	for _, at := range slices.Backward(places) {
-		if g.read(at, b, row); row.Sequence > after && !visit(row) {
-			return false
+	posts, row := g.posts[b], new(Row)
+	for i := sort.Search(len(posts), func(i int) bool { return posts[i].sequence > after }); i <= len(posts); i++ {
+		at, rows := s.last, s.rows%rowsPerPost
+		if i < len(posts) {
+			at, rows = posts[i].at, rowsPerPost
+		}
+		var places [rowsPerPost]place
+		for n := rows; n > 0; n-- {
+			places[n-1], at = at, g.link(at, previousInBookAt)
+		}
+		for _, at := range places[:rows] {
+			if g.read(at, b, row); row.Sequence > after && !visit(row) {
+				return false
+			}
 		}
 	}
 	return true

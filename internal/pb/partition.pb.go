@@ -117,7 +117,9 @@ type ListAcceptances struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// A sequence number.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The most rows to look at. It is never 0.
+	Rows          uint64 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,11 +168,19 @@ func (x *ListAcceptances) GetAfter() uint64 {
 	return 0
 }
 
+func (x *ListAcceptances) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type AcceptancePage struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Acceptances []*apiv1.Receipt       `protobuf:"bytes,1,rep,name=acceptances,proto3" json:"acceptances,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next request's "after". 0 at the end.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The acceptances, which sink.Names.Unpack reads. It is never empty.
+	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,18 +215,18 @@ func (*AcceptancePage) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *AcceptancePage) GetAcceptances() []*apiv1.Receipt {
-	if x != nil {
-		return x.Acceptances
-	}
-	return nil
-}
-
 func (x *AcceptancePage) GetNext() uint64 {
 	if x != nil {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *AcceptancePage) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
 }
 
 // Lists open permits, oldest first. Reply: PermitPage.
@@ -489,13 +499,14 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\x03Ops\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x1d\n" +
 	"\aResults\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\";\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"O\n" +
 	"\x0fListAcceptances\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"]\n" +
-	"\x0eAcceptancePage\x127\n" +
-	"\vacceptances\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\vacceptances\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"R\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\"B\n" +
+	"\x0eAcceptancePage\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packedJ\x04\b\x01\x10\x02\"R\n" +
 	"\vListPermits\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x19\n" +
 	"\bdue_only\x18\x02 \x01(\bR\adueOnly\x12\x14\n" +
@@ -540,17 +551,15 @@ var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*PermitPage)(nil),      // 5: rootfence.internal.v1.PermitPage
 	(*GetGauges)(nil),       // 6: rootfence.internal.v1.GetGauges
 	(*Gauges)(nil),          // 7: rootfence.internal.v1.Gauges
-	(*apiv1.Receipt)(nil),   // 8: rootfence.v1.Receipt
-	(*apiv1.Permit)(nil),    // 9: rootfence.v1.Permit
+	(*apiv1.Permit)(nil),    // 8: rootfence.v1.Permit
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
-	8, // 0: rootfence.internal.v1.AcceptancePage.acceptances:type_name -> rootfence.v1.Receipt
-	9, // 1: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_partition_proto_init() }

@@ -9,11 +9,14 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/pb"
 	"github.com/rootfence/rootfence/internal/sim/history"
+	"github.com/rootfence/rootfence/internal/sink"
 	"github.com/rootfence/rootfence/internal/topology"
 )
 
 // replays bounds the keys that the audit sends again.
 const replays = 24
+
+const pageRows = 1000
 
 // audit demands progress from a healed cluster, then revokes every root and has the whole history judged.
 func (w *world) audit() {
@@ -97,8 +100,12 @@ func (w *world) exportLedger() (rows []*apiv1.Receipt) {
 		}
 		each(w, w.history.Roots, func(root *history.Root) {
 			for after, more := uint64(0), true; more; more = after != 0 {
-				page := insist[*pb.AcceptancePage](w, g.ID, &pb.ListAcceptances{Root: []byte(root.ID), After: after})
-				rows, after = append(rows, page.Acceptances...), page.Next
+				page := insist[*pb.AcceptancePage](w, g.ID, &pb.ListAcceptances{Root: []byte(root.ID), After: after, Rows: pageRows})
+				receipts, err := sink.Names{Cluster: w.layout.Proto.ClusterId, Group: g}.Unpack(root.ID, page)
+				if err != nil {
+					panic(err)
+				}
+				rows, after = append(rows, receipts...), page.Next
 			}
 		})
 	}
@@ -118,7 +125,7 @@ func (w *world) compareReplicas() {
 		reads := []proto.Message{&pb.ListAudit{}}
 		for _, root := range w.history.Roots {
 			if g.Kind == topology.KindSink {
-				reads = append(reads, &pb.ListAcceptances{Root: []byte(root.ID)})
+				reads = append(reads, &pb.ListAcceptances{Root: []byte(root.ID), Rows: pageRows})
 			} else if g.ID == w.shard(root.ID) {
 				reads = append(reads, inspection(root))
 			}

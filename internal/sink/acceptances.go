@@ -4,14 +4,12 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/codec"
 	"github.com/rootfence/rootfence/internal/ledger"
 	"github.com/rootfence/rootfence/internal/pb"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -25,52 +23,25 @@ const (
 	sampleRows = 32
 )
 
-// fieldPacked follows the declared fields of a pb.ListAcceptances, with a number of rows, and those of
-// its pb.AcceptancePage, with the rows. A node that does not know it answers with receipts, which Unpack also takes.
-const fieldPacked protowire.Number = 15
-
-func setPacked(m proto.Message, value []byte) {
-	m.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, fieldPacked, protowire.BytesType), value))
-}
-
-func packedOf(m proto.Message) codec.Reader {
-	in := codec.Reader{Rest: m.ProtoReflect().GetUnknown()}
-	if in.Uvarint() != protowire.EncodeTag(fieldPacked, protowire.BytesType) {
-		return codec.Reader{}
+// takeListAcceptances refuses a node that does not ask for packed rows, since it would take them for none.
+func (r *role) takeListAcceptances(request *pb.ListAcceptances, reply replica.Reply) {
+	if request.Rows == 0 {
+		reply(nil, reason.Unavailable.Errorf("a page of the ledger of %s was asked for by an older node; upgrade it", r.names.Group.Name))
+		return
 	}
-	return codec.Reader{Rest: in.Bytes()}
+	r.leader.Read(func() { reply(r.packRows(request), nil) })
 }
 
-// ListPacked asks for up to so many of a root's rows, packed: the asker, and not the
-// partition's one goroutine, then spells and encodes the receipts. Unpack reads the page.
-func ListPacked(root ident.Root, after, rows uint64) *pb.ListAcceptances {
-	request := &pb.ListAcceptances{Root: []byte(root), After: after}
-	setPacked(request, binary.AppendUvarint(nil, rows))
-	return request
-}
-
-func (m *machine) listAcceptances(request *pb.ListAcceptances) *pb.AcceptancePage {
-	root, asked := ident.Root(request.Root), packedOf(request)
-	if rows := asked.Uvarint(); rows > 0 {
-		return m.packRows(root, request.After, min(rows, maxPackedRows))
-	}
-	page := m.packRows(root, request.After, pageRows)
-	receipts, err := m.names.Unpack(root, page)
-	if err != nil {
-		panic(err)
-	}
-	return &pb.AcceptancePage{Acceptances: receipts, Next: page.Next}
-}
-
-// packRows writes the number of acceptances, and then each as a Result followed by its carrier and key.
-// Roots are left out where they are the one asked for.
-func (m *machine) packRows(root ident.Root, after, limit uint64) *pb.AcceptancePage {
+// packRows writes the number of acceptances, and then each as a Result followed by its carrier and key. Roots are
+// left out where they are the one asked for. The asker, and not the partition's one goroutine, spells the receipts.
+func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
+	root, limit := ident.Root(request.Root), min(request.Rows, maxPackedRows)
 	// What spelling adds to a row counts too, since the page that must fit is the client's.
 	const labelsAndDigits = 32
 	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits
 	page, count := &pb.AcceptancePage{}, 0
 	packed := make([]byte, countBytes, 4<<10)
-	m.ledger.Book(root).Scan(after, func(row *ledger.Row) bool {
+	m.ledger.Book(root).Scan(request.After, func(row *ledger.Row) bool {
 		if row.Outcome.Accepted() {
 			birth := row.Carrier.Birth
 			if birth == root {
@@ -90,16 +61,13 @@ func (m *machine) packRows(root ident.Root, after, limit uint64) *pb.AcceptanceP
 		return page.Next == 0
 	})
 	binary.BigEndian.PutUint16(packed, uint16(count))
-	setPacked(page, packed)
+	page.Packed = packed
 	return page
 }
 
 // Unpack returns the receipts of a page of this partition. They share memory with the page and with each other.
 func (n Names) Unpack(root ident.Root, page *pb.AcceptancePage) ([]*apiv1.Receipt, error) {
-	in := packedOf(page)
-	if in.Rest == nil {
-		return page.Acceptances, nil
-	}
+	in := codec.Reader{Rest: page.Packed}
 	count := int(in.Byte())<<8 | int(in.Byte())
 	slab, digests, receipts := make([]apiv1.Receipt, count), make([][32]byte, count), make([]*apiv1.Receipt, count)
 	var result Result

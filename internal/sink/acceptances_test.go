@@ -54,7 +54,6 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 		pages int
 	}{
 		"no rows":            {root: "a", asked: 10, pages: 1},
-		"receipts":           {root: "a", rows: 2500, resultBytes: 3, pages: 3},
 		"one row at a time":  {root: "a", rows: 20, resultBytes: 3, asked: 1, pages: 21},
 		"more than the most": {root: "a", rows: maxPackedRows + 1, asked: 1 << 40, pages: 2},
 		"long names":         {root: strings.Repeat("r", limits.RootName), rows: maxPackedRows, asked: maxPackedRows, pages: 3},
@@ -66,15 +65,8 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 			var got []*apiv1.Receipt
 			pages := 0
 			for after := uint64(0); pages == 0 || after != 0; pages++ {
-				request := &pb.ListAcceptances{Root: []byte(root), After: after}
-				if tc.asked > 0 {
-					request = ListPacked(root, after, tc.asked)
-				}
-				page := sent(m.listAcceptances(sent(request)))
+				page := sent(m.packRows(sent(&pb.ListAcceptances{Root: []byte(root), After: after, Rows: tc.asked})))
 				receipts := must.Get(m.names.Unpack(root, page))
-				if spelt := len(page.Acceptances) > 0; spelt != (tc.asked == 0) {
-					t.Fatalf("the page has %d receipts", len(page.Acceptances))
-				}
 				if size := proto.Size(&apiv1.ListAcceptancesResponse{Acceptances: receipts}); size > pageBytes*5/4 {
 					t.Errorf("a page has %d bytes", size)
 				}
@@ -90,10 +82,9 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 func TestAPageThatIsCutShortOrTooLongIsRefused(t *testing.T) {
 	root := ident.NewRoot("a", 1)
 	m, _ := filled(root, 6, 3)
-	longer := append(slices.Clone(packedOf(m.listAcceptances(ListPacked(root, 0, 10))).Rest), 0)
+	longer := append(slices.Clone(m.packRows(&pb.ListAcceptances{Root: []byte(root), Rows: 10}).Packed), 0)
 	for length := range len(longer) + 1 {
-		page := &pb.AcceptancePage{}
-		setPacked(page, longer[:length])
+		page := &pb.AcceptancePage{Packed: longer[:length]}
 		if _, err := m.names.Unpack(root, page); (err == nil) != (length == len(longer)-1) {
 			t.Errorf("%d bytes of %d: %v", length, len(longer)-1, err)
 		}

@@ -31,7 +31,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Deliver:
 		r.deliver(request, reply)
 	case *pb.ListAcceptances:
-		r.leader.Read(func() { reply(r.listAcceptances(request), nil) })
+		r.takeListAcceptances(request, reply)
 	case *pb.ListPermits:
 		r.takeList(request, reply)
 	case *pb.ListAudit:
