@@ -13,7 +13,7 @@ type row struct {
 	postgres bool
 	// hooks builds the program with the hooks that some faults need.
 	hooks bool
-	// restart times a start of the whole cluster on the data that the drill left.
+	// restart times a start of the whole cluster on the data that the drill left, and then weighs its stores.
 	restart bool
 }
 
@@ -23,7 +23,7 @@ var (
 	storm    = slices.Concat(revokes, []string{"live_calm_p99_ms", "live_storm_p99_ms", "live_p99_ratio"})
 	faults   = slices.Concat(load, []string{"live_outage_ms", "ack_max_ms", "certificate_max_ms", "first_report_p99_ms", "recovery_ms"})
 	postgres = []string{
-		"effects_per_second", "cpu_us_per_effect", "batch_p50_ms", "batch_p99_ms", "stored_bytes_per_effect_each_replica",
+		"effects_per_second", "cpu_us_per_effect", "batch_p50_ms", "batch_p99_ms", storedBytes,
 		"hot_root_accounted_ms", "hot_root_accounted_after_vacuum_ms",
 	}
 )
@@ -32,7 +32,7 @@ var rows = []row{
 	{name: "storm", figures: storm},
 	{name: "bulk-revoke", figures: slices.Concat(revokes, []string{"ack_max_ms", "live_outage_ms", "setup_spawns_per_second"})},
 	{name: "hot-root", figures: revokes},
-	{name: "throughput", flags: []string{"--colocate", "--in-flight", "20000"}, figures: slices.Concat(load, []string{"disk_bytes_per_effect", "generator_cpu_us_per_effect"})},
+	{name: "throughput", flags: []string{"--colocate", "--in-flight", "20000"}, restart: true, figures: slices.Concat(load, []string{storedBytes, restartSeconds, "generator_cpu_us_per_effect"})},
 	{name: "postgres-copy", postgres: true, figures: postgres},
 	{name: "postgres-insert", postgres: true, flags: []string{"-copy=false", "-batch", "200"}, figures: postgres},
 	{name: "all-atomic", figures: revokes},
@@ -40,7 +40,7 @@ var rows = []row{
 	{name: "one-shot", figures: slices.Concat(revokes, []string{"spawns_per_second"})},
 	{name: "runaway-root", figures: storm},
 	{name: "zombies", figures: storm},
-	{name: "long-history", restart: true, figures: slices.Concat(storm, []string{"disk_bytes_per_effect", restartSeconds})},
+	{name: "long-history", restart: true, figures: slices.Concat(storm, []string{storedBytes, restartSeconds})},
 
 	{name: "sink-paused", figures: faults},
 	{name: "sink-killed", figures: faults},

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,10 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/drill"
 	"github.com/rootfence/rootfence/internal/drill/measure"
-	"github.com/rootfence/rootfence/internal/local"
 )
-
-const restartSeconds = "restart_s"
 
 type bench struct {
 	out, source, workloads string
@@ -143,7 +139,7 @@ func (j job) runDrill(ctx context.Context) (_ *result, err error) {
 		return nil, errors.Join(failure, err)
 	}
 	if j.restart {
-		if r.Measures[restartSeconds], err = timeRestart(ctx, program, data); err != nil {
+		if err := measureRestart(ctx, program, data, r); err != nil {
 			return nil, fmt.Errorf("restarting the cluster: %w", err)
 		}
 	}
@@ -159,17 +155,6 @@ func keepLogsOnly(dir string) error {
 		}
 	}
 	return err
-}
-
-// timeRestart returns the seconds until every group of a stopped cluster is ready.
-func timeRestart(ctx context.Context, program, dir string) (measure.Value, error) {
-	began := time.Now()
-	cluster, err := local.Start(ctx, local.Spec{Dir: dir, Binary: program, Log: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		return 0, err
-	}
-	took := measure.Value(time.Since(began).Seconds())
-	return took, cluster.Stop()
 }
 
 func readResult(path string) (*result, error) {
