@@ -199,9 +199,12 @@ func (p *placer) addGroup(group *apiv1.Group, members []*nodeLoad) {
 	p.Map.Groups = append(p.Map.Groups, group)
 }
 
+// hugeHeapServices in one process make a heap so large that huge pages save more than their slow faults cost.
+const hugeHeapServices = 4
+
 // runtimeFor keeps processes that share a machine from each spinning a thread on every core.
 func runtimeFor(node *nodeLoad) Runtime {
-	tuning := Runtime{TimerSlackMicros: 500}
+	tuning := Runtime{TimerSlackMicros: 500, HugePages: len(node.Services) >= hugeHeapServices}
 	if m := node.machine; m.nodes > 1 {
 		tuning.MaxProcs = max(2, min(4, m.Cores/4), m.Cores/(m.nodes+1))
 		if node.Authority {

@@ -78,6 +78,8 @@ type Runtime struct {
 	GCPercent int `json:"gcPercent,omitzero"`
 	// TimerSlackMicros lets Linux wake sleeping threads this much late, and so together.
 	TimerSlackMicros int `json:"timerSlackMicros,omitzero"`
+	// HugePages backs the heap with Linux's transparent huge pages.
+	HugePages bool `json:"hugePages,omitzero"`
 }
 
 // Node is a node's whole configuration, checked. Its paths are absolute.

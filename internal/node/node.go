@@ -52,7 +52,7 @@ type node struct {
 
 // Run runs a node until ctx ends, which is no error, or its disk fails.
 func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logger) error {
-	tune(c.Runtime)
+	tune(c.Runtime, log)
 	ports, err := listen(c)
 	if err != nil {
 		return err
