@@ -32,6 +32,10 @@ type pebbleFS struct {
 
 func (p pebbleFS) Unwrap() vfs.FS { return p.FS }
 
+func holdsData(path string) bool {
+	return strings.HasSuffix(path, tableSuffix) || strings.HasSuffix(path, blobSuffix)
+}
+
 func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// Pebble syncs the names of a manifest and of the marker that points to it
 	// together, so a power loss could otherwise keep only the marker.
@@ -41,7 +45,7 @@ func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 		}
 	}
 	file, err := p.FS.Create(path, category)
-	if err == nil && (strings.HasSuffix(path, tableSuffix) || strings.HasSuffix(path, blobSuffix)) {
+	if err == nil && holdsData(path) {
 		file = &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, writeBufferBytes)}
 	}
 	return file, err
