@@ -1,9 +1,12 @@
 package certificate
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 )
@@ -20,24 +23,42 @@ type signature struct {
 	Sig   []byte `json:"sig"`
 }
 
+const (
+	// preAuthRoom precedes a payload in its buffer, so that what is signed need not be put together again.
+	preAuthRoom  = 128
+	payloadOpens = `"payload":"`
+)
+
+var payloads = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // seal encodes and signs content. It refuses to make what unseal would refuse for its size.
 func (s Signer) seal(payloadType string, content any, limit int) ([]byte, error) {
 	if s.KeyID == "" || len(s.Key) != ed25519.PrivateKeySize {
 		return nil, errors.New("the signer lacks an id or an Ed25519 private key")
 	}
-	payload, err := json.Marshal(content, json.Deterministic(true))
+	buffer := payloads.Get().(*bytes.Buffer)
+	defer payloads.Put(buffer)
+	buffer.Reset()
+	buffer.Write(make([]byte, preAuthRoom))
+	if err := json.MarshalWrite(buffer, content, json.Deterministic(true)); err != nil {
+		return nil, err
+	}
+	payload := buffer.Bytes()[preAuthRoom:]
+	header := appendPreAuthHeader(nil, payloadType, len(payload))
+	signed := buffer.Bytes()[preAuthRoom-len(header):]
+	copy(signed, header)
+	sig := signature{KeyID: s.KeyID, Sig: ed25519.Sign(s.Key, signed)}
+	// The payload goes into an empty envelope, which spares the encoder's two copies of it.
+	empty, err := json.Marshal(&envelope{PayloadType: payloadType, Payload: []byte{}, Signatures: [1]signature{sig}})
 	if err != nil {
 		return nil, err
 	}
-	sig := signature{KeyID: s.KeyID, Sig: ed25519.Sign(s.Key, preAuth(payloadType, payload))}
-	sealed, err := json.Marshal(&envelope{PayloadType: payloadType, Payload: payload, Signatures: [1]signature{sig}})
-	if err != nil {
-		return nil, err
+	size := len(empty) + base64.StdEncoding.EncodedLen(len(payload))
+	if size > limit {
+		return nil, fmt.Errorf("it would have %d bytes, and the limit is %d", size, limit)
 	}
-	if len(sealed) > limit {
-		return nil, fmt.Errorf("it would have %d bytes, and the limit is %d", len(sealed), limit)
-	}
-	return sealed, nil
+	at := bytes.Index(empty, []byte(payloadOpens)) + len(payloadOpens)
+	return append(base64.StdEncoding.AppendEncode(append(make([]byte, 0, size), empty[:at]...), payload), empty[at:]...), nil
 }
 
 // unseal decodes an envelope's payload, but only once it is known to be the authority's.

@@ -47,7 +47,11 @@ func (s Signer) Trusted(signer string) TrustedKey {
 // on one kind of message is worthless on another.
 func preAuth(payloadType string, payload []byte) []byte {
 	b := make([]byte, 0, len(payloadType)+len(payload)+32)
-	return append(fmt.Appendf(b, "DSSEv1 %d %s %d ", len(payloadType), payloadType, len(payload)), payload...)
+	return append(appendPreAuthHeader(b, payloadType, len(payload)), payload...)
+}
+
+func appendPreAuthHeader(b []byte, payloadType string, payloadBytes int) []byte {
+	return fmt.Appendf(b, "DSSEv1 %d %s %d ", len(payloadType), payloadType, payloadBytes)
 }
 
 // Trust is a cluster's public keys, past and present. It is stored as trust.json.
