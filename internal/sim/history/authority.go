@@ -192,6 +192,10 @@ func (h *History) Rebind(c *Carrier, to *Root) func(error) {
 		case err == nil:
 			b.confirmed.mark(h.now())
 			b.happened = true
+			// A carrier is settled only once every root that got it has been cut.
+			if c.settledBy != nil {
+				to.cut.mark(h.now())
+			}
 		case errors.Is(err, reason.Revoked):
 			b.revoked.mark(h.now())
 			if to.Live() {
@@ -203,6 +207,9 @@ func (h *History) Rebind(c *Carrier, to *Root) func(error) {
 		}
 		if didNothing(err) {
 			b.possible, b.timely = b.possible-1, b.timely-timely
+		}
+		if b.happened && b.timely == 0 {
+			Violate(P4, "the rebind of %s to %s happened, and every timely request for it was refused", c, to)
 		}
 	}
 }
