@@ -87,6 +87,8 @@ type trial struct {
 	ledger *Ledger
 	roots  []ident.Root
 	mask   uint64
+	// A busy trial has few roots and few checkpoints, so that a book gathers many pending rows.
+	busy bool
 	// saved is the model as the store has it, and saving as the checkpoint in flight does.
 	model, saved, saving model
 	checkpoint           store.Checkpoint
@@ -94,13 +96,16 @@ type trial struct {
 }
 
 func TestLedgerAgreesWithModel(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
 			for i := range 1 + x.random.IntN(12) {
 				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint("root-", i/2), uint32(1+i%2)))
 			}
 			x.mask = pick(x, defaultTuning.hashMask, defaultTuning.hashMask, 0xf0_0000_0003, 0xff)
+			if x.busy = seed >= 40; x.busy {
+				x.roots = x.roots[:min(2, len(x.roots))]
+			}
 			x.reopen()
 			for range 2500 {
 				x.step()
@@ -125,7 +130,17 @@ func (x *trial) step() {
 		for range x.random.IntN(WarmBatch + 1) {
 			lookups = append(lookups, Lookup{Carrier: ident.Carrier{Birth: pick(x, x.roots...), Ordinal: 1}, Key: fmt.Append(nil, n)})
 		}
+		rows := make([]Row, len(lookups))
+		for i := range lookups {
+			if i%2 == 0 {
+				rows[i] = x.someRow(root)
+				lookups[i] = Lookup{Carrier: rows[i].Carrier, Key: rows[i].Key}
+			}
+		}
 		x.ledger.Warm(lookups)
+		for i := 0; i < min(len(rows), 8); i += 2 {
+			x.checkFind(root, rows[i])
+		}
 	case n < 700:
 		x.append(root)
 	case n < 820:
@@ -138,7 +153,7 @@ func (x *trial) step() {
 		x.ledger.Book(root).Retire()
 	case n < 853:
 		x.reopen()
-	default:
+	case !x.busy || n >= 985:
 		x.advanceCheckpoint()
 	}
 	checkAccounts(x.t, x.ledger)
@@ -201,6 +216,9 @@ func (x *trial) someRow(root ident.Root) Row {
 		Carrier: ident.Carrier{Birth: pick(x, root, root, pick(x, x.roots...)), Ordinal: pick(x, 1+x.random.Uint32N(20), math.MaxUint32)},
 		Key:     x.someBytes(pick(x, 2, 40)), Outcome: ident.Outcome(1 + x.random.IntN(5)),
 		TimeMs: pick(x, x.random.Int64N(1000), math.MinInt64, math.MaxInt64), Result: x.someBytes(pick(x, 0, 0, 9, 2000)),
+	}
+	if x.busy {
+		row.Carrier.Ordinal = 1 + row.Carrier.Ordinal%2
 	}
 	copy(row.PayloadDigest[:], x.someBytes(32))
 	if rows := x.model[pick(x, root, pick(x, x.roots...))]; len(rows) > 0 && x.random.IntN(2) == 0 {
