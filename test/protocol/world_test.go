@@ -185,8 +185,12 @@ type pending struct {
 }
 
 func (w *world) send(to *topology.Group, request proto.Message) *pending {
+	return w.sendTo(w.groups[to.ID], request)
+}
+
+func (w *world) sendTo(g *group, request proto.Message) *pending {
 	p := &pending{w: w}
-	w.groups[to.ID].role.Request(request, func(reply proto.Message, err error) { p.done, p.reply, p.err = true, reply, err })
+	g.role.Request(request, func(reply proto.Message, err error) { p.done, p.reply, p.err = true, reply, err })
 	return p
 }
 
