@@ -14,6 +14,7 @@ Its 27 checks are in [checks.go](../test/independent/checks.go), and each run pr
 | Stories of five epochs that pass carriers only among themselves | Each is judged alone, so the audit runs on all cores and holds few ledgers at once. A call costs 32 bytes until then |
 | Nine calls in ten make one attempt, and half of those that fail are never retried | A retry that succeeds hides a false "did nothing". Here the ledger shows what the one attempt did |
 | The evidence is read after a last loss of power on every node | Otherwise the ledger could be served from memory |
+| Every rebind is repeated after the last revoke, and again after the last loss of power | Each unknown outcome becomes success or `REVOKED`, and the ledger and the earlier answers must agree with it |
 | Tickets' numbers and payments' balances must be 1 to N | An entry that is applied twice after a restart leaves the ledger right, and the service wrong |
 | An external service inside the check | Its holders stall, die, give up and ask late, and it knows the instant of each effect |
 | Faults overlap only across tiers, and only one node of a tier is ever left corrupted | One member must keep a good copy, and damage to a store lies unseen until it is read |
@@ -42,7 +43,7 @@ An index of due permits was not built. It would not bound the case in which all 
 
 ## Does it bite?
 
-`go test ./test/independent` plants 42 violations in a true history. Ten of the simulator's mutants were also built as real
+`go test ./test/independent` plants 48 violations in a true history. Ten of the simulator's mutants were also built as real
 programs, and run for 10 to 30 s at up to 10,000 calls a second. Each failed:
 
 | rule removed | checks broken |
@@ -74,6 +75,7 @@ On a 32-core VM with a load average above 50, most of it from other work. None h
 ## What it does not cover
 
 - The proxy, the MCP gateway, the other guards, key rotation, vouching and adding a service.
+- Roles other than the operator's, narrowed tokens, the limits, `SignIndex`, and the lists of roots and carriers.
 - A real loss of power. The `faults` build drops unsynced writes, but not renames or deletions that were never synced.
 - How long recovery takes. It allows three minutes.
 

@@ -29,6 +29,7 @@ func (s *site) audit(ctx context.Context, stories []*story) error {
 	fmt.Printf("seed %d: ready %.1f s after the last loss of power\n", s.seed, time.Since(began).Seconds())
 	return errors.Join(
 		each(stories, func(st *story) error {
+			st.rebindLate(ctx)
 			st.probe(ctx)
 			return nil
 		}),

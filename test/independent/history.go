@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math"
@@ -99,11 +100,46 @@ type carrier struct {
 	birth     *epoch
 	origin    *spawn
 	lanes     []*lane
-	// mayHold has the epochs of rebinds that were not plainly refused, and holds those that were confirmed.
-	mayHold, holds []*epoch
+	// holds has the epochs of rebinds that were confirmed.
+	holds []*epoch
+	// mayHold has the start of the first rebind to each epoch that may have taken effect, and refused the end of the first that was REVOKED.
+	mayHold, refused firstTimes
 }
 
-func (c *carrier) mayBeUnder(e *epoch) bool { return e == c.birth || slices.Contains(c.mayHold, e) }
+func (c *carrier) mayBeUnder(e *epoch) bool {
+	return e == c.birth || c.mayHold.of(e) != never && c.refused.of(e) == never
+}
+
+// firstTimes keeps the earliest time noted for each epoch.
+type firstTimes map[*epoch]instant
+
+func (f firstTimes) of(e *epoch) instant {
+	if at, noted := f[e]; noted {
+		return at
+	}
+	return never
+}
+
+func (f *firstTimes) note(e *epoch, at instant) {
+	if *f == nil {
+		*f = firstTimes{}
+	}
+	(*f)[e] = min(f.of(e), at)
+}
+
+// noteRebind records one call's answer. An error lists the carriers that are rebound, and its reason speaks for the others.
+func (c *carrier) noteRebind(to *epoch, sent, got instant, err error) {
+	failure, _ := errors.AsType[*reason.Error](err)
+	switch a := answerTo(err); {
+	case err == nil, failure != nil && slices.Contains(failure.Rebound, c.id):
+		addOnce(&c.holds, to)
+		c.mayHold.note(to, sent)
+	case a == gotMaybe:
+		c.mayHold.note(to, sent)
+	case a == gotRevoked:
+		c.refused.note(to, got)
+	}
+}
 
 // spawn is every attempt to spawn one name.
 type spawn struct {

@@ -41,6 +41,7 @@ func judge(h *history, outages []outage, f *findings) {
 	}
 	rows := j.fileRows()
 	for _, c := range h.carriers {
+		j.judgeRebinds(c)
 		for _, l := range c.lanes {
 			j.judgeLane(l, rows[l])
 		}

@@ -26,6 +26,22 @@ func (j *judgement) judgeSightings(e *epoch) {
 	}
 }
 
+func (j *judgement) judgeRebinds(c *carrier) {
+	for _, to := range c.holds {
+		if at := c.refused.of(to); at != never {
+			j.flag(revokedIsFinal, "the rebind of %s to %s was REVOKED at %s, and also succeeded", c.id, to, clock(at))
+		}
+		if sent := c.mayHold.of(to); sent > j.ends[to] {
+			j.flag(onlyHoldersAuthorize, "the rebind of %s to %s, which had ended at %s, was first sent at %s and succeeded", c.id, to, clock(j.ends[to]), clock(sent))
+		}
+	}
+	for to, at := range c.refused {
+		if at < to.cutSent {
+			j.judgeRefusal(c.id+", rebinding to the live "+to.String()+",", c.birth, c.holds, at)
+		}
+	}
+}
+
 func (j *judgement) judgeSpawn(s *spawn) {
 	if s.parent == nil {
 		j.judgeRefusal("the spawn of "+s.name, s.under, nil, s.revokedAt)

@@ -45,13 +45,19 @@ func tally(ledger []*apiv1.Receipt) (map[string]counts, map[chain][32]byte) {
 	return sums, digests
 }
 
+func (e *epoch) final() *statement {
+	if at := slices.IndexFunc(e.certificates, func(s *statement) bool { return s.Final }); at >= 0 {
+		return e.certificates[at]
+	}
+	return nil
+}
+
 func (j *judgement) judgeCertificates(e *epoch) {
-	at := slices.IndexFunc(e.certificates, func(s *statement) bool { return s.Final })
-	if at < 0 {
+	final := e.final()
+	if final == nil {
 		j.flag(progressAfterHealing, "%s has no final certificate", e)
 		return
 	}
-	final := e.certificates[at]
 	j.count("final certificates: "+final.Verdict, 1)
 	j.judgeManifest(e, final)
 	j.judgeFinal(e, final)
@@ -145,9 +151,28 @@ func (j *judgement) bucketFits(e *epoch, entry entry, sum counts) bool {
 		return !doubtful && sum.Accepted == 0 && !j.everAbandoned(entry.ID)
 	case bucketRebound:
 		c, to := j.carrier(entry.ID), j.epoch(entry.ReboundTo, entry.ReboundToEpoch)
-		return !doubtful && c != nil && to != nil && to != e && c.mayBeUnder(to)
+		return !doubtful && c != nil && to != nil && to != e && c.mayBeUnder(to) && j.endsSomewhere(entry)
 	case bucketIndeterminate:
 		return doubtful || j.everAbandoned(entry.ID)
+	}
+	return false
+}
+
+// endsSomewhere follows "rebound" from one final certificate to the next, and reports whether one has the last word.
+func (j *judgement) endsSomewhere(from entry) bool {
+	for range j.epochs {
+		to := j.epoch(from.ReboundTo, from.ReboundToEpoch)
+		if to == nil || to.final() == nil {
+			return false
+		}
+		listed := to.final().Carriers
+		at := slices.IndexFunc(listed, func(e entry) bool { return e.ID == from.ID })
+		if at < 0 {
+			return false
+		}
+		if from = listed[at]; from.Bucket != bucketRebound {
+			return true
+		}
 	}
 	return false
 }

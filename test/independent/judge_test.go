@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // sample is a small true history. A worker makes a ticket and a vault effect under the first epoch, and
@@ -28,7 +29,13 @@ func newSample() *sample {
 	s := &sample{history: history{spawns: map[string]*spawn{}, holders: map[string]*holder{}}}
 	s.first, s.second = s.addEpoch("a", 100), s.addEpoch("b", 200)
 	s.worker, s.idle = s.addCarrier("worker"), s.addCarrier("idle")
-	s.worker.holds, s.worker.mayHold = []*epoch{s.second}, []*epoch{s.second}
+	s.worker.noteRebind(s.second, at(50), at(51), nil)
+	s.worker.noteRebind(s.first, at(120), at(121), reason.Revoked)
+	s.idle.noteRebind(s.second, at(120), at(121), reason.Revoked)
+	partly := &reason.Error{Reason: reason.Revoked, Rebound: []string{s.worker.id}}
+	for _, c := range s.carriers {
+		c.noteRebind(s.second, at(220), at(221), partly)
+	}
 	s.ticket, s.safe = s.worker.lane(tickets), s.worker.lane(vault)
 
 	s.accept(s.ticket, s.first, 10, "1", "")
@@ -129,6 +136,18 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			again := *s.first.certificates[0]
 			again.bytes[0]++
 			s.first.certificates = append(s.first.certificates, &again)
+		}},
+		"a repeated rebind that is REVOKED":    {revokedIsFinal, func(s *sample) { s.worker.noteRebind(s.second, at(230), at(231), reason.Revoked) }},
+		"a rebind that succeeds after REVOKED": {revokedIsFinal, func(s *sample) { s.idle.noteRebind(s.second, at(130), at(131), nil) }},
+		"an effect under a rebind that was unknown, and then REVOKED": {onlyHoldersAuthorize, func(s *sample) {
+			s.worker.holds = nil
+			s.worker.noteRebind(s.second, at(230), at(231), reason.Revoked)
+		}},
+		"a first rebind to a root that has ended": {onlyHoldersAuthorize, func(s *sample) { s.worker.mayHold[s.second] = at(220) }},
+		"REVOKED for a rebind between live roots": {revokedIsTrue, func(s *sample) { s.idle.noteRebind(s.second, at(60), at(61), reason.Revoked) }},
+		"certificates that leave a carrier to each other": {bucketsAreTrue, func(s *sample) {
+			worker := &s.second.certificates[0].Carriers[0]
+			worker.Bucket, worker.ReboundTo, worker.ReboundToEpoch = bucketRebound, "a", 1
 		}},
 		"an acknowledgement past a permit":      {acknowledgementWaits, func(s *sample) { s.holder.closing = at(111) }},
 		"an acknowledgement past a partition":   {acknowledgementWaits, func(s *sample) { s.outages = []outage{{vault, at(99), at(111)}} }},

@@ -122,50 +122,22 @@ func (s *story) noteBirth(child *spawn, born *apiv1.SpawnedCarrier) *carrier {
 	return c
 }
 
-// rebindAll moves carriers while nothing races it, so it must succeed.
-func (s *story) rebindAll(ctx context.Context, carriers []*carrier, to *epoch) {
-	request := &apiv1.RebindRequest{ToRoot: to.root, ToEpoch: to.number}
-	for _, c := range carriers {
-		request.Carriers = append(request.Carriers, c.id)
-	}
-	s.insist(ctx, "rebinding to "+to.String(), func() error {
-		_, err := s.client.Rebind(ctx, request)
-		for _, c := range carriers {
-			s.noteRebind(c, to, err)
-		}
-		return err
-	})
-}
-
-// rebind races a revoke. Sometimes it leaves an unknown outcome as it is.
-func (s *story) rebind(ctx context.Context, c *carrier, to *epoch) {
-	request := &apiv1.RebindRequest{Carriers: []string{c.id}, ToRoot: to.root, ToEpoch: to.number}
-	s.persist(ctx, "rebinding "+c.id, func() (bool, error) {
-		err := s.askAuthority(ctx, "Rebind", request, &apiv1.RebindResponse{})
-		s.noteRebind(c, to, err)
-		s.count("racing rebinds: "+answerNames[answerTo(err)], 1)
-		if answerTo(err) > gotRevoked {
-			s.flag(reasonsFit, "rebinding %s to %s: %v", c.id, to, err)
-		}
-		return answerTo(err).isFinal() || s.random.oneIn(3), err
-	})
-}
-
-func (s *story) noteRebind(c *carrier, to *epoch, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil {
-		addOnce(&c.holds, to)
-	}
-	if err == nil || answerTo(err) == gotMaybe {
-		addOnce(&c.mayHold, to)
-	}
-}
-
 // order is a revoke, and the epochs that it must mean.
 type order struct {
 	request *apiv1.RevokeRequest
 	epochs  []*epoch
+}
+
+func requestID(first *epoch) string { return "end " + first.String() }
+
+// preview makes a dry run under the id that a later revoke may use for another set. It must neither cut nor fix a set.
+func (s *story) preview(ctx context.Context, e *epoch) {
+	request := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: e.root}}, RequestId: requestID(e), Reason: revokeReason, DryRun: true}
+	reply := &apiv1.RevokeResponse{}
+	err := s.askAuthority(ctx, "Revoke", request, reply)
+	if set := reply.Revocations; answerTo(err).isFinal() && (len(set) != 1 || s.epoch(set[0].Root, set[0].Epoch) != e || stageOf(set[0]) != stageLive) {
+		s.flag(revokesHitTheirSet, "a dry run for %s got %v, %v", e, set, err)
+	}
 }
 
 // order names the epochs exactly, or as the newest of their roots. The first wave may go by its labels.
@@ -173,7 +145,7 @@ func (s *story) order(epochs ...*epoch) *order {
 	request := &apiv1.RevokeRequest{Reason: revokeReason, WaitMs: proto.Uint32(uint32(pick(s.random, []int{0, 20, 500, 2000})))}
 	exact := s.random.oneIn(3)
 	if !exact {
-		request.RequestId = "end " + epochs[0].String()
+		request.RequestId = requestID(epochs[0])
 	}
 	if !exact && len(epochs) > 1 && !s.random.oneIn(4) {
 		request.Labels = map[string]string{"story": s.name, "wave": "first"}
@@ -268,20 +240,46 @@ func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 			s.flag(revokesHitTheirSet, "a late CreateRoot of %s succeeded", e)
 		}
 	}
+	if id := o.request.RequestId; id != "" {
+		other := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: second.root}}, RequestId: id, Reason: revokeReason}
+		s.expectRefusal("a request id with another selector", second, gotKeyReused, s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
+	}
 	s.look(ctx, second)
+}
+
+// reauthorizeLate repeats the call that started an epoch which has since ended.
+func (s *story) reauthorizeLate(ctx context.Context, after *epoch) {
+	grant := &apiv1.RootGrant{}
+	if s.askAuthority(ctx, "Reauthorize", &apiv1.ReauthorizeRequest{Root: after.root, AfterEpoch: after.number}, grant) == nil {
+		s.flag(revokesHitTheirSet, "a late Reauthorize after %s gave epoch %d", after, grant.Epoch)
+	}
+}
+
+// expectRefusal allows one final answer. A fault may prevent any.
+func (s *story) expectRefusal(what string, e *epoch, want answer, err error) {
+	if a := answerTo(err); a.isFinal() && a != want {
+		s.flag(reasonsFit, "%s of %s got %v", what, e, err)
+	}
 }
 
 // sendBadInput makes calls that must change nothing. The rest of the history shows whether they did.
 func (s *story) sendBadInput(ctx context.Context, e *epoch) {
-	refused := func(what string, err error) {
-		if a := answerTo(err); a.isFinal() && a != gotBlamed {
-			s.flag(reasonsFit, "%s of %s got %v", what, e, err)
-		}
-	}
+	refused := func(what string, err error) { s.expectRefusal(what, e, gotBlamed, err) }
 	misspelt := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{e.ref(), {Root: e.root + "?", Epoch: 1}}}
 	refused("a revoke with a misspelt root", s.askAuthority(ctx, "Revoke", misspelt, &apiv1.RevokeResponse{}))
 	_, err := s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: e.token, Key: "bad"})
 	refused("an effect with the root's own token", err)
+	empty := &apiv1.RevokeRequest{RequestId: "empty " + e.String(), Reason: revokeReason}
+	refused("a revoke with no selector", s.askAuthority(ctx, "Revoke", empty, &apiv1.RevokeResponse{}))
+	if born := s.bornUnder(e); len(born) > 0 {
+		c := born[0]
+		_, err = s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: c.token[:len(c.token)/2], Key: "bad"})
+		refused("an effect with half a token", err)
+		unborn := &apiv1.RebindRequest{Carriers: []string{c.id}, ToRoot: e.root, ToEpoch: e.number + 9}
+		refused("a rebind to an unknown epoch", s.askAuthority(ctx, "Rebind", unborn, &apiv1.RebindResponse{}))
+		renamed := &apiv1.SpawnRequest{Token: e.token, Carriers: []*apiv1.CarrierSpec{{Name: c.origin.name, Kind: "job", Services: c.origin.services}}}
+		s.expectRefusal("a name with another kind", e, gotKeyReused, s.askAuthority(ctx, "Spawn", renamed, &apiv1.SpawnResponse{}))
+	}
 	s.look(ctx, e)
 }
 

@@ -72,6 +72,7 @@ func (s *story) play(ctx context.Context, rate int, handOver func()) {
 			s.spawn(ctx, s.plan(nil, child))
 		}
 	}
+	s.preview(ctx, a)
 	s.sendBadInput(ctx, a)
 	s.dwell()
 
@@ -90,8 +91,10 @@ func (s *story) play(ctx context.Context, rate int, handOver func()) {
 	}
 	s.dwell()
 
-	s.rebindAll(ctx, movers, pick(s.random, []*epoch{d, again}))
+	third := pick(s.random, []*epoch{d, again})
+	s.rebindAll(ctx, movers, third)
 	s.end(ctx, s.order(c), d, again, c)
+	s.rebindAll(ctx, movers, c)
 	s.expectRunning(ctx, movers, c)
 	s.dwell()
 
@@ -100,6 +103,11 @@ func (s *story) play(ctx context.Context, rate int, handOver func()) {
 	last.Go(func() { s.end(ctx, s.order(d), again) })
 	last.Go(func() { s.end(ctx, s.order(again), d) })
 	last.Wait()
+	s.rebindAll(ctx, movers, c)
+	s.rebindAll(ctx, movers, third)
+	s.rebindLate(ctx)
+	s.reauthorizeLate(ctx, a)
+	s.tryRevived(ctx, movers)
 	s.probe(ctx)
 	stopTraffic()
 	s.open.Wait()

@@ -55,7 +55,7 @@ func (s *site) post(ctx context.Context, n *node, method, service string, reques
 		s.flag(reasonsFit, "%s at %s failed with the reason %q and the body %s", method, n.name, said, body)
 		return errors.New(string(body))
 	}
-	return &reason.Error{Reason: reason.Reason(said), Message: n.name + ": " + detail.Message, Revocations: detail.Revocations}
+	return &reason.Error{Reason: reason.Reason(said), Message: n.name + ": " + detail.Message, Revocations: detail.Revocations, Rebound: detail.Rebound}
 }
 
 func (s *site) askAuthority(ctx context.Context, method string, request, reply proto.Message) error {
