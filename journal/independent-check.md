@@ -41,6 +41,10 @@ this needs no fault. With 30,000 open permits and 200 pollers, for 10 s:
 
 An index of due permits was not built. It would not bound the case in which all are due.
 
+**A reused request id is ignored when every root has its epoch** (seed 7, check 21; open). The manual says that the same request id with
+other content is `KEY_REUSED`. A revoke that names exact epochs never reads the id, and revokes what it names. The check does not expect
+that cut, so checks 7, 12, 19 and 25 break with it.
+
 ## Does it bite?
 
 `go test ./test/independent` plants 48 violations in a true history. Ten of the simulator's mutants were also built as real

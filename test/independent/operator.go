@@ -243,6 +243,8 @@ func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 	if id := o.request.RequestId; id != "" {
 		other := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: second.root}}, RequestId: id, Reason: revokeReason}
 		s.expectRefusal("a request id with another selector", second, gotKeyReused, s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
+		other.Roots[0] = second.ref()
+		s.expectRefusal("a request id with another exact epoch", second, gotKeyReused, s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
 	}
 	s.look(ctx, second)
 }
