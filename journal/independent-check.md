@@ -63,7 +63,8 @@ programs, and run for 10 to 30 s at up to 10,000 calls a second. Each failed:
 | the fence | 12 in one run, 27 in another |
 | entering a rebound carrier in the new manifest | 27 |
 
-A cluster that stalls fails check 27 and is not audited, so the last three show fewer checks than they break.
+A cluster that stalls fails check 27 and is not audited, so the last three show fewer checks than they break. A build that refuses
+a repeated rebind breaks 7, 13, 18 and 21 within 4 s, with no fault.
 
 ## Runs after the two fixes
 
