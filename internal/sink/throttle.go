@@ -14,8 +14,10 @@ const (
 	sampleEvery = 16
 	// leastAllowance is for one window: 2,000 effects a second. No root gets fewer.
 	leastAllowance = 100
-	// A partition is congested when its batches take twice as long as usual, and at least this long.
-	leastCongestion = 3 * time.Millisecond
+	// A partition is congested when its batches take half as long again as usual, and at least this long.
+	leastCongestion = 2 * time.Millisecond
+	// One stall spoils up to two windows, and is nobody's fault. So throttling begins only after this many in a row.
+	congestedWindows = 3
 )
 
 // throttle keeps a runaway root from using up the machine.
@@ -23,7 +25,9 @@ const (
 // The queue's bounds do not: a root can slow everyone long before a queue forms.
 // So a root that asks for over a third of a shared partition gets an allowance
 // while the partition is congested. That halves in each window until the
-// congestion ends, and then grows again, so spare capacity is still used.
+// congestion ends, and then grows again, so spare capacity is still used. It never
+// takes the partition below what that usually carries, so a root that is merely
+// always busy does not pay for a slow disk.
 type throttle struct {
 	windowEnd replica.Instant
 	offered   int
@@ -32,7 +36,11 @@ type throttle struct {
 	waited  time.Duration
 	batches int
 	// usual is the mean of that time when no root runs away.
-	usual   time.Duration
+	usual time.Duration
+	// carried is the mean of offered in the windows without congestion or limits.
+	carried int
+	// streak counts the congested windows in a row.
+	streak  int
 	limited map[ident.Root]*allowance
 }
 
@@ -59,7 +67,9 @@ func (t *throttle) advance(now replica.Instant) {
 		return
 	}
 	mean := t.waited / time.Duration(max(t.batches, 1))
-	congested := mean > max(2*t.usual, leastCongestion) && t.usual > 0
+	if t.streak++; mean <= max(t.usual+t.usual/2, leastCongestion) || t.usual == 0 {
+		t.streak = 0
+	}
 	var limited map[ident.Root]*allowance
 	runaway := false
 	for root, asked := range t.sampled {
@@ -71,9 +81,12 @@ func (t *throttle) advance(now replica.Instant) {
 		if a := t.limited[root]; a != nil {
 			size = min(a.size, asked)
 		}
-		if congested {
-			size = max(size/2, leastAllowance)
-		} else if size += size / 16; size >= asked {
+		if t.streak >= congestedWindows || t.streak > 0 && t.limited[root] != nil {
+			size /= 2
+		} else {
+			size += size / 16
+		}
+		if size = max(size, leastAllowance, t.carried+t.carried/4-(t.offered-asked)); size >= asked {
 			continue
 		}
 		if limited == nil {
@@ -88,5 +101,8 @@ func (t *throttle) advance(now replica.Instant) {
 	case !runaway || mean < t.usual:
 		t.usual += (min(mean, 2*t.usual) - t.usual) / 16
 	}
-	*t = throttle{windowEnd: now + throttleWindow, sampled: map[ident.Root]int{}, usual: t.usual, limited: limited}
+	if t.streak == 0 && t.limited == nil {
+		t.carried += (t.offered - t.carried) / 16
+	}
+	*t = throttle{windowEnd: now + throttleWindow, sampled: map[ident.Root]int{}, usual: t.usual, carried: t.carried, streak: t.streak, limited: limited}
 }

@@ -59,3 +59,17 @@ func TestOnlyARootThatSlowsOthersIsThrottled(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowSpellDoesNotThrottleARootThatIsAlwaysBusy(t *testing.T) {
+	const calm, slow, heavy = time.Millisecond, 40 * time.Millisecond, 5000
+	var x traffic
+	x.run(100, heavy, 1000, calm)
+	for range 20 {
+		if got, _ := x.run(1, heavy, 1000, slow); got != heavy {
+			t.Fatalf("admitted %d of %d", got, heavy)
+		}
+	}
+	if got, _ := x.run(20, 10*heavy, 1000, slow); got < heavy || got > 2*heavy {
+		t.Errorf("admitted %d of a surge, where it usually has %d", got, heavy)
+	}
+}
