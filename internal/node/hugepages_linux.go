@@ -8,13 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxHugeHeap bounds the runtime's bookkeeping for the range, which is about a thousandth of it.
-const maxHugeHeap = 16 << 30
+const (
+	// maxHugeHeap bounds the runtime's bookkeeping for the range, which is about a thousandth of it.
+	maxHugeHeap = 16 << 30
+	// Go zeroes, and so touches, all of a block that begins in memory that was used before. Hence many small ones.
+	hugeBlock = 16 << 20
+)
 
 // useHugePages asks Linux to back the heap with huge pages as it grows. Go has no setting for that,
-// so it allocates a block, marks it untouched, and lets it go: the heap then grows into those addresses.
+// so it allocates blocks, marks them untouched, and lets them go: the heap then grows into those addresses.
 func useHugePages() error {
-	// With strict accounting the block would count as memory in use, and might not be had at all.
+	// With strict accounting the blocks would count as memory in use, and might not be had at all.
 	if mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory"); err != nil || strings.TrimSpace(string(mode)) == "2" {
 		return err
 	}
@@ -23,5 +27,14 @@ func useHugePages() error {
 		return err
 	}
 	defer debug.FreeOSMemory()
-	return unix.Madvise(make([]byte, min(uint64(system.Totalram)*uint64(system.Unit)/2, maxHugeHeap)), unix.MADV_HUGEPAGE)
+	blocks := make([][]byte, min(uint64(system.Totalram)*uint64(system.Unit)/2, maxHugeHeap)/hugeBlock)
+	for i := range blocks {
+		blocks[i] = make([]byte, hugeBlock)
+	}
+	for _, block := range blocks {
+		if err := unix.Madvise(block, unix.MADV_HUGEPAGE); err != nil {
+			return err
+		}
+	}
+	return nil
 }
