@@ -1,5 +1,5 @@
-// Package heap has two ways of tuning a node's heap that were measured and not adopted.
-// To try one, call it at the start of node.Run. journal/storm-latency.md has the figures.
+// Package heap has a way of tuning a node's heap that was measured and not adopted.
+// To try it, call it at the start of node.Run. journal/storm-latency.md has the figures.
 package heap
 
 import (
