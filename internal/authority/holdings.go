@@ -16,7 +16,7 @@ func findHolding(birth *pb.RootRecord, ordinal uint32) (int, bool) {
 	return slices.BinarySearchFunc(birth.Holdings, ordinal, func(h *pb.Holding, ordinal uint32) int { return cmp.Compare(h.Ordinal, ordinal) })
 }
 
-// holdingOf returns nil for a carrier that no other root has had to do with.
+// holdingOf returns nil for a carrier that no rebind or other root has had to do with.
 func holdingOf(birth *pb.RootRecord, ordinal uint32) *pb.Holding {
 	if at, found := findHolding(birth, ordinal); found {
 		return birth.Holdings[at]

@@ -19,7 +19,7 @@ const (
 	// A revoke need not wait for a call that only carries grants, nor for one other revoke's.
 	maxAsking = 2
 	// For stormMemory after a revoke, grants wait up to rideWait to travel with the next fence.
-	// A call of their own costs as much as a fence's, and delays no carrier by waiting.
+	// That saves a call to each partition. It delays the rebind's answer, and not its decision.
 	stormMemory = 500 * time.Millisecond
 	rideWait    = 40 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.

@@ -125,7 +125,7 @@ func TestALostSpawnIsNeverCalledHarmless(t *testing.T) {
 	equal(t, "attempts", attempts.Load(), 3)
 }
 
-// A shard's REVOKED speaks for the attempt whose answer was lost too. Its other refusals do not.
+// A shard's REVOKED speaks for the attempt whose answer was lost too. Its temporary refusals do not.
 func TestALostRebindIsSettledOnlyByAFinalAnswer(t *testing.T) {
 	t.Parallel()
 	for second, want := range map[reason.Reason]reason.Reason{reason.Revoked: reason.Revoked, reason.Overloaded: reason.OutcomeUnknown} {

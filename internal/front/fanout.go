@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/phrase"
 	"github.com/rootfence/rootfence/internal/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -69,5 +68,3 @@ func checkAnswers(group *topology.Group, got, want int) error {
 	}
 	return nil
 }
-
-func someOf[T any](items []T, spell func(T) string) string { return phrase.SomeOf(items, spell) }

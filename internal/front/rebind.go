@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/access"
 	"github.com/rootfence/rootfence/internal/limits"
 	"github.com/rootfence/rootfence/internal/pb"
+	"github.com/rootfence/rootfence/internal/phrase"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -80,7 +81,7 @@ func concludeRebind(carriers []ident.Carrier, failures []error) (*apiv1.RebindRe
 	}
 	which := "no carrier is known to be rebound"
 	if len(rebound) > 0 {
-		which = fmt.Sprintf("%d of %d carriers are rebound (%s)", len(rebound), len(carriers), someOf(rebound, func(id string) string { return id }))
+		which = fmt.Sprintf("%d of %d carriers are rebound (%s)", len(rebound), len(carriers), phrase.SomeOf(rebound, func(id string) string { return id }))
 	}
 	failure := reason.Of(worst).Errorf("%s; for %s: %s", which, carriers[slices.Index(failures, worst)], reason.ToProto(worst).Message)
 	failure.Rebound = rebound

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/access"
 	"github.com/rootfence/rootfence/internal/pb"
+	"github.com/rootfence/rootfence/internal/phrase"
 	"github.com/rootfence/rootfence/internal/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -146,7 +147,7 @@ func explainCut(roots []ident.Root, states []*apiv1.Revocation, cause error) err
 		return cause
 	}
 	return reason.OutcomeUnknown.Errorf("the cut of %d of %d epochs is not confirmed, so they may still be live (%s): %s; repeat this revoke, with the same requestId if it has one",
-		len(unconfirmed), len(roots), someOf(unconfirmed, ident.Root.String), reason.ToProto(cause).Message)
+		len(unconfirmed), len(roots), phrase.SomeOf(unconfirmed, ident.Root.String), reason.ToProto(cause).Message)
 }
 
 func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeResponse, error) {
@@ -163,13 +164,13 @@ func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeR
 	switch {
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf("%d of %d epochs are cut and not yet acknowledged: %s; the revoke goes on, so repeat this call, or follow it with GetRevocation",
-			len(pending), len(states), someOf(pending, spellWaits))
+			len(pending), len(states), phrase.SomeOf(pending, spellWaits))
 		if waitCapped {
 			failure.Message += fmt.Sprintf(" (waitMs was lowered to its limit, %d)", maxWait.Milliseconds())
 		}
 	case len(forced) > 0:
 		failure = reason.Forced.Errorf("%d of %d epochs are fenced and certified but not acknowledged, because an operator abandoned a permit: %s; see the indeterminate carriers in their certificates",
-			len(forced), len(states), someOf(forced, spellEpoch))
+			len(forced), len(states), phrase.SomeOf(forced, spellEpoch))
 	default:
 		return &apiv1.RevokeResponse{Revocations: states}, nil
 	}
@@ -183,7 +184,7 @@ func spellWaits(state *apiv1.Revocation) string {
 	if len(state.WaitingOn) == 0 {
 		return spellEpoch(state) + " (waiting for its evidence to be committed)"
 	}
-	return spellEpoch(state) + " (waiting for " + someOf(state.WaitingOn, func(w *apiv1.Wait) string {
+	return spellEpoch(state) + " (waiting for " + phrase.SomeOf(state.WaitingOn, func(w *apiv1.Wait) string {
 		return strings.Join(strings.Fields(fmt.Sprintf("%s %s at %s", w.Step, cmp.Or(w.AttemptId, w.Carrier), cmp.Or(w.Service, w.Group))), " ")
 	}) + ")"
 }

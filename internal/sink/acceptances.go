@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	pageRows  = 1000
 	pageBytes = 1 << 20
 	// maxPackedRows bounds how long one page keeps the partition from its effects.
 	maxPackedRows = 8000

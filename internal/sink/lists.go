@@ -20,6 +20,7 @@ const (
 	// listBurst is the rest that may be owed before a list has to wait.
 	listBurst       = 50 * time.Millisecond
 	maxWaitingLists = 4096
+	pageRows        = 1000
 )
 
 // lists paces the listing of permits. A list costs as much as there are open permits, and every process
