@@ -32,7 +32,7 @@ var rows = []row{
 	{name: "storm", figures: storm},
 	{name: "bulk-revoke", figures: slices.Concat(revokes, []string{"ack_max_ms", "live_outage_ms", "setup_spawns_per_second"})},
 	{name: "hot-root", figures: revokes},
-	{name: "throughput", flags: []string{"--colocate", "--in-flight", "20000"}, restart: true, figures: slices.Concat(load, []string{storedBytes, restartSeconds, "generator_cpu_us_per_effect"})},
+	{name: "throughput", flags: []string{"--colocate", "--in-flight", "40000"}, restart: true, figures: slices.Concat(load, []string{storedBytes, restartSeconds, "generator_cpu_us_per_effect"})},
 	{name: "postgres-copy", postgres: true, figures: postgres},
 	{name: "postgres-insert", postgres: true, flags: []string{"-copy=false", "-batch", "200"}, figures: postgres},
 	{name: "all-atomic", figures: revokes},

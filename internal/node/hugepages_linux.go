@@ -27,7 +27,7 @@ func useHugePages() error {
 		return err
 	}
 	defer debug.FreeOSMemory()
-	blocks := make([][]byte, min(uint64(system.Totalram)*uint64(system.Unit)/2, maxHugeHeap)/hugeBlock)
+	blocks := make([][]byte, min(int64(system.Totalram)*int64(system.Unit)/2, maxHugeHeap)/hugeBlock)
 	for i := range blocks {
 		blocks[i] = make([]byte, hugeBlock)
 	}

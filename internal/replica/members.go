@@ -22,7 +22,7 @@ const (
 	// take slowDisk. The gap keeps the leadership still when all the disks are slow.
 	stalledDisk = 300 * time.Millisecond
 	slowDisk    = 100 * time.Millisecond
-	// maxApplyLag is how many committed entries a replica may have left to apply, and count as caught up.
+	// maxApplyLag is how many committed entries a replica may have left to apply, and count as ready.
 	maxApplyLag = 1024
 )
 

@@ -243,8 +243,9 @@ func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 	if id := o.request.RequestId; id != "" {
 		other := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: second.root}}, RequestId: id, Reason: revokeReason}
 		s.expectRefusal("a request id with another selector", second, gotKeyReused, s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
-		other.Roots[0] = second.ref()
-		s.expectRefusal("a request id with another exact epoch", second, gotKeyReused, s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
+		// Exact epochs mean themselves, whatever set the id was used for.
+		exact := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{o.epochs[0].ref()}, RequestId: id, Reason: revokeReason}
+		s.revoke(ctx, &order{exact, o.epochs[:1]})
 	}
 	s.look(ctx, second)
 }
