@@ -63,6 +63,7 @@ func (p *Plan) place() error {
 	}
 	for _, node := range all {
 		node.Runtime = runtimeFor(node)
+		node.Runtime.HugePages = len(node.Services) >= hugeHeapServices
 		if err := node.check(); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
 		}
@@ -204,7 +205,7 @@ const hugeHeapServices = 4
 
 // runtimeFor keeps processes that share a machine from each spinning a thread on every core.
 func runtimeFor(node *nodeLoad) Runtime {
-	tuning := Runtime{TimerSlackMicros: 500, HugePages: len(node.Services) >= hugeHeapServices}
+	tuning := Runtime{TimerSlackMicros: 500}
 	if m := node.machine; m.nodes > 1 {
 		tuning.MaxProcs = max(2, min(4, m.Cores/4), m.Cores/(m.nodes+1))
 		if node.Authority {
