@@ -129,6 +129,8 @@ type faultyStoreFS struct {
 	in *injector
 }
 
+func (fs faultyStoreFS) Unwrap() vfs.FS { return fs.FS }
+
 func (fs faultyStoreFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil {
