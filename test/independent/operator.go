@@ -146,6 +146,10 @@ func (s *story) order(epochs ...*epoch) *order {
 	exact := s.random.oneIn(3)
 	if !exact {
 		request.RequestId = requestID(epochs[0])
+	} else if len(epochs) == 1 {
+		// Exact epochs mean themselves, also under the id that fixed the first wave's set.
+		request.RequestId = requestID(s.epochs[0])
+		s.count("revokes of a live exact epoch under the first wave's id", 1)
 	}
 	if !exact && len(epochs) > 1 && !s.random.oneIn(4) {
 		request.Labels = map[string]string{"story": s.name, "wave": "first"}
