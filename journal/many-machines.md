@@ -1,14 +1,28 @@
 # On many machines
 
 Every earlier run shared one kernel, one page cache and one clock. [bench/machines](../bench/machines/README.md) has the method.
-The machines were AMD EPYC VMs on shared hosts. Their speeds vary, a host took up to 45% of a VM's time, and packets went through
-tunnels that used about one more core on each. Each row is one run. No run had a violation.
+The machines were AMD EPYC VMs on shared hosts. Their speeds vary by up to a factor of two, and packets went through
+tunnels that used about one more core on each. Each figure is from one run. No run had a violation.
+
+At c8f23b6 we took the machines as they came, and ran each test once. Their hosts took at most 0.2% of their time, against up to 45%
+in the earlier runs. **So the gains since 163a877 mix better code with quieter machines**, and we did not separate the two.
+
+| goal | at c8f23b6 |
+|---|---|
+| nothing lost, and no promise broken, in 28 real faults | met |
+| serving within 10 s of a total power loss | met: 5.6 s, and 8.4 s when colocated |
+| 1.5 s when one of three machines fails | met: 0.75 s |
+| 1.5 s when it comes back | **missed** twice, by one external service: 2.3 and 2.5 s |
+| 80% of linear throughput | met: 115% from 12 to 48 machines, and 105% from 24 |
+| a revoke's cost does not grow | **missed under load**: the median doubles at 48 machines, as an effect's does. Nearly idle, it grows by 12% from 12 to 48, and the p99 by 31% |
+| certificate p99 of 100 ms | met at every size: 36, 42 and 59 ms |
+| 1.5 s when a machine dies at peak | met: 0.52 s of silence, and 1.22 s for the slowest effect |
 
 ## Real faults
 
 Three machines of 4 cores; 25,000 effects and 10 revokes a second for 500 s; 28 faults. Two clusters ran at once, one with a process for each
-service and one colocated, which kept the machines 75 to 90% busy. The five runs audited 60 million rows and 24,500 certificates. Each
-certificate was fetched again after the last power loss, and was the same bytes. Workers give up after five attempts, so 2 to 10% of
+service and one colocated, which kept the machines 75 to 90% busy, and about 50% at c8f23b6. The seven runs audited 85 million rows and 34,300 certificates. Each
+certificate was fetched again after the last power loss, and was the same bytes. Workers give up after five attempts, so 1 to 10% of
 effects failed, in the outages. The drill probes the lease only in faults of its own, so not here.
 
 The table has the longest silence of a service, in seconds. A total power loss includes one second with nothing running. The goals are 10 and 1.5.
@@ -20,10 +34,19 @@ The table has the longest silence of a service, in seconds. A total power loss i
 | 163a877 | separate | 2.8, 4.0, 4.8, 6.4, 4.8, 5.8, 5.5 | 0.76 | 0.97 |
 | 163a877 | colocated | 3.4, 6.0, 6.8, **10.9**, 7.9, 8.5, **13.4** | 0.65 | **2.66** |
 | 163a877 | colocated, with the machines to itself | 2.2, 4.0, 3.6, 5.2, 4.1, 4.9, 8.6 | 0.73 | 1.16 |
+| c8f23b6 | separate | 2.4, 2.3, 3.1, 4.1, 5.6, 3.4, 4.5 | 0.75 | **2.48** |
+| c8f23b6 | colocated | 3.3, 4.1, 4.3, 5.7, 7.7, 5.8, 8.4 | 0.71 | 0.34 |
 
-**The colocated cluster still fails this drill when it shares its machines.** The last row is another test, made to see whether the shortage of CPU
-is the cause. Recovery still grows with the ledger. The gap when a machine comes back follows the return of its leaderships; we did not find
-why it is so long. Clock steps of 7 to 14 minutes caused no gap of their own.
+At 163a877 the colocated cluster failed this drill when it shared its machines. Its run alone is another test, made to see whether the shortage of CPU
+was the cause. **At c8f23b6 both clusters pass, but with CPU to spare**, so a busier host may still miss. Recovery still grows with the ledger.
+Clock steps of 7 to 14 minutes caused no gap of their own. At c8f23b6 no node reported a damaged log or store.
+
+A gap when a machine comes back follows the return of its leaderships. At c8f23b6 both long ones were in `jobs`, after its leader had been cut off
+from the upstreams' machine too, and both ended 13.6 s after the cut. `payments`, led from the same machine, had none. We suspect TCP's back-off on the
+stand-in's one connection to its upstream, but did not test that. After the 5 s in which no machine reached another, the separate cluster's `payments` had a leader
+in 0.6 s and was silent for 2.5 s; we did not find why.
+
+The earlier runs did not record the directions of the one-way cuts, or how slow the disks were. Those of c8f23b6 are in the method, and may differ.
 
 ### A killed process keeps its page cache
 
@@ -43,7 +66,28 @@ it, and 6 to 13 s without. We nearly dropped the idea. The length of the log to 
 ## Scale
 
 `workloads/fleet.json` and its half and quarter, on machines of 8 cores with one authority node and four or five sinks each. A service has sinks in
-proportion to its load. Each generator skews its own roots, so the busiest root has about 0.6% of the largest fleet's traffic, not 7%. All at 163a877:
+proportion to its load. Each generator skews its own roots, so the busiest root has about 0.6% of the largest fleet's traffic, not 7%.
+
+### At c8f23b6
+
+| machines | 12 | 24 | 48 |
+|---|--:|--:|--:|
+| effects/s, none failed | 375,259 | 750,236 | 1,500,216 |
+| CPU for each, µs | 45.3 | 49.9 | 53.8 |
+| live p50 / p99, ms | 6.5 / 20 | 6.3 / 22 | 12.5 / 33 |
+| certificate p50 / p99 of 5,004, ms | 15 / 36 | 16 / 42 | 34 / 59 |
+| the same when nearly idle, of 1,500 | 11.3 / 15.4 | 11.7 / 17.0 | 12.7 / 20.2 |
+| effects/s in a closed loop | 913,737 | 2,016,409 | 4,217,064 |
+| effects that failed in that overload | 1.2% | 1.0% | 0.9% |
+| certificate p50 / p99 in that overload, ms | 98 / 257 | 104 / 396 | 61 / 405 |
+
+The closed loop left the machines only 37 to 47% busy on average. It is better than linear, probably because the smallest fleet's rarer services have one partition each.
+The medians still double at 48 machines, on hosts that took no time, so slow hosts are not the cause.
+
+In one more run at 48, we destroyed the machine that led the control group, a shard and two partitions. The partitions were silent for 0.46 and 0.52 s.
+No effect failed, the slowest took 1.22 s, and the slowest certificate 0.67 s. The certificate p99 was 72 ms; for the worst generator's 313 alone, it was 237 ms.
+
+### At 163a877
 
 | machines | 12 | 24 | 48 |
 |---|--:|--:|--:|
@@ -84,8 +128,8 @@ The largest run had 252. These come from the code, and were not measured beyond 
 | limit | why |
 |---|---|
 | Slow leaders | More machines make a slow one certain. A leader hands over only for a slow disk |
-| Clients times partitions | Each client has a stream to each partition, so batches shrink as the fleet grows. An effect cost 13% more CPU at 48 machines than at 12 |
+| Clients times partitions | Each client has a stream to each partition, so batches shrink as the fleet grows. An effect cost 19% more CPU at 48 machines than at 12, and 13% at 163a877 |
 | The map | It is 44 KB of JSON here, and is sent whole: to every node at each change, and to a client every 50 ms for each node that it doubts |
 | The control group | Every node asks its leader every 2 s, and refuses API keys after 10 s without an answer. `status` asks every node |
 | Fixed partitions | A service has at most 256, chosen when it is made. One root's effects at one service stay in one partition |
-| Idle work | At a hundredth of the load, the 252 processes still used 35 cores |
+| Idle work | At a hundredth of the load, the 252 processes still used 25 cores, and 35 at 163a877 |
