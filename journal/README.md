@@ -29,6 +29,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The client, the front and the generator under load](hot-path.md)
 - [Runtime settings for nodes that share a machine](runtime-settings.md)
 - [Where the storm's time goes](storm-latency.md)
+- [Stalls and wake-ups](stalls-and-wake-ups.md)
+- [The most effects a second, against PostgreSQL](throughput.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)
 

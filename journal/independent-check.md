@@ -44,7 +44,10 @@ An index of due permits was not built. It would not bound the case in which all 
 **The manual overstated what a request id does** (seed 7, check 21). It promised `KEY_REUSED` for any reuse with another selector, but a
 revoke that names exact epochs never reads the id, by design and by an older test. Checking it would add a read and a commit at a second
 shard, which could then hold up a revoke that has no doubt about its targets. The manual now says so, and the probe that
-expected a refusal was replaced by one that such a call hits exactly the epoch that it names.
+expected a refusal was replaced by one that such a call hits exactly the epoch that it names. A second reviewer found that replacement
+too weak, since its epoch had already ended. Later revokes of live epochs now carry the used id as well.
+
+**The build with faults never shrank a removed table**, because its file system hid the real one. So no fault test had reached that code. It does now.
 
 ## Does it bite?
 
@@ -83,9 +86,18 @@ On a 32-core VM with a load average above 50, most of it from other work. None h
 - The proxy, the MCP gateway, the other guards, key rotation, vouching and adding a service.
 - Roles other than the operator's, narrowed tokens, the limits, `SignIndex`, and the lists of roots and carriers.
 - A real loss of power. The `faults` build drops unsynced writes, but not renames or deletions that were never synced.
-- How long recovery takes. It allows three minutes.
+- How long recovery takes, and progress during a fault. It allows three minutes; the drill's fault rows time both.
+- A certificate's `waitingOn`, `why`, `counts`, `cut`, `releases` and manifest digest. `rootfence verify` reads one final certificate in a hundred, and no bundle.
+- Spawns and rebinds of several carriers at once, revokes by issuer, damaged page tokens, and which reason refuses a stale view.
 
-## The full run
+## The full runs
 
-`make independent-check SEED=201` on commit 4508f01: no violation over 238 faults and 120,447,710 effects, on five clusters, in 365 s. An
-earlier run, on d6fa8d4, was stopped after three clean clusters (148 faults, 62 million effects) because the sink had changed since.
+None had a violation.
+
+| commit | seeds | faults | effects | time |
+|---|---|--:|--:|--:|
+| 4508f01 | 201 on, five clusters | 238 | 120,447,710 | 365 s |
+| c8f23b6 | 201 on, five clusters | 319 | 115,758,311 | 310 s |
+| c8f23b6, with the stricter probe and tables that shrink | 301 and 302 | 109 | 47,231,714 | 126 s |
+
+A run on d6fa8d4 was stopped after three clean clusters (148 faults, 62 million effects) because the sink had changed since.

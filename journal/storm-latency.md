@@ -1,7 +1,7 @@
 # Where the storm's time goes
 
-The first version that ran the storm from start to finish with no violation is tagged `first-end-to-end`
-(8b56d60958db8b0880df5d1931c67611993ef7a8). Later versions are measured against it. It missed every latency limit, and this is what
+The first version that ran the storm from start to finish with no violation is called `first-end-to-end`. It is commit
+8b56d60958db8b0880df5d1931c67611993ef7a8. Later versions are measured against it. It missed every latency limit, and this is what
 followed. The current figures are in [the performance page](../docs/performance.md).
 
 The runs below are a 35 s cut of the storm: the same fleet and rate, with 1,700 revokes in 20 s. They are single runs, on two
@@ -39,7 +39,7 @@ of their own in all twelve partitions.
 | Huge pages for the heap, by `madvise` on a block that is then freed | | 118 against 120 | 63 against 62 | no. It saved 14% at full throughput and nothing here, and a fault may stall to compact memory |
 | Holding the collector's goal at its recent peak | 74 against 75 | | | no. A quarter fewer collections, for 1.2 GiB |
 
-The last two losers are in `experiments/runtime-settings/heap`.
+The collector's goal is in `experiments/runtime-settings/heap`. Huge pages [came back](throughput.md) for nodes that host many services.
 
 ## Wrong guesses
 
@@ -72,13 +72,13 @@ effects/s had about 330,000 accepted, and other roots' p99 rose 22-fold. No queu
 A fixed rate for each root would refuse work that there is room for. So a root that asks for over a third of a partition now gets an
 allowance only while that partition is twice as slow as usual. At half the storm's rate with 300,000/s more from one root, on the busy
 machine, the rise went from 2.8 to 2.0 times (one run each). At full size on the quiet machine it is 5.1 times, against a goal of 1.5. Refusing still costs the front a token check and the caller a retry,
-and several roots that each stay under a third are not throttled.
+and several roots that each stay under a third are not throttled. The thresholds [changed later](stalls-and-wake-ups.md#the-throttle).
 
-## What is left
+## Where this ended
 
 In the whole storm on the quiet machine, three runs each, the acknowledgement's p99 went from 98–124 ms to 29–34, and CPU from 126 µs to 101–106.
 The goal of 20 ms is missed. The machine is still about two thirds busy, and an acknowledgement waits for the slowest of twelve partitions.
 
 About 44 context switches for each entry, of which six are inherent: a socket read, a write and a sync on each of two replicas.
 The rest are Go waking an idle thread for each hand-off between goroutines, and its monitor thread. Running a follower's read,
-append and reply on one goroutine would remove many, but puts the sync on the Raft loop. It was not built.
+append and reply on one goroutine would remove many, but puts the sync on the Raft loop. It was not built. [Stalls and wake-ups](stalls-and-wake-ups.md) continues from here.
