@@ -7,7 +7,7 @@ An acknowledgement waits for the slowest of twelve partitions, so a stall of any
 
 The runs here are cuts of the storm, 20 to 30 s long, on a 32-core EPYC of family 26. It is much faster than the family 25 of the earlier
 entries: **f5d728a, before any of this, already met every limit of the storm on it.** They are single runs unless two figures are given, and the host's speed
-drifted by up to a fifth, so only neighbours compare. [The performance page](../docs/performance.md) has whole runs on both machines.
+drifted by up to two fifths, so only neighbours compare. [The performance page](../docs/performance.md) has whole runs on both machines.
 
 ## Stalls
 
@@ -42,7 +42,7 @@ difference between 67 µs an effect in the storm and 9 at full throughput.
 | A slack of 1.5 ms | 63 to 66 µs against 66.5 to 68.7, but each p99 rose by 1.2 to 1.6 ms | no |
 | Long polls for the resolver | Not built. With slow upstreams, the acknowledgement's 150 ms is effects that began just before the fence, not the polling | |
 
-Four of the losers buy CPU with latency. The storm's p99 comes first, so they lost. Old and new, alternately:
+Three of the losers buy CPU with latency. The storm's p99 comes first, so they lost. Old and new, alternately:
 
 | | CPU µs | ack p99 ms | certificate p99 ms |
 |---|--:|--:|--:|
@@ -53,7 +53,9 @@ Four of the losers buy CPU with latency. The storm's p99 comes first, so they lo
 
 The row also makes 30,000 rebinds in the same instant. Without them the last acknowledgement took 567 ms, the last certificate 912, and live p99 was 57 ms. With them
 those were 961 to 1,200 and 1,390 to 1,990, and a service fell silent for 220 to 243 ms, of which the generator's own stall is about 120.
-f5d728a took 779 and 1,310 in its one run, so **this row did not gain, and may have lost.** Sealing a certificate with fewer copies made it a tenth faster, with half
+f5d728a had taken 779 and 1,310 in one run, which looked like a regression. Run alternately while the host was slow, it took 1,230, 1,160 and 1,240 ms to acknowledge,
+against 1,140, 1,380 and 1,360 now; and 2,230, 1,870 and 2,200 to certify, against 1,530, 1,950 and 2,050. So **this row did not gain.** Making the rebinds queue behind the revokes
+might meet the goal by letting more of them lose their race, and was not built. Sealing a certificate with fewer copies made it a tenth faster, with half
 the garbage, and changed nothing here.
 
 ## The throttle
