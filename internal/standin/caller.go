@@ -17,6 +17,9 @@ const (
 	dialTimeout = 2 * time.Second
 	// redialAfter keeps a queue of callers from dialing a dead upstream one after another.
 	redialAfter = 50 * time.Millisecond
+	// maxSilence is how long a connection may say nothing and still get new calls, as in the
+	// proxy. After a cut, TCP can back off for as long again, and would hold them all that time.
+	maxSilence = time.Second
 )
 
 var (
@@ -26,19 +29,34 @@ var (
 
 // Upstream returns the side of mail and jobs that calls the upstream process at
 // address. It connects on first use. It is also a guard.Resolver and an io.Closer.
-func Upstream(address string) guard.Upstream { return &caller{address: address} }
+func Upstream(address string) guard.Upstream {
+	c := &caller{address: address, now: time.Now}
+	c.open, c.hangUp = context.WithCancel(context.Background())
+	return c
+}
 
 type caller struct {
 	address string
+	now     func() time.Time
+	open    context.Context
+	hangUp  context.CancelFunc
 	running sync.WaitGroup
 
-	mu       sync.Mutex
-	conn     net.Conn
-	requests *outbox[request]
-	waiting  map[uint64]chan answer
+	mu sync.Mutex
+	// current takes the new calls.
+	current  *line
 	lastID   uint64
 	dialErr  error
 	dialedAt time.Time
+}
+
+// line is one connection. Once replaced it stays open for the calls that it has,
+// since its upstream may only be slow or paused. No call is ever sent on a second one.
+type line struct {
+	conn     net.Conn
+	requests *outbox[request]
+	waiting  map[uint64]chan answer
+	heardAt  time.Time
 }
 
 type answer struct {
@@ -74,11 +92,11 @@ func (c *caller) ask(ctx context.Context, r request) (bool, error) {
 		c.mu.Unlock()
 		return false, guard.NotDone(err)
 	}
-	w := waiters.Get().(chan answer)
+	l, w := c.current, waiters.Get().(chan answer)
 	c.lastID++
 	r.ID = c.lastID
-	c.waiting[r.ID] = w
-	c.requests.put(r)
+	l.waiting[r.ID] = w
+	l.requests.put(r)
 	c.mu.Unlock()
 	select {
 	case a := <-w:
@@ -87,45 +105,54 @@ func (c *caller) ask(ctx context.Context, r request) (bool, error) {
 	case <-ctx.Done():
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		delete(c.waiting, r.ID)
+		delete(l.waiting, r.ID)
+		c.closeIfSpent(l)
 		return false, fmt.Errorf("waiting for the upstream: %w", ctx.Err())
 	}
 }
 
 func (c *caller) connect() error {
-	if c.conn != nil {
-		return nil
+	if l := c.current; l != nil {
+		if c.now().Sub(l.heardAt) < maxSilence {
+			return nil
+		}
+		c.current = nil
+		c.closeIfSpent(l)
 	}
-	if c.dialErr != nil && time.Since(c.dialedAt) < redialAfter {
+	if c.dialErr != nil && c.now().Sub(c.dialedAt) < redialAfter {
 		return c.dialErr
 	}
-	conn, err := dial(context.Background(), c.address, helloCalls)
-	if c.dialErr, c.dialedAt = err, time.Now(); err != nil {
+	conn, err := dial(c.open, c.address, helloCalls)
+	if c.dialErr, c.dialedAt = err, c.now(); err != nil {
 		return err
 	}
-	requests, stop := newOutbox[request](), make(chan struct{})
-	c.conn, c.requests, c.waiting = conn, requests, map[uint64]chan answer{}
-	c.running.Go(func() { requests.run(conn, stop) })
+	l, stop := &line{conn: conn, requests: newOutbox[request](), waiting: map[uint64]chan answer{}, heardAt: c.dialedAt}, make(chan struct{})
+	c.current = l
+	c.running.Go(func() { l.requests.run(conn, stop) })
 	c.running.Go(func() {
-		err := receive(conn, c.deliver)
+		defer context.AfterFunc(c.open, func() { conn.Close() })()
+		err := receive(conn, func(replies []reply) { c.deliver(l, replies) })
 		close(stop)
 		conn.Close()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.conn = nil
-		for _, w := range c.waiting {
+		if c.current == l {
+			c.current = nil
+		}
+		for _, w := range l.waiting {
 			w <- answer{err: fmt.Errorf("the connection to the upstream broke: %w", err)}
 		}
 	})
 	return nil
 }
 
-func (c *caller) deliver(replies []reply) {
+func (c *caller) deliver(l *line, replies []reply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	l.heardAt = c.now()
 	for _, r := range replies {
-		w := c.waiting[r.ID]
-		delete(c.waiting, r.ID)
+		w := l.waiting[r.ID]
+		delete(l.waiting, r.ID)
 		switch {
 		case w == nil:
 		case r.TimedOut:
@@ -134,14 +161,19 @@ func (c *caller) deliver(replies []reply) {
 			w <- answer{real: r.Real}
 		}
 	}
+	c.closeIfSpent(l)
 }
 
-// Close drops the connection. Call it after the last call has begun.
+func (c *caller) closeIfSpent(l *line) {
+	if l != c.current && len(l.waiting) == 0 {
+		l.conn.Close()
+	}
+}
+
+// Close drops the connections. Call it after the last call has begun.
 func (c *caller) Close() error {
 	c.mu.Lock()
-	if c.conn != nil {
-		c.conn.Close()
-	}
+	c.hangUp()
 	c.mu.Unlock()
 	c.running.Wait()
 	return nil
