@@ -12,7 +12,7 @@ in the earlier runs. **So the gains since 163a877 mix better code with quieter m
 | nothing lost, and no promise broken, in 28 real faults | met |
 | serving within 10 s of a total power loss | met: 5.6 s, and 8.4 s when colocated |
 | 1.5 s when one of three machines fails | met: 0.75 s |
-| 1.5 s when it comes back | **missed** twice, by one external service: 2.3 and 2.5 s |
+| 1.5 s when it comes back | **missed** twice, by one external service: 2.3 and 2.5 s. The drill's stand-in was the cause; met at 0946f5f, where only that changed: 0.34 s |
 | 80% of linear throughput | met: 115% from 12 to 48 machines, and 105% from 24 |
 | a revoke's cost does not grow | **missed under load**: the median doubles at 48 machines, as an effect's does. Nearly idle, it grows by 12% from 12 to 48, and the p99 by 31% |
 | certificate p99 of 100 ms | met at every size: 36, 42 and 59 ms |
@@ -21,8 +21,8 @@ in the earlier runs. **So the gains since 163a877 mix better code with quieter m
 ## Real faults
 
 Three machines of 4 cores; 25,000 effects and 10 revokes a second for 500 s; 28 faults. Two clusters ran at once, one with a process for each
-service and one colocated, which kept the machines 75 to 90% busy, and about 50% at c8f23b6. The seven runs audited 85 million rows and 34,300 certificates. Each
-certificate was fetched again after the last power loss, and was the same bytes. Workers give up after five attempts, so 1 to 10% of
+service and one colocated, which kept the machines 75 to 90% busy, and about 50% at c8f23b6. The nine runs audited 110 million rows and 44,100 certificates. Each
+certificate was fetched again after the last power loss, and was the same bytes. Workers give up after five attempts, so 0.7 to 10% of
 effects failed, in the outages. The drill probes the lease only in faults of its own, so not here.
 
 The table has the longest silence of a service, in seconds. A total power loss includes one second with nothing running. The goals are 10 and 1.5.
@@ -36,17 +36,37 @@ The table has the longest silence of a service, in seconds. A total power loss i
 | 163a877 | colocated, with the machines to itself | 2.2, 4.0, 3.6, 5.2, 4.1, 4.9, 8.6 | 0.73 | 1.16 |
 | c8f23b6 | separate | 2.4, 2.3, 3.1, 4.1, 5.6, 3.4, 4.5 | 0.75 | **2.48** |
 | c8f23b6 | colocated | 3.3, 4.1, 4.3, 5.7, 7.7, 5.8, 8.4 | 0.71 | 0.34 |
+| 0946f5f | separate | 2.2, 2.8, 3.4, 3.7, 4.8, 3.8, 3.3 | 0.75 | under 0.25 |
+| 0946f5f | colocated | 3.3, 3.8, 4.0, 6.3, 8.0, 6.5, 7.6 | 0.75 | 0.34 |
 
 At 163a877 the colocated cluster failed this drill when it shared its machines. Its run alone is another test, made to see whether the shortage of CPU
 was the cause. **At c8f23b6 both clusters pass, but with CPU to spare**, so a busier host may still miss. Recovery still grows with the ledger.
 Clock steps of 7 to 14 minutes caused no gap of their own. At c8f23b6 no node reported a damaged log or store.
 
-A gap when a machine comes back follows the return of its leaderships. At c8f23b6 both long ones were in `jobs`, after its leader had been cut off
-from the upstreams' machine too, and both ended 13.6 s after the cut. `payments`, led from the same machine, had none. We suspect TCP's back-off on the
-stand-in's one connection to its upstream, but did not test that. After the 5 s in which no machine reached another, the separate cluster's `payments` had a leader
-in 0.6 s and was silent for 2.5 s; we did not find why.
+The earlier runs did not record the directions of the one-way cuts, or how slow the disks were. Those since c8f23b6 are in the method, and may differ.
 
-The earlier runs did not record the directions of the one-way cuts, or how slow the disks were. Those of c8f23b6 are in the method, and may differ.
+### Silence after a cut heals
+
+We made one run of 125 s at c8f23b6 with extra logging, and sampled `ss -tino`. It had an 8 s cut of one machine, a 3.6 s cut of the generator's,
+a total power loss, and six partitions of 5 s. A first try gave nothing, because the extra logging crashed the nodes.
+
+**The stand-in sat in TCP's back-off.** `jobs` was silent for 2.4 s again after the 8 s cut. Its one connection to the upstream had
+a retransmission timer of 6.5 s, and 400 KB of new calls queued behind it on a healthy network. The proxy never reuses a connection that has been quiet
+for a second, and since 0946f5f the stand-in does not either. **That changed the test, and not the product.** The old connection stays open for its own calls.
+[The transport's journal](peer-transport.md#back-off-on-the-other-connections) has the product's connections, of which the Go client's can still wait.
+
+**After a partition of every machine from every other, the backlog is the likely cause. It is not fixed.** At c8f23b6 the separate cluster's `payments` had a leader
+0.6 s after the heal, and was silent for 2.5 s. Its logs cannot prove why, but they speak against a connection: 12 of the 33 revokes made
+in the first 3.4 s of the partition were acknowledged just after the election, and the rest only when effects resumed. In the six partitions:
+
+- Every Raft and urgent link between nodes was dialled again within 0.76 s of the heal.
+- The calls that had waited reached the new leader at once. In one, `payments` got 130,000 operations in 0.6 s, ten seconds' worth, and its queue was full at 32,768.
+  A node holds a call for 2 s and a worker waits for 1 s, so some of that work has no caller any more.
+- The separate cluster was silent for at most 0.9 s. The colocated `mail` was once silent for **2.4 s**, in the first partition after the power loss: two leaders in turn
+  spent nearly 0.6 s in one step, and were deposed. Its `jobs` once had a second gap of 1.5 s. The logging stopped the process to take stacks, so these may be too long.
+
+At 0946f5f the longest silence after that partition was 0.84 s, followed at once by another of 0.42 s, and 0.32 s when colocated. Nothing in the product had changed,
+so the miss can recur. A cure must bound a step's work or drop calls whose workers have gone, which is no small change.
 
 ### A killed process keeps its page cache
 

@@ -36,6 +36,21 @@ its frames as sent, and dial again at once for ever.
 Acknowledging only when there is traffic would spare idle connections. It was not built: it needs a deadline that both the writer and the reader
 move, and the saving is two small writes a second for each connection.
 
+## Back-off on the other connections
+
+On Linux, TCP retransmits 0.2, 0.6, 1.4, 3.1, 6.5 and 13 s into a cut. [One run on real machines](many-machines.md#silence-after-a-cut-heals) gave these figures.
+
+| connection | after a cut heals |
+|---|---|
+| Between nodes | Dialled again within 0.76 s, in six partitions of 5 s |
+| The proxy's and the MCP gateway's, to an upstream | From the code: a new call never waits behind an old one, since each has a connection to itself, and none is reused after a second. A call that was under way waits for TCP |
+| The Go client's | **It can wait about 2 s.** gRPC drops a connection whose data is unacknowledged for 5 s, so a longer cut ends in a new dial. After a shorter one the client uses any member that it hears. Cut off from all of them for 3.6 s, it had no answer for 1.9 to 2.2 s after the heal |
+| The Postgres guard's | Not measured. It takes its settings from the caller's pool |
+| The drill's stand-in, to its upstream | It waited 5.3 s after a cut of 8 s. Now new calls leave a connection that has been silent for a second |
+
+The client is unchanged. A shorter `TCP_USER_TIMEOUT` would also drop slow links, and paused nodes whose buffers are full. `TCP_RTO_MAX_MS` caps the back-off
+instead, but needs Linux 6.15 at both ends. We tried neither.
+
 ## Cutting a node off
 
 Tests must partition the shipped program without touching the machine's firewall. A map with other addresses would not do, since the map is replicated
