@@ -64,6 +64,9 @@ The throttle of a runaway root began at twice the usual latency, and so could no
 exposed a fault which an untuned workload found: with a skew of 1.7, one root is always over a third of a partition. One stall halved its allowance, which
 took seconds to grow back: a p99 of 310 ms, and failed effects. Now three congested windows must come in a row, and a partition is never held below a quarter more than it usually carries.
 
+It also sampled every 16th operation. With 32 equal roots that take turns it saw only two, and refused them under congestion. The sample's place in each 16 now varies.
+We looked because one run in twelve of the guard's benchmark, whose 16 roots take turns, had 50 failures in 113,084. Their errors were not kept, so that this was the cause is a guess.
+
 A second throttle in the front, before the token is checked, gave a ratio about a tenth better. It charged a rebound carrier to the root of its birth,
 and a live effect failed. It was dropped without being committed.
 

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ type allowance struct{ size, used int }
 
 // admit counts one operation, and reports whether its root may make it.
 func (t *throttle) admit(root ident.Root) bool {
-	if t.offered++; t.offered%sampleEvery == 0 {
+	if t.offered++; isSample(uint64(t.offered)) {
 		t.sampled[ident.Root(strings.Clone(string(root)))] += sampleEvery
 	}
 	a := t.limited[root]
@@ -57,6 +58,11 @@ func (t *throttle) admit(root ident.Root) bool {
 	}
 	a.used++
 	return a.used <= a.size
+}
+
+// isSample picks one of each sampleEvery operations. Always the last would keep meeting the same few of many roots that take turns.
+func isSample(n uint64) bool {
+	return n%sampleEvery == rand.NewPCG(n/sampleEvery, 0).Uint64()%sampleEvery
 }
 
 func (t *throttle) observe(took time.Duration) { t.waited, t.batches = t.waited+took, t.batches+1 }

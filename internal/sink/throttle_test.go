@@ -73,3 +73,18 @@ func TestASlowSpellDoesNotThrottleARootThatIsAlwaysBusy(t *testing.T) {
 		t.Errorf("admitted %d of a surge, where it usually has %d", got, heavy)
 	}
 }
+
+func TestRootsThatTakeTurnsAreNotMistakenForARunaway(t *testing.T) {
+	for roots := 4; roots <= 256; roots++ {
+		var x traffic
+		x.run(10, 0, 1000, 2*time.Millisecond)
+		for range 10 {
+			for i := range 5000 {
+				if !x.admit(ident.Root(rune(i % roots))) {
+					t.Fatalf("one of %d equal roots was refused", roots)
+				}
+			}
+			x.run(1, 0, 0, 20*time.Millisecond)
+		}
+	}
+}
