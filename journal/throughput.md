@@ -17,7 +17,7 @@ Three processes host every group, so each effect is checked once and applied thr
 | the collector | 7% |
 
 No function has over a tenth, and the largest are `memmove` and others that wait for memory. That is why the gap to PostgreSQL depends on the machine:
-from EPYC family 25 to 26 an effect went from 14.9 µs to 8.7, and PostgreSQL's only from 15.4 to 12.8. Its driver computes the digests, and it keeps no tallies, tokens or receipts.
+from EPYC family 25 to 26 an effect went from 14.9 µs to 8.7, and PostgreSQL's only from 15.4 to 12.6. Its driver computes the digests, and it keeps no tallies, tokens or receipts.
 
 ## What was tried
 
@@ -57,5 +57,5 @@ Checkpointing the group that holds the log, once the log is large, would remove 
 
 ## What would be needed for half
 
-About 2.3 µs more of 8.7. Applying on only the leader and shipping the results would save some of two thirds of the first row, and give up replicas that check each other by
+About 2.4 µs more of 8.7. Applying on only the leader and shipping the results would save some of two thirds of the first row, and give up replicas that check each other by
 running the same code. Keeping rows only in the log, with Pebble for the index alone, would cut into the second, and make the shared log permanent. Neither was built.
