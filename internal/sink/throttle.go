@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -62,7 +61,8 @@ func (t *throttle) admit(root ident.Root) bool {
 
 // isSample picks one of each sampleEvery operations. Always the last would keep meeting the same few of many roots that take turns.
 func isSample(n uint64) bool {
-	return n%sampleEvery == rand.NewPCG(n/sampleEvery, 0).Uint64()%sampleEvery
+	const golden = 0x9e3779b97f4a7c15 // Its multiples spread evenly, and never fall into a short cycle.
+	return n%sampleEvery == n/sampleEvery*golden/(1<<64/sampleEvery)
 }
 
 func (t *throttle) observe(took time.Duration) { t.waited, t.batches = t.waited+took, t.batches+1 }
