@@ -99,5 +99,6 @@ None had a violation.
 | 4508f01 | 201 on, five clusters | 238 | 120,447,710 | 365 s |
 | c8f23b6 | 201 on, five clusters | 319 | 115,758,311 | 310 s |
 | c8f23b6, with the stricter probe and tables that shrink | 301 and 302 | 109 | 47,231,714 | 126 s |
+| 9414321 | 401 on, five clusters | 254 | 144,763,262 | 442 s |
 
 A run on d6fa8d4 was stopped after three clean clusters (148 faults, 62 million effects) because the sink had changed since.

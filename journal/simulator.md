@@ -52,6 +52,7 @@ All came after the fixes above, with seeds that had not been used before.
 | 209b95c | `make sim SEED=2000000 COUNT=40000` | 114 hours | 0 |
 | 4508f01 | `make sim SEED=4000000 COUNT=100000` | 285 hours | 0 |
 | c8f23b6 | `make sim SEED=6000000 COUNT=50000` | 143 hours | 0 |
+| 9414321 | `make sim SEED=7000000 COUNT=20000` | 57 hours | 0 |
 
 The first took 22 minutes on 12 cores of a busy machine. It had 109,552 bad disks, 505,541 installed snapshots, 33,861 moves,
 4,386 nodes lost for good, 2.1 million confirmed rebinds and 7.2 million committed external effects. The others cover later

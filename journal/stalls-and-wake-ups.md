@@ -7,7 +7,7 @@ An acknowledgement waits for the slowest of twelve partitions, so a stall of any
 
 The runs here are cuts of the storm, 20 to 30 s long, on a 32-core EPYC of family 26. It is much faster than the family 25 of the earlier
 entries: **f5d728a, before any of this, already met every limit of the storm on it.** They are single runs unless two figures are given, and the host's speed
-drifted by up to two fifths, so only neighbours compare. [The performance page](../docs/performance.md) has whole runs on both machines.
+drifted by up to a half, so only neighbours compare. [The performance page](../docs/performance.md) has whole runs on both machines.
 
 ## Stalls
 
@@ -69,6 +69,9 @@ We looked because one run in twelve of the guard's benchmark, whose 16 roots tak
 
 A second throttle in the front, before the token is checked, gave a ratio about a tenth better. It charged a rebound carrier to the root of its birth,
 and a live effect failed. It was dropped without being committed.
+
+The throttle still misses its goal whenever the machine has little room: 2.4 to 12 times calm, before the change of sampling and after. A refusal costs the front a token check
+and the generator a retry, on the same cores.
 
 ## Wrong guesses
 
