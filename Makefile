@@ -24,7 +24,7 @@ generate:
 
 check-generated: generate
 	go mod tidy -diff
-	@test -z "$$(git status --porcelain -- api internal/pb)" || { echo "generated code is stale: run make generate"; exit 1; }
+	@test -z "$$(git status --porcelain -- api internal/wire/pb)" || { echo "generated code is stale: run make generate"; exit 1; }
 
 model:
 	model/run.sh
@@ -33,10 +33,10 @@ model:
 SEED ?= 1
 COUNT ?= 1
 sim:
-	go run ./internal/sim/simulate -seed $(SEED) -count $(COUNT)
+	go run ./test/sim/simulate -seed $(SEED) -count $(COUNT)
 
 mutants:
-	go run ./internal/sim/mutants
+	go run ./test/sim/mutants
 
 integration:
 	for setup in test/integration/*/setup.sh; do bash $$setup || exit 1; done

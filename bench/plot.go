@@ -6,7 +6,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/rootfence/rootfence/internal/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 )
 
 // The picture's size and the edges of its plotting area, in pixels.

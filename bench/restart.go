@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/drill/measure"
-	"github.com/rootfence/rootfence/internal/local"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (

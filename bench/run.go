@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/drill"
-	"github.com/rootfence/rootfence/internal/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 )
 
 type bench struct {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/textfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
 // lineEndings is the room for white space that an editor leaves around a certificate.

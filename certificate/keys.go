@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/leafv1"
-	"github.com/rootfence/rootfence/internal/textfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/rootfence/rootfence/internal/textfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
 // ClusterFileVersion is the newest format of cluster.json. A file without a version has this one.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/backoff"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 )
 
 const (

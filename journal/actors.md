@@ -18,7 +18,7 @@ instead of a mailbox, so that a call goes from its caller straight to the leader
 
 An append takes four frames. With the library's commit-only appends it took eight (`TestAnAppendCostsFourFrames`). The log's writer
 sends a follower's acknowledgement itself, and the follower learns of the sync with its next message, which saves it a wake-up.
-`go test -bench . ./internal/host`, with three hosts in one process, real syncs and no sockets, took 332 µs for one 4 KiB entry at a time,
+`go test -bench . ./internal/replica/host`, with three hosts in one process, real syncs and no sockets, took 332 µs for one 4 KiB entry at a time,
 and 19 µs each with 64 under way (one run, on a shared machine).
 
 In a profile of the storm on 39 processes, the log's actors were 10% of all CPU, the generator's included, and mostly the kernel's. Raft's own `Step` and `Ready` were under 3%.

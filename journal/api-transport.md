@@ -9,7 +9,7 @@ unary call, so no way of sending one effect at a time fits. And every failure mu
 
 ## What was measured
 
-`go test -run xxx -bench . -cpu 4 -count 3 ./internal/front`: the real front over loopback, before scripted leaders. The machine (32
+`go test -run xxx -bench . -cpu 4 -count 3 ./internal/server/front`: the real front over loopback, before scripted leaders. The machine (32
 cores, AMD EPYC) was shared, at a load of about 60, so compare rows rather than trusting one. CPU is the whole process's. The stream
 rows include a client that encodes nothing, and the unary rows a whole client.
 

@@ -39,7 +39,7 @@ what it was offered outside faults. The bar is low on purpose: an overloaded run
 
 ## Does it catch anything?
 
-`internal/drill/check` has a small model fence. Its tests plant about fifty faults in it, one at a time, and require the right promise to
+`internal/dev/drill/check` has a small model fence. Its tests plant about fifty faults in it, one at a time, and require the right promise to
 fail; a dozen awkward but legal histories and forty random ones must pass.
 
 That tests the rules, not the plumbing. So seven one-line faults were also planted in package `sink`, in a scratch copy, and run on real
@@ -64,7 +64,7 @@ by the clock. The drill never abandons a permit and never starts a second epoch.
 ## The generator must stay out of the figures
 
 Twelve million tokens and every effect's record are in slabs without pointers. One collection beside a million tokens took 22 to 38 ms of
-one core as strings, and 0.6 to 1.1 ms in slabs (`go test -run xxx -bench Collect -cpu 1 ./internal/drill/load`, on a busy machine).
+one core as strings, and 0.6 to 1.1 ms in slabs (`go test -run xxx -bench Collect -cpu 1 ./internal/dev/drill/load`, on a busy machine).
 
 A wrong guess: that one goroutine sends 50,000 effects a second with ease. In the first storm each was a third busy, mostly in cache and
 TLB misses on the tokens, and when other work starved the machine they fell 4.9 s behind. Now each sends 25,000, and the report shows the

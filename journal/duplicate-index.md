@@ -53,7 +53,7 @@ Agents choose keys, so fingerprints are SipHash under a secret that is kept in t
 | a checkpoint every 2,000 effects, at 1M and 4M rows, on a busy machine | 2.13, 2.07 | 11.67, 17.74 | up to 153 B a row |
 
 At 48M rows, the tallies of 5,000 roots took 0.83 s, and no `Checkpoint` or `Done` took over 0.5 ms. For a root with a million rows,
-`go test ./internal/ledger -bench .` gave 29 µs for tallies in a newly opened ledger, 21 µs for a replay and 48 ms for a scan.
+`go test ./internal/core/ledger -bench .` gave 29 µs for tallies in a newly opened ledger, 21 µs for a replay and 48 ms for a scan.
 
 ## What is missed
 

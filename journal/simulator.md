@@ -21,7 +21,7 @@ model had no snapshots, no unsynced writes and one change of members. Neither ru
 ## Bugs found
 
 All were in replication, and all were stalls during a move of a replica. None gave a wrong answer. Each has a script in
-`internal/sim/restart_test.go`. The seeds are those of the simulator's first commit.
+`test/sim/restart_test.go`. The seeds are those of the simulator's first commit.
 
 | seeds | what happened | fix |
 |---|---|---|

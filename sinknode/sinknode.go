@@ -12,8 +12,8 @@ import (
 	"net/http"
 
 	"github.com/rootfence/rootfence/guard"
-	"github.com/rootfence/rootfence/internal/config"
-	"github.com/rootfence/rootfence/internal/node"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/node"
 	"github.com/rootfence/rootfence/service"
 )
 

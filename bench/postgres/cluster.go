@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
-	"github.com/rootfence/rootfence/internal/config"
-	"github.com/rootfence/rootfence/internal/pgtest"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/test/pgtest"
 )
 
 var serverNames = []string{"primary", "standby1", "standby2"}

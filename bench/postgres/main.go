@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/bench/rig"
-	"github.com/rootfence/rootfence/internal/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 )
 
 type options struct {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/rootfence/rootfence/internal/drill/load"
-	"github.com/rootfence/rootfence/internal/drill/measure"
-	"github.com/rootfence/rootfence/internal/drill/workload"
+	"github.com/rootfence/rootfence/internal/dev/drill/load"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 // Traffic draws a workload's live effects. It is safe for concurrent use.

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/codec"
-	"github.com/rootfence/rootfence/internal/pb"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // callTimeout is what the drill's workers give one attempt.

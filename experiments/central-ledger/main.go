@@ -22,9 +22,9 @@ import (
 
 	"github.com/rootfence/rootfence/bench/rig"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/config"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 type options struct {

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/bench/rig"
-	"github.com/rootfence/rootfence/internal/drill/measure"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (

@@ -17,10 +17,10 @@ import (
 
 	"github.com/rootfence/rootfence/bench/rig"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/codec"
-	"github.com/rootfence/rootfence/internal/drill/measure"
-	"github.com/rootfence/rootfence/internal/drill/record"
-	"github.com/rootfence/rootfence/internal/sink"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/reason"
 )
 

@@ -3,10 +3,10 @@ package main
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rootfence/rootfence/internal/pb"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/store"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // openCentral is the rival: an authority shard whose own log has the acceptances

@@ -8,9 +8,9 @@ import (
 	"github.com/dchest/siphash"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/codec"
-	"github.com/rootfence/rootfence/internal/ledger"
-	"github.com/rootfence/rootfence/internal/store"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 // index is what the designs are compared on. The rivals keep no tallies and

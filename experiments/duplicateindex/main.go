@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/ledger"
-	"github.com/rootfence/rootfence/internal/store"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
 var (

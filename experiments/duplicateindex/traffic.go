@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/ledger"
+	"github.com/rootfence/rootfence/internal/core/ledger"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/rootfence/rootfence/guard"
-	"github.com/rootfence/rootfence/internal/rpc"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
 
 const storedVersion = 1

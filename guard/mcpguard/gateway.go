@@ -18,7 +18,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
-	"github.com/rootfence/rootfence/internal/limits"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // DefaultTimeout is how long the tool server has to answer a call.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/permitid"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 )
 
 func newAbandonCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/internal/config"
-	"github.com/rootfence/rootfence/internal/node"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/node"
 )
 
 func newBootstrapCommand() *cobra.Command {

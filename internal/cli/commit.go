@@ -10,7 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/limits"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // exitNotCommitted is the status for a receipt with another outcome than the one that was asked for.

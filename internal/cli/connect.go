@@ -15,8 +15,8 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/config"
-	"github.com/rootfence/rootfence/internal/incident"
+	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
 // demoCommand gives the demo a temporary directory of its own, and checks that it is left empty.

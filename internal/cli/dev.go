@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/config"
-	"github.com/rootfence/rootfence/internal/console"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/console"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 func newDevCommand() *cobra.Command {

@@ -17,7 +17,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
 // startInBackground runs a command line until the test ends, at the latest.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/internal/drill"
-	"github.com/rootfence/rootfence/internal/drill/workload"
+	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 // drillFlags are the flags that change the workload, or need parsing.

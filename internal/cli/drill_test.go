@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
 func runDrill(t *testing.T, limit string, flags ...string) (status int, output, report string) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/internal/config"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 func newInitCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/internal/atomicfile"
-	"github.com/rootfence/rootfence/internal/incident"
+	"github.com/rootfence/rootfence/internal/base/atomicfile"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
 func newLedgerCommand() *cobra.Command {

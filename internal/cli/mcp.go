@@ -17,7 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard"
-	"github.com/rootfence/rootfence/internal/config"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 // The limits on the gateway's clients.

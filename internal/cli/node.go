@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/config"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 func newNodeCommand() *cobra.Command {

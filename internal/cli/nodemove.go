@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/config"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 const movePollInterval = 250 * time.Millisecond

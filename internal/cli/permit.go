@@ -13,7 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/permitid"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 )
 
 // exitDoNotAct is the status when the holder has no permit that it may act on.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/guard/httpguard"
-	"github.com/rootfence/rootfence/internal/limits"
-	"github.com/rootfence/rootfence/internal/local"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/sinknode"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/internal/incident"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/incident"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
 func newRootsCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/config"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 // rotation is one kind of key. Each of its steps has a sentence on what else the operator must do.

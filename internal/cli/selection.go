@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/incident"
-	"github.com/rootfence/rootfence/internal/textfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
 // stdinName stands for standard input where a file is named.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/internal/standin"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 )
 
 func newUpstreamCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/internal/textfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
 // exitNotQuiescent is the status for valid evidence with a pending or indeterminate verdict.

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rootfence/rootfence/internal/codec"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 func entriesAfter(previous uint64, terms ...uint64) (entries []*raftpb.Entry) {

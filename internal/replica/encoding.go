@@ -3,8 +3,8 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rootfence/rootfence/internal/codec"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // This file has the fields that frames, records and checkpoints share.

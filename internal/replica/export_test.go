@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/rootfence/rootfence/internal/topology"
+import "github.com/rootfence/rootfence/internal/wire/topology"
 
 // ExpireLeader lets a script skip the wait for an election. The replica forgets its
 // leader, and campaigns at its next step if campaign is set.

@@ -3,8 +3,8 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rootfence/rootfence/internal/codec"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A frame is a version, a kind, a group, and a body that depends on the kind.

@@ -10,8 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/rootfence/rootfence/internal/store"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // tickInterval is also the time between a leader's heartbeats.

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/rootfence/rootfence/internal/codec"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // restart is the state of the restart rule. A replica cannot tell an old disk from

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
-	"github.com/rootfence/rootfence/internal/store"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // Shell is the world around a node. If it runs actors in parallel, it must be safe for concurrent use.

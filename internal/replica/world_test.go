@@ -14,8 +14,8 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/disk"
 	"github.com/rootfence/rootfence/internal/replica/replicatest"
-	"github.com/rootfence/rootfence/internal/store"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 type nodeID = topology.NodeID

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica/wal"
-	"github.com/rootfence/rootfence/internal/topology"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (

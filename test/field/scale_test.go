@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/drill"
-	"github.com/rootfence/rootfence/internal/drill/workload"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
 )
 

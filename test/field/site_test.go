@@ -13,10 +13,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/atomicfile"
-	"github.com/rootfence/rootfence/internal/drill/fault"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/base/atomicfile"
+	"github.com/rootfence/rootfence/internal/dev/drill/fault"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
-	"github.com/rootfence/rootfence/internal/standin"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/reason"
 )
 

@@ -22,7 +22,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/standin"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 )
 
 // audit cuts the power once more, and only then reads the evidence. It holds one story's ledger for each worker.

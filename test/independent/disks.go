@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/local"
+	"github.com/rootfence/rootfence/internal/dev/local"
 )
 
 func (b *blow) hookPath() string { return filepath.Join(b.victim.dataDir, "faults.json") }

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/standin"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 )
 
 const authority = "authority"

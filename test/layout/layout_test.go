@@ -42,7 +42,7 @@ func forbid(t *testing.T, field string, packages []string, prefixes ...string) {
 
 func TestOnlyTheEmbeddableSinkBringsInTheServer(t *testing.T) {
 	public := []string{"ident", "reason", "token", "service", "certificate", "client", "guard/..."}
-	forbid(t, "Deps", public, "go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replica", "internal/node", "internal/front")
+	forbid(t, "Deps", public, "go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replica", "internal/server/node", "internal/server/front")
 }
 
 func TestTheVerifierNeedsNoNetwork(t *testing.T) {
@@ -50,11 +50,11 @@ func TestTheVerifierNeedsNoNetwork(t *testing.T) {
 }
 
 func TestCoresDoNoIO(t *testing.T) {
-	cores := []string{"internal/authority", "internal/sink", "internal/ledger", "internal/audit"}
-	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/host", "internal/front", "internal/node")
+	cores := []string{"internal/core/authority", "internal/core/sink", "internal/core/ledger", "internal/core/audit"}
+	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/replica/host", "internal/server/front", "internal/server/node")
 }
 
 func TestStandInsAndTheDrillUseOnlyPublicInterfaces(t *testing.T) {
-	private := []string{"internal/authority", "internal/sink", "internal/ledger", "internal/replica", "internal/front", "internal/pb", "internal/store"}
-	forbid(t, "Imports", []string{"internal/standin/...", "internal/drill/..."}, private...)
+	private := []string{"internal/core/authority", "internal/core/sink", "internal/core/ledger", "internal/replica", "internal/server/front", "internal/wire/pb", "internal/replica/store"}
+	forbid(t, "Imports", []string{"internal/dev/standin/...", "internal/dev/drill/..."}, private...)
 }

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/pb"
-	"github.com/rootfence/rootfence/internal/sink"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
 func TestPollersShareAListAndCannotKeepAPartitionFromItsWork(t *testing.T) {

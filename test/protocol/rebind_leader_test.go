@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/authority"
-	"github.com/rootfence/rootfence/internal/pb"
-	"github.com/rootfence/rootfence/internal/sink"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
 

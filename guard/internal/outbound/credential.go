@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/rootfence/rootfence/internal/textfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
 const configuration = `

@@ -14,15 +14,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/integration/sdksuite"
 )
 
 func TestLintAndTypes(t *testing.T) {
 	sdksuite.Shell(t, ".", `
-		node_modules/.bin/biome ci --error-on-warnings --config-path=biome.json . ../../../internal/console/static
+		node_modules/.bin/biome ci --error-on-warnings --config-path=biome.json . ../../../internal/server/console/static
 		node_modules/.bin/tsc`)
 }
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/guides"

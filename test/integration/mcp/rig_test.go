@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/guides"

@@ -19,10 +19,10 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/pgguard"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
-	"github.com/rootfence/rootfence/internal/pgtest"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/pgtest"
 )
 
 func startBenchmark(b *testing.B) (*client.Client, *pgxpool.Pool, *pgguard.DB) {

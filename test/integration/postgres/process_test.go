@@ -13,10 +13,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/internal/pgtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/guides"
+	"github.com/rootfence/rootfence/test/pgtest"
 )
 
 // longPause is the length of the fault, and synchronizes nothing.

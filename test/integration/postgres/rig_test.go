@@ -14,9 +14,9 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/pgguard"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/pgtest"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/pgtest"
 )
 
 const service = "billing"

@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/rootfence/rootfence/internal/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/guides"
 	"github.com/rootfence/rootfence/test/integration/sdksuite"
 )

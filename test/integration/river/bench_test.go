@@ -13,10 +13,10 @@ import (
 	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/guard/riverguard"
-	"github.com/rootfence/rootfence/internal/local"
-	"github.com/rootfence/rootfence/internal/local/localtest"
-	"github.com/rootfence/rootfence/internal/pgtest"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/pgtest"
 )
 
 // BenchmarkJob times an empty job from its insert until its work has returned, with and without the middleware.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard/riverguard"
-	"github.com/rootfence/rootfence/internal/pgtest"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/guides"
+	"github.com/rootfence/rootfence/test/pgtest"
 )
 
 func (r *rig) process() *pgtest.Program {

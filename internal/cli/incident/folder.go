@@ -1,0 +1,133 @@
+package incident
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/atomicfile"
+)
+
+const (
+	finalSuffix = ".dsse.json"
+	// provisionalSuffix keeps a certificate that will still change out of *.dsse.json.
+	provisionalSuffix = ".provisional.json"
+)
+
+func fetchEnvelope(ctx context.Context, c *client.Client, epoch *apiv1.Revocation) ([]byte, error) {
+	response, err := Patiently(ctx, c.GetCertificate, refOf(epoch))
+	if err != nil {
+		return nil, fmt.Errorf("fetching the certificate of %s: %w", Name(epoch), err)
+	}
+	return []byte(response.Envelope), nil
+}
+
+// Fetch returns an epoch's certificate, once it is verified and known to be that epoch's.
+func Fetch(ctx context.Context, c *client.Client, trust *certificate.Trust, epoch *apiv1.Revocation) ([]byte, *certificate.Certificate, error) {
+	envelope, err := fetchEnvelope(ctx, c, epoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	verified, err := certificate.Verify(envelope, trust)
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("the certificate of %s was not kept; check that the trust file is the cluster's newest: %w", Name(epoch), err)
+	case verified.Root != epoch.Root || verified.Epoch != epoch.Epoch || IsFinal(epoch) && !verified.Final:
+		return nil, nil, fmt.Errorf("the cluster gave a certificate for %s that is another epoch's, or is no longer final; see `rootfence status`", Name(epoch))
+	}
+	return envelope, verified, nil
+}
+
+// Saved is a certificate on disk.
+type Saved struct {
+	Root    string              `json:"root"`
+	Epoch   uint32              `json:"epoch"`
+	Final   bool                `json:"final"`
+	Verdict certificate.Verdict `json:"verdict"`
+	Counts  certificate.Counts  `json:"counts"`
+	File    string              `json:"file"`
+}
+
+// Folder is a directory of certificates, one for each epoch.
+type Folder struct {
+	Dir   string
+	Trust *certificate.Trust
+	saved map[Ref]*Saved
+}
+
+// Save fetches, verifies and writes the certificates of epochs that are cut, except the final ones that it has written before.
+func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
+	due := set.Where(func(r *apiv1.Revocation) bool {
+		saved := f.saved[Ref{r.Root, r.Epoch}]
+		return !IsLive(r) && (saved == nil || !saved.Final)
+	})
+	written := make([]*Saved, len(due))
+	err := each(ctx, len(due), func(ctx context.Context, i int) (err error) {
+		written[i], err = f.save(ctx, c, due[i])
+		return err
+	})
+	if f.saved == nil {
+		f.saved = map[Ref]*Saved{}
+	}
+	for _, s := range written {
+		if s != nil {
+			f.saved[Ref{s.Root, s.Epoch}] = s
+		}
+	}
+	return err
+}
+
+func (f *Folder) save(ctx context.Context, c *client.Client, epoch *apiv1.Revocation) (*Saved, error) {
+	envelope, verified, err := Fetch(ctx, c, f.Trust, epoch)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(f.Dir, certificate.FileName(keyOf(epoch)))
+	provisional := strings.TrimSuffix(path, finalSuffix) + provisionalSuffix
+	if !verified.Final {
+		path = provisional
+	}
+	if err := atomicfile.Write(path, envelope, 0o644); err != nil {
+		return nil, err
+	}
+	if verified.Final {
+		if err := os.Remove(provisional); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return &Saved{Root: epoch.Root, Epoch: epoch.Epoch, Final: verified.Final, Verdict: verified.Verdict, Counts: verified.Counts, File: path}, nil
+}
+
+// Saved returns what Save has written for the set, in its order.
+func (f *Folder) Saved(set Epochs) []*Saved {
+	found := []*Saved{}
+	for _, r := range set {
+		if s := f.saved[Ref{r.Root, r.Epoch}]; s != nil {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// ConfirmedIn returns the list of every epoch of the cluster that a revoke has confirmed in the directory.
+func ConfirmedIn(dir, cluster string) (*List, error) {
+	records, err := readRecords(dir, cluster)
+	if err != nil {
+		return nil, err
+	}
+	var refs []Ref
+	for _, r := range records {
+		refs = append(refs, r.everyEpoch()...)
+	}
+	if len(refs) == 0 {
+		return nil, fmt.Errorf("%s holds no revoke of this cluster; give the directory that was `rootfence revoke`'s --out, or a list of roots", dir)
+	}
+	return listOf(dir, refs), nil
+}

@@ -1,0 +1,182 @@
+package incident
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/atomicfile"
+	"github.com/rootfence/rootfence/internal/base/textfile"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	recordVersion = 1
+	recordPrefix  = ".revoke-"
+	recordSuffix  = ".json"
+	// resumeWindow is how long running a command again plainly means going on with it.
+	resumeWindow = 24 * time.Hour
+)
+
+// record is a confirmed set, on disk.
+type record struct {
+	Version     int       `json:"version"`
+	Cluster     string    `json:"cluster"`
+	Reason      string    `json:"reason"`
+	ConfirmedAt time.Time `json:"confirmedAt"`
+	Finished    bool      `json:"finished"`
+	Epochs      []Ref     `json:"epochs"`
+	// Replaced has the earlier sets of the same selection, which are still part of the incident.
+	Replaced []Ref `json:"replaced,omitempty"`
+}
+
+func (r record) everyEpoch() []Ref { return slices.Concat(r.Replaced, r.Epochs) }
+
+// Request is a revoke as the operator asked for it.
+type Request struct {
+	Selection
+	Reason string
+	// Dir keeps the confirmed sets, one for each selection.
+	Dir string
+	// Afresh means the epochs that are the newest now, whatever was confirmed before.
+	Afresh bool
+}
+
+// Plan is the fixed set of epochs that a request means.
+type Plan struct {
+	Epochs Epochs
+	// ConfirmedAt is set if the set is that of an earlier run.
+	ConfirmedAt time.Time
+	// Resumes says that the earlier run is recent and unfinished, and has the same reason.
+	// Otherwise the operator may well believe that the newest epochs are being revoked.
+	Resumes bool
+	// LeftOut has the live epochs that the selection names now, and that the earlier run's set lacks.
+	LeftOut Epochs
+
+	reason string
+	record record
+	path   string
+}
+
+// NewPlan finds the set: that of an earlier run for the same selection, or else what matches now. It changes nothing.
+func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, error) {
+	now, err := request.ToRevoke(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	cluster := c.Map().ClusterId
+	p := &Plan{Epochs: now, reason: request.Reason, path: filepath.Join(request.Dir, recordPrefix+request.digest(cluster)+recordSuffix)}
+	records, err := readRecords(request.Dir, cluster)
+	if err != nil {
+		return nil, err
+	}
+	earlier, found := records[p.path]
+	if found && !request.Afresh && (!earlier.Finished || earlier.Reason == request.Reason) {
+		p.Resumes = !earlier.Finished && earlier.Reason == request.Reason && time.Since(earlier.ConfirmedAt) < resumeWindow
+		return p, p.adopt(ctx, c, earlier)
+	}
+	if len(now) == 0 {
+		return nil, reason.NotFound.Errorf("no root that matches is still to be revoked; check the labels and the issuer with `rootfence root list`")
+	}
+	p.record = record{Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(), Replaced: earlier.everyEpoch()}
+	for _, r := range now {
+		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
+	}
+	if request.Afresh {
+		return p, nil
+	}
+	return p, p.checkOverlap(records)
+}
+
+// adopt replaces what matches now with an earlier run's set.
+func (p *Plan) adopt(ctx context.Context, c *client.Client, earlier record) (err error) {
+	inSet := map[Ref]bool{}
+	for _, ref := range earlier.Epochs {
+		inSet[ref] = true
+	}
+	p.LeftOut = p.Epochs.Where(func(r *apiv1.Revocation) bool { return IsLive(r) && !inSet[Ref{r.Root, r.Epoch}] })
+	p.record, p.ConfirmedAt = earlier, earlier.ConfirmedAt
+	p.Epochs, err = listOf(p.path, earlier.Epochs).Resolve(ctx, c.GetRevocation)
+	return err
+}
+
+func listOf(source string, refs []Ref) *List {
+	l := &List{source: source}
+	for _, ref := range refs {
+		l.entries = append(l.entries, entry{text: ref.Root, epoch: ref.Epoch, exact: true})
+	}
+	return l
+}
+
+// readRecords returns the cluster's records by path.
+func readRecords(dir, cluster string) (map[string]record, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	records := map[string]record{}
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), recordPrefix) || !strings.HasSuffix(file.Name(), recordSuffix) {
+			continue
+		}
+		var r record
+		path := filepath.Join(dir, file.Name())
+		text, err := textfile.Read(path, MaxListSize)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // Its revoke has just finished.
+		}
+		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion || len(r.Epochs) == 0 {
+			return nil, fmt.Errorf("%s, the set of an earlier revoke, is unreadable or from a newer rootfence; delete it, or give another --out", path)
+		}
+		if r.Cluster == cluster {
+			records[path] = r
+		}
+	}
+	return records, nil
+}
+
+// checkOverlap catches a list that was edited between an interruption and the next run.
+func (p *Plan) checkOverlap(records map[string]record) error {
+	confirmed := map[string]uint32{}
+	for _, r := range records {
+		for _, ref := range r.Epochs {
+			if !r.Finished && r.Reason == p.reason {
+				confirmed[ref.Root] = max(confirmed[ref.Root], ref.Epoch)
+			}
+		}
+	}
+	newer := p.Epochs.Where(func(r *apiv1.Revocation) bool {
+		return IsLive(r) && confirmed[r.Root] > 0 && r.Epoch > confirmed[r.Root]
+	})
+	if len(newer) > 0 {
+		return fmt.Errorf("an unfinished revoke with this reason took other roots, and of those it shares with this one, %s began since; "+
+			"leave those out, or add --afresh to revoke them too", newer.Some())
+	}
+	return nil
+}
+
+// Confirm makes the set durable. Call it before Revoke.
+func (p *Plan) Confirm() error {
+	text, err := json.Marshal(p.record)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(p.path, text, 0o600)
+}
+
+// Finish notes that every epoch is final. With keep, the same command goes on meaning the same set.
+func (p *Plan) Finish(keep bool) error {
+	if p.record.Finished, p.record.Reason = true, p.reason; keep {
+		return p.Confirm()
+	}
+	return os.RemoveAll(p.path)
+}

@@ -1,0 +1,144 @@
+package authority
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// born is the outcome of one pb.Birth.
+type born struct {
+	// carriers has each child's key, in order, or nil for one that is yet to be born.
+	carriers [][]byte
+	// elsewhere has the roots that the parent was rebound to, oldest first, if any child is yet to be born.
+	elsewhere [][]byte
+	err       error
+}
+
+func (m *machine) births(command *pb.Births) []born {
+	out := make([]born, len(command.Births))
+	for i, b := range command.Births {
+		out[i] = m.birth(b)
+	}
+	return out
+}
+
+// birth enters all of one parent's new children in a manifest, or none. The
+// parent is either at home under that root, or has been rebound to it.
+func (m *machine) birth(b *pb.Birth) born {
+	root := ident.Root(b.Root)
+	record := m.root(root)
+	f := m.manifests.get(root, record)
+	first, _ := nextEntry(b.Entries)
+	parent := first.parent(root)
+	var holding *pb.Holding
+	if parent.Birth == root {
+		holding = holdingOf(record, parent.Ordinal)
+	}
+
+	var out born
+	missing, weight := 0, 0
+	for data := b.Entries; len(data) > 0; {
+		var e entry
+		e, data = nextEntry(data)
+		key, err := m.existingChild(root, record, holding.GetGrants() > 0, e)
+		if err != nil {
+			return born{err: err}
+		}
+		if out.carriers = append(out.carriers, key); key == nil {
+			missing, weight = missing+1, weight+e.weight(root)
+		}
+	}
+	switch {
+	case missing == 0:
+		return out
+	case len(holding.GetHolders()) > 0 && !b.LastResort:
+		out.elsewhere = slices.Clone(holding.Holders)
+		return out
+	case record.Cut != nil:
+		return born{err: cannotSpawn(root, record, holding)}
+	}
+	if err := m.roomFor(missing, weight, root, record); err != nil {
+		return born{err: err}
+	}
+	for i, data := 0, b.Entries; len(data) > 0; i++ {
+		var e entry
+		if e, data = nextEntry(data); out.carriers[i] == nil {
+			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: m.manifests.add(root, f, e)}.Key()
+		}
+	}
+	return out
+}
+
+// cannotSpawn is final only once no rebind can revive the parent.
+func cannotSpawn(birth ident.Root, record *pb.RootRecord, holding *pb.Holding) error {
+	if ended(record, holding) {
+		return reason.Revoked.Errorf("epoch %d of root %q is revoked, and no other root holds the parent; stop it", birth.Epoch(), birth.Name())
+	}
+	return reason.Unavailable.Errorf("the parent's roots are being revoked, and a rebind may still be under way; try again")
+}
+
+func childKey(parent ident.Carrier, name string) string { return string(parent.Key()) + name }
+
+// existingChild returns the key of the child that has e's parent and name, or nil.
+func (m *machine) existingChild(root ident.Root, record *pb.RootRecord, parentIsShared bool, e entry) ([]byte, error) {
+	f := m.manifests.get(root, record)
+	if ordinal := f.find(e.identity); ordinal != 0 {
+		if !bytes.Equal(f.at(ordinal).encoded, e.encoded) {
+			return nil, nameTaken(string(e.name))
+		}
+		return ident.Carrier{Birth: root, Ordinal: ordinal}.Key(), nil
+	}
+	if !parentIsShared {
+		return nil, nil
+	}
+	child := m.children.Get(childKey(e.parent(root), string(e.name)))
+	if child != nil && !proto.Equal(child.Spec, e.spec(record.Services)) {
+		return nil, nameTaken(string(e.name))
+	}
+	return child.GetCarrier(), nil
+}
+
+func nameTaken(name string) error {
+	return reason.KeyReused.Errorf("the parent already has a child named %q, of another kind or with other services; choose a new name", name)
+}
+
+// name records children that were entered under another root, unless their
+// names were taken meanwhile. A loser stays in that manifest, and never gets a token.
+func (m *machine) name(n *pb.Naming) born {
+	parent := ident.CarrierFromKey(n.Parent)
+	record := m.root(parent.Birth)
+	holding := holdingOf(record, parent.Ordinal)
+	var out born
+	for _, child := range n.Children {
+		key, err := m.existingChild(parent.Birth, record, true, homeEntry(parent, record, child.Spec))
+		if err != nil {
+			return born{err: err}
+		}
+		// After its release the root may be acknowledged at any moment, and must get no new carrier.
+		if key == nil && !holds(holding, n.Root) {
+			return born{err: cannotSpawn(parent.Birth, record, holding)}
+		}
+		out.carriers = append(out.carriers, key)
+	}
+	for i, child := range n.Children {
+		if out.carriers[i] == nil {
+			m.children.Put(childKey(parent, child.Spec.Name), child)
+			out.carriers[i] = child.Carrier
+		}
+	}
+	return out
+}
+
+// homeEntry returns the entry that the child would have under its parent's birth root.
+func homeEntry(parent ident.Carrier, birth *pb.RootRecord, spec *apiv1.CarrierSpec) entry {
+	s, _ := scopeOf(spec.Services, birth.Services)
+	e, _ := nextEntry(appendEntry(nil, parent.Birth, parent, spec, s))
+	return e
+}

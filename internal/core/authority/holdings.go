@@ -1,0 +1,198 @@
+package authority
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func findHolding(birth *pb.RootRecord, ordinal uint32) (int, bool) {
+	return slices.BinarySearchFunc(birth.Holdings, ordinal, func(h *pb.Holding, ordinal uint32) int { return cmp.Compare(h.Ordinal, ordinal) })
+}
+
+// holdingOf returns nil for a carrier that no rebind or other root has had to do with.
+func holdingOf(birth *pb.RootRecord, ordinal uint32) *pb.Holding {
+	if at, found := findHolding(birth, ordinal); found {
+		return birth.Holdings[at]
+	}
+	return nil
+}
+
+func (m *machine) editHolding(carrier ident.Carrier, birth *pb.RootRecord) *pb.Holding {
+	at, found := findHolding(birth, carrier.Ordinal)
+	if !found {
+		birth.Holdings = slices.Insert(birth.Holdings, at, &pb.Holding{Ordinal: carrier.Ordinal})
+	}
+	m.save(carrier.Birth, birth)
+	return birth.Holdings[at]
+}
+
+// sharedOrdinals lists the carriers that have had a grant. The cut freezes the
+// list, since from then on only a carrier that another root holds gets another.
+func sharedOrdinals(birth *pb.RootRecord) []uint32 {
+	var ordinals []uint32
+	for _, h := range birth.Holdings {
+		if h.Grants > 0 {
+			ordinals = append(ordinals, h.Ordinal)
+		}
+	}
+	return ordinals
+}
+
+func names(roots [][]byte, root []byte) bool {
+	return slices.ContainsFunc(roots, func(named []byte) bool { return bytes.Equal(named, root) })
+}
+
+func holds(h *pb.Holding, root []byte) bool { return names(h.GetHolders(), root) }
+
+// wasRebound reports that a rebind to the root has happened, whether or not that root still holds the carrier.
+func wasRebound(h *pb.Holding, root []byte) bool {
+	return holds(h, root) || names(h.GetReboundTo(), root)
+}
+
+// releaseBy returns the answer that a root's release got, or nil.
+func releaseBy(h *pb.Holding, root ident.Root) *pb.Release {
+	for _, r := range h.GetReleased() {
+		if ident.Root(r.Root) == root {
+			return r.Release
+		}
+	}
+	return nil
+}
+
+// ended reports that the carrier can never be rebound again.
+func ended(birth *pb.RootRecord, h *pb.Holding) bool {
+	return birth.Cut != nil && len(h.GetHolders()) == 0
+}
+
+func findAdoption(record *pb.RootRecord, carrier []byte) (int, bool) {
+	return slices.BinarySearchFunc(record.Adopted, carrier, func(a *pb.Adoption, key []byte) int { return bytes.Compare(a.Carrier, key) })
+}
+
+func carrierResults(errs []error) *pb.CarrierResults {
+	out := &pb.CarrierResults{}
+	for _, err := range errs {
+		out.Errors = append(out.Errors, cmp.Or(reason.ToProto(err), &apiv1.Error{}))
+	}
+	return out
+}
+
+func revokedTarget(root ident.Root) error {
+	return reason.Revoked.Errorf("epoch %d of root %q is revoked; rebind to a live root", root.Epoch(), root.Name())
+}
+
+// adopt is step 1 of a rebind. The new root lists the carrier before it can hold
+// it, so that its fence reaches every partition where the carrier might act.
+func (m *machine) adopt(a *pb.Adopt) any {
+	root := ident.Root(a.Root)
+	record := m.root(root)
+	if record == nil {
+		return m.unknown(root)
+	}
+	errs := make([]error, len(a.Carriers))
+	for i, adoption := range a.Carriers {
+		errs[i] = m.adoptOne(root, record, adoption)
+	}
+	return carrierResults(errs)
+}
+
+func (m *machine) adoptOne(root ident.Root, record *pb.RootRecord, a *pb.Adoption) error {
+	at, listed := findAdoption(record, a.Carrier)
+	carrier := ident.CarrierFromKey(a.Carrier)
+	switch {
+	case listed, carrier.Birth == root: // An earlier try may have got further, so the home shard must decide.
+		return nil
+	case record.Cut != nil:
+		return revokedTarget(root)
+	}
+	if _, lacking := scopeOf(a.Spec.Services, record.Services); lacking != "" {
+		return reason.Forbidden.Errorf("root %q does not cover the service %q of carrier %s; rebind to a root that does", root.Name(), lacking, carrier)
+	}
+	if err := m.roomFor(1, adoptionWeight(a), root, record); err != nil {
+		return err
+	}
+	m.manifests.get(root, record).weight += adoptionWeight(a)
+	record.Adopted = slices.Insert(record.Adopted, at, a)
+	m.save(root, record)
+	return nil
+}
+
+// mayHold checks that a root can be added to a carrier, or has been. A refusal is for good,
+// so it also speaks for every earlier try whose answer was lost.
+func mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error {
+	switch h := holdingOf(birth, carrier.Ordinal); {
+	case wasRebound(h, []byte(root)):
+	case ended(birth, h):
+		return reason.Revoked.Errorf("carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
+	case root == carrier.Birth && birth.Cut != nil, releaseBy(h, root) != nil:
+		return revokedTarget(root)
+	case h.GetGrants() >= limits.RebindsPerCarrier:
+		return reason.TooLarge.Errorf("carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
+	}
+	return nil
+}
+
+// hold is step 2 of a rebind, which decides it.
+func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
+	root := ident.Root(command.Root)
+	errs := make([]error, len(command.Carriers))
+	for i, key := range command.Carriers {
+		carrier := ident.CarrierFromKey(key)
+		birth := m.root(carrier.Birth)
+		if errs[i] = mayHold(carrier, birth, root); errs[i] != nil || wasRebound(holdingOf(birth, carrier.Ordinal), command.Root) {
+			continue
+		}
+		h := m.editHolding(carrier, birth)
+		if root == carrier.Birth {
+			h.ReboundTo = append(h.ReboundTo, command.Root)
+			continue
+		}
+		h.Holders = append(h.Holders, command.Root)
+		h.Grants++
+		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}})
+		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
+	}
+	return errs
+}
+
+func (m *machine) releases(command *pb.Releases) *pb.Releases {
+	out := &pb.Releases{}
+	for _, r := range command.Releases {
+		answer := m.release(ident.CarrierFromKey(r.Release.Carrier), ident.Root(r.Root), r.Release.Abandoned)
+		out.Releases = append(out.Releases, &pb.RootRelease{Root: r.Root, Release: answer})
+	}
+	return out
+}
+
+// release takes a drained root from a carrier whose home is here, and says who
+// still holds it. The record also turns away a first rebind to that root that comes late.
+func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool) *pb.Release {
+	birth := m.root(carrier.Birth)
+	if answer := releaseBy(holdingOf(birth, carrier.Ordinal), root); answer != nil {
+		return answer
+	}
+	h := m.editHolding(carrier, birth)
+	granted := holds(h, []byte(root))
+	if granted {
+		h.ReboundTo = append(h.ReboundTo, []byte(root))
+	}
+	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
+	h.Abandoned = h.Abandoned || abandoned
+	answer := &pb.Release{Carrier: carrier.Key(), Abandoned: h.Abandoned}
+	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root), Release: answer})
+	switch {
+	case len(h.Holders) > 0:
+		answer.HeldBy = h.Holders[len(h.Holders)-1]
+	case !birth.Final && releaseBy(h, carrier.Birth) == nil:
+		answer.HeldBy = []byte(carrier.Birth)
+	case granted || root == carrier.Birth:
+		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Ended: answer.Carrier})
+	}
+	return answer
+}

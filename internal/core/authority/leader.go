@@ -1,0 +1,185 @@
+package authority
+
+import (
+	"container/heap"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// callTimeout bounds what a paused leader of another group costs one attempt.
+	callTimeout = 400 * time.Millisecond
+	retryDelay  = 25 * time.Millisecond
+)
+
+// role is a shard's leader.
+type role struct {
+	*machine
+	leader replica.Leader
+	timers timers
+
+	// revokes has every root that is cut and not final.
+	revokes map[ident.Root]*revoke
+	// changed has the revokes with news that Step has yet to act on.
+	changed []*revoke
+	waiters map[ident.Root][]*waiter
+
+	links     map[uint32]*link
+	linkOrder []*link
+	homes     []*home
+	// trimAt is when the feeds are next cut down to what is undelivered.
+	trimAt replica.Instant
+
+	spawns spawnQueue
+}
+
+func (m *machine) Lead(leader replica.Leader) replica.Role {
+	r := &role{machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{}, links: map[uint32]*link{}}
+	r.resume()
+	return r
+}
+
+func (r *role) Request(request proto.Message, reply replica.Reply) {
+	if !r.owns(request) {
+		reply(nil, reason.Invalid.Errorf("shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
+		return
+	}
+	switch request := request.(type) {
+	case *pb.Authorize:
+		r.takeAuthorize(request, reply)
+	case *pb.Spawns:
+		r.takeSpawns(request, reply)
+	case *pb.Enroll:
+		r.takeEnroll(request, reply)
+	case *pb.Rebind:
+		r.takeRebind(request, reply)
+	case *pb.Adopt:
+		r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: request}}, reply)
+	case *pb.Releases:
+		r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: request}}, reply)
+	case *pb.Cut:
+		r.takeCut(request, reply)
+	case *pb.Renew:
+		r.renew(request.Partition, reply)
+	case *pb.Delivered:
+		r.gather(request.Leaves)
+		reply(&pb.Empty{}, nil)
+	case *pb.GetGauges:
+		reply(r.gauges(), nil)
+	case *pb.Pin:
+		if len(request.Roots) > 0 {
+			r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: request}}, reply)
+			return
+		}
+		r.leader.Read(func() { answer(reply, r.pin(request)) })
+	default:
+		r.leader.Read(func() { r.read(request, reply) })
+	}
+}
+
+// owns checks the keys in a request that changes state, since a malformed one
+// in the log would stop every replica.
+func (r *role) owns(request proto.Message) bool {
+	root := func(key []byte) bool {
+		return len(key) > 0 && ident.RootLen(key) == len(key) && r.group.Owns(ident.Root(key).Slot())
+	}
+	carrier := func(key []byte) bool { return len(key) > 4 && root(key[:len(key)-4]) }
+	switch request := request.(type) {
+	case *pb.Authorize:
+		return len(request.Root) <= ident.MaxRootName && r.group.Owns(ident.SlotOf(request.Root))
+	case *pb.Spawns:
+		return all(request.Spawns, func(s *pb.Spawn) bool { return carrier(s.Parent) && len(s.Children) > 0 })
+	case *pb.Enroll:
+		return root(request.Root)
+	case *pb.Rebind:
+		return all(request.Carriers, carrier) && len(request.To) > 0 && ident.RootLen(request.To) == len(request.To)
+	case *pb.Adopt:
+		return root(request.Root)
+	case *pb.Releases:
+		return all(request.Releases, func(r *pb.RootRelease) bool { return carrier(r.GetRelease().GetCarrier()) })
+	case *pb.Cut:
+		return all(request.Roots, root)
+	}
+	return true
+}
+
+func all[T any](items []T, ok func(T) bool) bool {
+	for _, item := range items {
+		if !ok(item) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *role) Step() replica.Instant {
+	r.trim()
+	now := r.leader.Now()
+	r.timers.fire(now)
+	r.advance(now)
+	wake := min(r.deliver(now), r.askHomes(now), r.proposeSpawns(now), r.trimAt)
+	if len(r.timers) > 0 {
+		wake = min(wake, r.timers[0].at)
+	}
+	return wake
+}
+
+func (r *role) encode(entry *pb.ShardEntry) []byte {
+	entry.TimeMs, entry.ManifestLimit = r.leader.WallTime().UnixMilli(), r.leader.Map().Proto.ManifestLimit
+	return store.AppendEncoded([]byte{entryFormat}, entry)
+}
+
+func (r *role) propose(entry *pb.ShardEntry, applied func(result any)) {
+	r.leader.Propose(r.encode(entry), applied)
+}
+
+// commit proposes a command whose result is the reply.
+func (r *role) commit(entry *pb.ShardEntry, reply replica.Reply) {
+	r.propose(entry, func(result any) { answer(reply, result) })
+}
+
+func answer(reply replica.Reply, result any) {
+	if err, refused := result.(error); refused {
+		reply(nil, err)
+	} else {
+		reply(result.(proto.Message), nil)
+	}
+}
+
+var errLowOnDisk = reason.Overloaded.Errorf("a disk of the authority is nearly full; try again once an operator has freed space")
+
+// takeAuthorize sends along the routes that the shard lacks, because a replica's
+// own copy of the map may be older than the entry.
+func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Reply) {
+	if r.leader.LowOnDisk() {
+		reply(nil, errLowOnDisk)
+		return
+	}
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Authorize{Authorize: a}}
+	for _, service := range a.Services {
+		if r.routes.Get(service) != nil {
+			continue
+		}
+		route := &pb.Route{Service: service}
+		for _, g := range r.leader.Map().Partitions(service) {
+			route.Partitions = append(route.Partitions, &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)})
+		}
+		if route.Partitions == nil {
+			reply(nil, reason.Unavailable.Errorf("shard %s has not yet heard of the service %q; try again", r.group.Name, service))
+			return
+		}
+		entry.Routes = append(entry.Routes, route)
+	}
+	r.commit(entry, reply)
+}
+
+func (r *role) after(delay time.Duration, run func()) {
+	heap.Push(&r.timers, timer{at: r.leader.Now() + delay, run: run})
+}

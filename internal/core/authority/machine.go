@@ -1,0 +1,155 @@
+// Package authority is an authority shard: the state machine that keeps roots,
+// manifests and evidence, and the logic with which its leader drives spawns,
+// rebinds and revokes across groups.
+//
+// Invariants:
+//   - A carrier is in a manifest before its token exists, and a manifest never
+//     changes after its root's cut.
+//   - Grants, fences and ends enter a partition's feed in the order in which
+//     they were decided, and stay until the partition has applied them.
+//   - A root releases a carrier only once it has drained in all of the carrier's
+//     partitions, and the answer to a release never changes.
+//   - Evidence only grows, and is final only with every leaf closed and every
+//     shared carrier released.
+//
+// All that a leader holds outside the machine can be gathered again by the next.
+package authority
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/audit"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// Config is what the shards of one node need.
+type Config struct {
+	// SigningKeyID names the key that will sign the certificates that this node makes final.
+	SigningKeyID string
+}
+
+// entryFormat is the first byte of an entry. A new format takes a new number.
+const entryFormat = 1
+
+const (
+	cachedRoots   = 1 << 16
+	cachedRecords = 1 << 10
+
+	liveRootsKey = "live"
+)
+
+type machine struct {
+	config Config
+	group  *topology.Group
+
+	roots *store.Table[*pb.RootRecord]
+	// counters has each root id's newest epoch, under its epoch 0, and the number of live roots.
+	counters *store.Table[*pb.Counter]
+	// unacknowledged and pending are sets of roots: all that a selector may match, and those cut but not final.
+	unacknowledged, pending *store.Table[[]byte]
+
+	manifests *manifests
+	// children maps a rebound parent and a name to a child that was born under another root.
+	children *store.Table[*pb.Child]
+	evidence *store.Table[*pb.Evidence]
+	pins     *store.Table[*pb.Pin]
+	routes   *store.Table[*pb.Route]
+	feeds    *store.Table[*pb.Feed]
+	audit    *audit.Log
+
+	// manifestLimit is that of the entry being applied.
+	manifestLimit int
+}
+
+// Open returns the constructor of shards.
+func Open(config Config) replica.Open {
+	return func(group *topology.Group, state store.Reader) replica.Machine {
+		return &machine{
+			config:         config,
+			group:          group,
+			roots:          store.NewTable[pb.RootRecord](state, 'r', cachedRoots),
+			counters:       store.NewTable[pb.Counter](state, 'n', cachedRoots).Immutable(),
+			unacknowledged: store.NewBytesTable(state, 'u', 0),
+			pending:        store.NewBytesTable(state, 'w', 0),
+			manifests:      newManifests(state, 'm'),
+			children:       store.NewTable[pb.Child](state, 'c', cachedRecords).Immutable(),
+			evidence:       store.NewTable[pb.Evidence](state, 'e', cachedRecords).Immutable(),
+			pins:           store.NewTable[pb.Pin](state, 'p', cachedRecords).Immutable(),
+			routes:         store.NewTable[pb.Route](state, 's', cachedRoots).Immutable(),
+			feeds:          store.NewTable[pb.Feed](state, 'f', cachedRoots),
+			audit:          audit.Open(state),
+		}
+	}
+}
+
+type table interface {
+	Trim()
+	Checkpoint() store.Checkpoint
+}
+
+func (m *machine) tables() [9]table {
+	return [...]table{m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds}
+}
+
+func (m *machine) trim() {
+	for _, t := range m.tables() {
+		t.Trim()
+	}
+}
+
+func (m *machine) Checkpoint() store.Checkpoint {
+	all := store.Checkpoints{m.manifests.checkpoint(), m.audit.Checkpoint()}
+	for _, t := range m.tables() {
+		all = append(all, t.Checkpoint())
+	}
+	return all
+}
+
+// Apply returns an error with a reason if the command was refused, and changed nothing.
+func (m *machine) Apply(entry replica.Entry) any {
+	var e pb.ShardEntry
+	if err := proto.Unmarshal(entry.Data[1:], &e); err != nil || entry.Data[0] != entryFormat {
+		panic(fmt.Sprintf("authority: entry %d, of format %d, is unreadable: %v", entry.Index, entry.Data[0], err))
+	}
+	m.trim()
+	m.manifestLimit = int(e.ManifestLimit)
+	for _, route := range e.Routes {
+		m.routes.Put(route.Service, route)
+	}
+	switch c := e.Command.(type) {
+	case *pb.ShardEntry_Authorize:
+		return m.authorize(c.Authorize, e.TimeMs)
+	case *pb.ShardEntry_Births:
+		return m.births(c.Births)
+	case *pb.ShardEntry_Naming:
+		return m.name(c.Naming)
+	case *pb.ShardEntry_Adopt:
+		return m.adopt(c.Adopt)
+	case *pb.ShardEntry_Hold:
+		return m.hold(c.Hold, e.TimeMs)
+	case *pb.ShardEntry_Cut:
+		return m.cut(c.Cut, entry, e.TimeMs)
+	case *pb.ShardEntry_Releases:
+		return m.releases(c.Releases)
+	case *pb.ShardEntry_Progress:
+		return m.progress(c.Progress, e.TimeMs)
+	case *pb.ShardEntry_Pin:
+		return m.pin(c.Pin)
+	}
+	panic(fmt.Sprintf("authority: entry %d has a command that is newer than this program", entry.Index))
+}
+
+func (m *machine) root(root ident.Root) *pb.RootRecord { return m.roots.Get(string(root)) }
+
+func (m *machine) save(root ident.Root, record *pb.RootRecord) { m.roots.Put(string(root), record) }
+
+func (m *machine) note(timeMs int64, actor, action, target, detail string) {
+	m.audit.Append(&apiv1.AuditEvent{TimeMs: timeMs, Actor: actor, Action: action, Target: target, Detail: detail})
+}

@@ -1,0 +1,144 @@
+package authority
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+)
+
+// scope is a set of services, by their positions in a root's sorted list.
+type scope uint64
+
+// scopeOf returns the scope of the services, or the first one that the root lacks.
+func scopeOf(services, ofRoot []string) (s scope, lacking string) {
+	for _, service := range services {
+		at, found := slices.BinarySearch(ofRoot, service)
+		if !found {
+			return 0, service
+		}
+		s |= 1 << at
+	}
+	return s, ""
+}
+
+// names appends the scope's services, sorted.
+func (s scope) names(to, ofRoot []string) []string {
+	for ; s != 0; s &= s - 1 {
+		to = append(to, ofRoot[bits.TrailingZeros64(uint64(s))])
+	}
+	return to
+}
+
+// entry is one carrier that was born under a root. It is stored as its parent's
+// ordinal, its parent's birth root if that is another, its name, kind and scope.
+// The first three are its identity, which is unique in the manifest.
+type entry struct {
+	encoded, identity []byte
+
+	parentOrdinal uint32
+	parentBirth   []byte
+	name          []byte
+	kind          uint8
+	scope         scope
+}
+
+func appendEntry(b []byte, root ident.Root, parent ident.Carrier, spec *apiv1.CarrierSpec, s scope) []byte {
+	if parent.Birth == root {
+		parent.Birth = ""
+	}
+	b = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(b, uint64(parent.Ordinal)), parent.Birth), spec.Name)
+	return binary.AppendUvarint(append(b, byte(slices.Index(limits.Kinds, spec.Kind))), uint64(s))
+}
+
+// nextEntry reads the first entry of data.
+func nextEntry(data []byte) (e entry, rest []byte) {
+	in := codec.Reader{Rest: data}
+	e.parentOrdinal, e.parentBirth, e.name = uint32(in.Uvarint()), in.Bytes(), in.Bytes()
+	e.identity = data[:len(data)-len(in.Rest)]
+	e.kind, e.scope = in.Byte(), scope(in.Uvarint())
+	if in.Failed || int(e.kind) >= len(limits.Kinds) {
+		panic(fmt.Sprintf("authority: malformed manifest entry %.64x", data))
+	}
+	e.encoded = data[:len(data)-len(in.Rest)]
+	return e, in.Rest
+}
+
+func (e entry) parent(root ident.Root) ident.Carrier {
+	if len(e.parentBirth) > 0 {
+		root = ident.Root(e.parentBirth)
+	}
+	return ident.Carrier{Birth: root, Ordinal: e.parentOrdinal}
+}
+
+func (e entry) spec(ofRoot []string) *apiv1.CarrierSpec {
+	return &apiv1.CarrierSpec{Name: string(e.name), Kind: limits.Kinds[e.kind], Services: e.scope.names(nil, ofRoot)}
+}
+
+// manifest holds the carriers that were born under one root, in order. Millions
+// of them live in memory, so it has no pointer for any of them.
+type manifest struct {
+	// data only grows, so a slice of it is a snapshot.
+	data    []byte
+	offsets []uint32
+	// index is an open-addressed table of ordinals, by identity.
+	index []uint32
+	// reach is the union of the entries' scopes.
+	reach scope
+	// weight is that of the entries, and of the carriers that the root has adopted.
+	weight int
+	// frozen is how much of data has been given to a checkpoint.
+	frozen int
+}
+
+// identitySeed keeps callers from choosing names that collide. No answer depends on it.
+var identitySeed = maphash.MakeSeed()
+
+func (f *manifest) len() int { return len(f.offsets) }
+
+func (f *manifest) at(ordinal uint32) entry {
+	e, _ := nextEntry(f.data[f.offsets[ordinal-1]:])
+	return e
+}
+
+// bucket returns the place in the index that holds the identity, or where it belongs.
+func (f *manifest) bucket(identity []byte) *uint32 {
+	mask := uint64(len(f.index) - 1)
+	for i := maphash.Bytes(identitySeed, identity); ; i++ {
+		if b := &f.index[i&mask]; *b == 0 || bytes.HasPrefix(f.data[f.offsets[*b-1]:], identity) {
+			return b
+		}
+	}
+}
+
+// find returns the ordinal of the entry with that identity, or 0.
+func (f *manifest) find(identity []byte) uint32 {
+	if f.len() == 0 {
+		return 0
+	}
+	return *f.bucket(identity)
+}
+
+// add appends an entry whose identity is new, and returns its ordinal.
+func (f *manifest) add(root ident.Root, e entry) uint32 {
+	if 4*f.len() >= 3*len(f.index) {
+		f.index = make([]uint32, max(8, 2*len(f.index)))
+		for ordinal := uint32(1); int(ordinal) <= f.len(); ordinal++ {
+			*f.bucket(f.at(ordinal).identity) = ordinal
+		}
+	}
+	bucket := f.bucket(e.identity)
+	f.offsets = append(f.offsets, uint32(len(f.data)))
+	f.data = append(f.data, e.encoded...)
+	f.reach |= e.scope
+	f.weight += e.weight(root)
+	*bucket = uint32(f.len())
+	return *bucket
+}

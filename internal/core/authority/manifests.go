@@ -1,0 +1,115 @@
+package authority
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// cachedFinal bounds the manifests of finished roots that are read back into memory.
+const cachedFinal = 1024
+
+// manifests keeps in memory the manifests of roots that are not final, reading
+// each at its first use. A checkpoint stores only what a manifest has gained,
+// under the root and the offset.
+type manifests struct {
+	state  store.Reader
+	prefix byte
+	open   map[ident.Root]*manifest
+	final  map[ident.Root]*manifest
+	// grown has roots with entries that no checkpoint has, and retired those that turned final since the last.
+	grown   []piece
+	retired []ident.Root
+}
+
+func newManifests(state store.Reader, prefix byte) *manifests {
+	return &manifests{state: state, prefix: prefix, open: map[ident.Root]*manifest{}, final: map[ident.Root]*manifest{}}
+}
+
+func (ms *manifests) key(root ident.Root, offset uint32) []byte {
+	return binary.BigEndian.AppendUint32(append([]byte{ms.prefix}, root...), offset)
+}
+
+func (ms *manifests) create(root ident.Root) { ms.open[root] = &manifest{} }
+
+func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
+	if f := ms.open[root]; f != nil {
+		return f
+	}
+	if f := ms.final[root]; f != nil {
+		return f
+	}
+	f := &manifest{}
+	ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, data []byte) bool {
+		for len(data) > 0 {
+			var e entry
+			e, data = nextEntry(data)
+			f.add(root, e)
+		}
+		return true
+	})
+	f.frozen = len(f.data)
+	for _, a := range record.Adopted {
+		f.weight += adoptionWeight(a)
+	}
+	if !record.Final {
+		ms.open[root] = f
+		return f
+	}
+	if len(ms.final) >= cachedFinal {
+		clear(ms.final)
+	}
+	ms.final[root] = f
+	return f
+}
+
+func (ms *manifests) add(root ident.Root, f *manifest, e entry) uint32 {
+	if f.frozen == len(f.data) {
+		ms.grown = append(ms.grown, piece{root: root, of: f, offset: f.frozen})
+	}
+	return f.add(root, e)
+}
+
+// retire lets a final root's manifest leave memory once it is stored.
+func (ms *manifests) retire(root ident.Root) { ms.retired = append(ms.retired, root) }
+
+type manifestCheckpoint struct {
+	of      *manifests
+	pieces  []piece
+	retired []ident.Root
+}
+
+// piece is what a manifest has gained, from an offset on.
+type piece struct {
+	root   ident.Root
+	of     *manifest
+	offset int
+	data   []byte
+}
+
+func (ms *manifests) checkpoint() store.Checkpoint {
+	c := &manifestCheckpoint{of: ms, pieces: ms.grown, retired: ms.retired}
+	for i := range c.pieces {
+		p := &c.pieces[i]
+		p.data, p.of.frozen = p.of.data[p.offset:], len(p.of.data)
+	}
+	ms.grown, ms.retired = nil, nil
+	return c
+}
+
+func (c *manifestCheckpoint) Write(w store.Writer) {
+	slices.SortFunc(c.pieces, func(a, b piece) int { return cmp.Compare(a.root, b.root) })
+	for _, p := range c.pieces {
+		w.Set(c.of.key(p.root, uint32(p.offset)), p.data)
+	}
+}
+
+func (c *manifestCheckpoint) Done() {
+	for _, root := range c.retired {
+		delete(c.of.open, root)
+	}
+}

@@ -1,0 +1,127 @@
+package authority
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// A page reads and returns a bounded number of roots, since revokes wait while it is made.
+	pageReads = 2048
+	pageRoots = 500
+)
+
+// read answers a request that changes nothing, once the leadership is confirmed.
+func (r *role) read(request proto.Message, reply replica.Reply) {
+	switch request := request.(type) {
+	case *pb.Await:
+		roots := make([]ident.Root, len(request.Roots))
+		for i, ref := range request.Roots {
+			var err error
+			if roots[i], _, err = r.resolve(ref); err != nil {
+				reply(nil, err)
+				return
+			}
+		}
+		r.await(roots, request.WaitMs, reply)
+	case *pb.Inspect:
+		r.inspect(request, reply)
+	case *pb.SelectRoots:
+		reply(r.page(keysAfter(r.unacknowledged.Scan, request.After), &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer}), nil)
+	case *pb.ListRoots:
+		reply(r.page(keysAfter(r.roots.Scan, request.After), request.Filter), nil)
+	case *pb.ListAudit:
+		reply(r.audit.List(request), nil)
+	default:
+		reply(nil, reason.Invalid.Errorf("shard %s does not serve %T; upgrade its nodes", r.group.Name, request))
+	}
+}
+
+func keysAfter[V any](scan func(string, func(string, V) bool), after []byte) []ident.Root {
+	var roots []ident.Root
+	scan(string(after), func(key string, _ V) bool {
+		roots = append(roots, ident.Root(key))
+		return len(roots) < pageReads
+	})
+	return roots
+}
+
+func (r *role) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
+	size := pageRoots
+	if wanted := int(filter.GetPageSize()); wanted > 0 {
+		size = min(size, wanted)
+	}
+	page := &pb.RootPage{}
+	for i, root := range candidates {
+		if record := r.root(root); r.matches(root, record, filter) {
+			page.Roots = append(page.Roots, r.describe(root, record))
+		}
+		if len(page.Roots) == size && i+1 < len(candidates) || i+1 == pageReads {
+			page.Next = []byte(root)
+			break
+		}
+	}
+	return page
+}
+
+func (r *role) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
+	for key, want := range filter.GetLabels() {
+		if got, ok := record.Labels[key]; !ok || got != want {
+			return false
+		}
+	}
+	return (filter.GetIssuer() == "" || filter.Issuer == record.Issuer) &&
+		strings.Contains(root.Name(), filter.GetContains()) &&
+		(len(filter.GetStates()) == 0 || slices.Contains(filter.States, r.state(root, record)))
+}
+
+func (r *role) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
+	return &apiv1.Root{
+		Root: root.Name(), Epoch: root.Epoch(), Services: record.Services, Labels: record.Labels,
+		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
+	}
+}
+
+// inspect shows only evidence that is committed. Otherwise a carrier that one
+// provisional certificate settles could be indeterminate in the next leader's.
+func (r *role) inspect(request *pb.Inspect, reply replica.Reply) {
+	root, _, err := r.resolve(request.Root)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	answer := func() { reply(r.dossier(root, request), nil) }
+	switch v := r.revokes[root]; {
+	case v == nil || !request.Evidence:
+		answer()
+	case v.uncommitted:
+		progress := r.newProgress()
+		progress.add(v)
+		progress.propose(answer)
+	case v.finishing: // An empty entry is applied after the one that makes it final.
+		r.newProgress().propose(answer)
+	default:
+		answer()
+	}
+}
+
+func (r *role) dossier(root ident.Root, request *pb.Inspect) *pb.Dossier {
+	record := r.root(root)
+	d := &pb.Dossier{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
+	_, d.Partitions = r.extent(root, record)
+	if request.Manifest {
+		d.Manifest, d.Shared, d.Adopted = slices.Clip(r.manifests.get(root, record).data), sharedOrdinals(record), slices.Clone(record.Adopted)
+	}
+	if request.Evidence {
+		d.Evidence = r.evidence.Get(string(root))
+	}
+	return d
+}

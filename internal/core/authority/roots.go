@@ -1,0 +1,139 @@
+package authority
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// member is the value of every key in a table that is a set.
+var member = []byte{1}
+
+func (m *machine) newestEpoch(name string) uint32 {
+	return uint32(m.counters.Get(string(ident.NewRoot(name, 0))).GetValue())
+}
+
+func (m *machine) countLive(change int) {
+	m.counters.Put(liveRootsKey, &pb.Counter{Value: m.counters.Get(liveRootsKey).GetValue() + uint64(change)})
+}
+
+// resolve finds an epoch, or the newest for epoch 0.
+func (m *machine) resolve(ref *apiv1.RootEpoch) (ident.Root, *pb.RootRecord, error) {
+	epoch := ref.GetEpoch()
+	if epoch == 0 {
+		epoch = m.newestEpoch(ref.GetRoot())
+	}
+	root := ident.NewRoot(ref.GetRoot(), epoch)
+	if record := m.root(root); record != nil {
+		return root, record, nil
+	}
+	return "", nil, m.unknown(root)
+}
+
+func (m *machine) unknown(root ident.Root) error {
+	if newest := m.newestEpoch(root.Name()); newest != 0 {
+		return reason.NotFound.Errorf("root %q has no epoch %d; its newest is %d", root.Name(), root.Epoch(), newest)
+	}
+	return reason.NotFound.Errorf("there is no root %q; check the spelling", root.Name())
+}
+
+// authorize starts the epoch after AfterEpoch. A call names one epoch, however
+// late it comes, so a retry can never revive a root.
+func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
+	root := ident.NewRoot(a.Root, a.AfterEpoch+1)
+	granted := &apiv1.RootEpoch{Root: a.Root, Epoch: root.Epoch()}
+	switch existing := m.root(root); {
+	case existing == nil:
+	case existing.Cut != nil:
+		return reason.Revoked.Errorf("epoch %d of root %q is revoked; its newest epoch is %d, and Reauthorize starts the next",
+			root.Epoch(), a.Root, m.newestEpoch(a.Root))
+	case a.AfterEpoch == 0 && (!slices.Equal(a.Services, existing.Services) || len(a.Labels) > 0 && !maps.Equal(a.Labels, existing.Labels)):
+		return reason.KeyReused.Errorf("root %q exists with other services or labels; choose a new id", a.Root)
+	default:
+		return granted
+	}
+	record := &pb.RootRecord{Services: a.Services, Labels: a.Labels, Issuer: a.Actor, CreatedMs: timeMs}
+	action := "create-root"
+	if a.AfterEpoch > 0 {
+		before := ident.NewRoot(a.Root, a.AfterEpoch)
+		previous := m.root(before)
+		if previous == nil {
+			return m.unknown(before)
+		}
+		if previous.Cut == nil {
+			return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
+		}
+		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
+	}
+	m.save(root, record)
+	m.manifests.create(root)
+	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
+	m.unacknowledged.Put(string(root), member)
+	m.countLive(+1)
+	m.note(timeMs, a.Actor, action, root.String(), strings.Join(record.Services, ","))
+	return granted
+}
+
+// cut retires the epochs, and returns those that were live.
+func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
+	for _, key := range c.Roots {
+		if m.root(ident.Root(key)) == nil {
+			return m.unknown(ident.Root(key))
+		}
+	}
+	var fresh []ident.Root
+	for _, key := range c.Roots {
+		root := ident.Root(key)
+		record := m.root(root)
+		if record.Cut != nil {
+			continue
+		}
+		born := m.manifests.get(root, record)
+		digest := certificate.ManifestDigest(root, entries(root, record.Services, born.data, sharedOrdinals(record), record.Adopted))
+		record.Carriers, record.Partitions = m.extent(root, record)
+		record.Cut = &pb.CutRecord{Actor: c.Actor, Reason: c.Reason, TimeMs: timeMs, Index: entry.Index, Term: entry.Term, ManifestDigest: digest[:]}
+		m.save(root, record)
+		m.pending.Put(string(root), member)
+		m.countLive(-1)
+		m.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})
+		m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
+		fresh = append(fresh, root)
+	}
+	return fresh
+}
+
+// extent returns the size of a root's manifest, and the partitions that it reaches, ascending.
+func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint32, partitions []uint32) {
+	if record.Cut != nil {
+		return record.Carriers, record.Partitions
+	}
+	born := m.manifests.get(root, record)
+	partitions = m.partitions(born.reach.names(nil, record.Services), root.Slot())
+	for _, a := range record.Adopted {
+		partitions = append(partitions, m.adoptedPartitions(a)...)
+	}
+	slices.Sort(partitions)
+	return uint32(born.len() + len(record.Adopted)), slices.Clone(slices.Compact(partitions))
+}
+
+// pin stores the set of epochs that a request id means, unless it has one.
+func (m *machine) pin(p *pb.Pin) any {
+	stored := m.pins.Get(p.RequestId)
+	switch {
+	case stored != nil && !bytes.Equal(stored.Selector, p.Selector):
+		return reason.KeyReused.Errorf("the request id %q was used to revoke something else; choose a new one", p.RequestId)
+	case stored != nil:
+		return stored
+	case len(p.Roots) > 0:
+		m.pins.Put(p.RequestId, p)
+	}
+	return p
+}

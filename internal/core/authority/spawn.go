@@ -1,0 +1,201 @@
+package authority
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// An entry is full with about this many children.
+	entryChildren = 4096
+
+	maxWaitingChildren = 128 << 10
+)
+
+// spawnQueue holds the births that wait for an entry. It is bounded, and no root can fill it.
+type spawnQueue struct {
+	waiting  []waitingBirth
+	children int
+	perRoot  map[string]int
+
+	pace replica.Pace
+}
+
+type waitingBirth struct {
+	birth    *pb.Birth
+	children int
+	done     func(born)
+}
+
+func (r *role) takeSpawns(request *pb.Spawns, reply replica.Reply) {
+	out := &pb.SpawnReplies{Replies: make([]*pb.SpawnReply, len(request.Spawns))}
+	left := len(request.Spawns)
+	if left == 0 {
+		reply(out, nil)
+	}
+	for i, s := range request.Spawns {
+		r.spawn(ident.CarrierFromKey(s.Parent), s.Children, false, func(b born) {
+			out.Replies[i] = b.reply()
+			if left--; left == 0 {
+				reply(out, nil)
+			}
+		})
+	}
+}
+
+func (r *role) takeEnroll(e *pb.Enroll, reply replica.Reply) {
+	r.enter(ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, false, func(b born) {
+		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply()}}, nil)
+	})
+}
+
+func (b born) reply() *pb.SpawnReply {
+	return &pb.SpawnReply{Carriers: b.carriers, Error: reason.ToProto(b.err)}
+}
+
+// spawn creates children of a parent whose home is here.
+func (r *role) spawn(parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born)) {
+	r.enter(parent.Birth, parent, children, lastResort, func(b born) {
+		if b.elsewhere == nil {
+			done(b)
+			return
+		}
+		r.spawnElsewhere(parent, children, b, done)
+	})
+}
+
+// spawnElsewhere enters the missing children of a rebound parent under the root
+// that was last added to it, and tries the one before if that is cut.
+func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
+	if len(found.elsewhere) == 0 {
+		r.spawn(parent, children, true, done)
+		return
+	}
+	holder := found.elsewhere[len(found.elsewhere)-1]
+	enroll := &pb.Enroll{Root: holder, Parent: parent.Key()}
+	for i, child := range children {
+		if found.carriers[i] == nil {
+			enroll.Children = append(enroll.Children, child)
+		}
+	}
+	shard := r.leader.Map().Shard(ident.Root(holder).Slot())
+	r.leader.Call(shard.ID, enroll, replica.CallOptions{Timeout: callTimeout}, func(reply proto.Message, err error) {
+		var enrolled *pb.SpawnReply
+		if err == nil {
+			enrolled = reply.(*pb.SpawnReplies).Replies[0]
+			err = reason.FromProto(enrolled.Error)
+		}
+		switch {
+		case errors.Is(err, reason.Revoked):
+			found.elsewhere = found.elsewhere[:len(found.elsewhere)-1]
+			r.spawnElsewhere(parent, children, found, done)
+		case err != nil:
+			done(born{err: err})
+		default:
+			r.proposeNaming(enroll, enrolled.Carriers, found.carriers, done)
+		}
+	})
+}
+
+// proposeNaming fills the gaps in carriers with the children that win their names.
+func (r *role) proposeNaming(enroll *pb.Enroll, enrolled, carriers [][]byte, done func(born)) {
+	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
+	for i, spec := range enroll.Children {
+		naming.Children = append(naming.Children, &pb.Child{Carrier: enrolled[i], Spec: spec})
+	}
+	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}, func(result any) {
+		named := result.(born)
+		if named.err != nil {
+			done(named)
+			return
+		}
+		for i := range carriers {
+			if carriers[i] == nil {
+				carriers[i], named.carriers = named.carriers[0], named.carriers[1:]
+			}
+		}
+		done(born{carriers: carriers})
+	})
+}
+
+// enter queues children for a root's manifest, after checking them against
+// what never changes: the root's services, and the parent's.
+func (r *role) enter(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born)) {
+	birth := &pb.Birth{Root: []byte(root), LastResort: lastResort}
+	var err error
+	if birth.Entries, err = r.encodeChildren(root, parent, children); err != nil {
+		done(born{err: err})
+		return
+	}
+	q := &r.spawns
+	switch {
+	case r.leader.LowOnDisk():
+		done(born{err: errLowOnDisk})
+	case q.children >= maxWaitingChildren || q.perRoot[string(root)] >= entryChildren:
+		done(born{err: reason.Overloaded.Errorf("too many spawns are waiting, for this root or in all; slow down and try again")})
+	default:
+		if q.perRoot == nil {
+			q.perRoot = map[string]int{}
+		}
+		q.waiting, q.children = append(q.waiting, waitingBirth{birth, len(children), done}), q.children+len(children)
+		q.perRoot[string(root)] += len(children)
+	}
+}
+
+func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
+	record := r.root(root)
+	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.get(root, record).len() {
+		// The token proves that the parent exists, so a newer leader has it.
+		return nil, reason.Unavailable.Errorf("this node of shard %s does not know the parent yet; try again", r.group.Name)
+	}
+	allowed := ^scope(0)
+	if parent.Birth == root && parent.Ordinal > 0 {
+		allowed = r.manifests.get(root, record).at(parent.Ordinal).scope
+	}
+	var encoded []byte
+	for _, child := range children {
+		s, lacking := scopeOf(child.Services, record.Services)
+		if wider := s &^ allowed; wider != 0 {
+			lacking = wider.names(nil, record.Services)[0]
+		}
+		if lacking != "" {
+			return nil, reason.Forbidden.Errorf("carrier %q asks for the service %q, which its parent lacks; ask for a subset of the parent's", child.Name, lacking)
+		}
+		encoded = appendEntry(encoded, root, parent, child, s)
+	}
+	return encoded, nil
+}
+
+// proposeSpawns turns waiting births into entries, and returns when it next has work.
+func (r *role) proposeSpawns(now replica.Instant) replica.Instant {
+	q := &r.spawns
+	for len(q.waiting) > 0 {
+		if due := q.pace.Due(q.children >= entryChildren); now < due {
+			return due
+		}
+		command := &pb.Births{}
+		for size := 0; len(command.Births) < len(q.waiting) && size < entryChildren; {
+			w := q.waiting[len(command.Births)]
+			command.Births, size, q.children = append(command.Births, w.birth), size+w.children, q.children-w.children
+			if q.perRoot[string(w.birth.Root)] -= w.children; q.perRoot[string(w.birth.Root)] == 0 {
+				delete(q.perRoot, string(w.birth.Root))
+			}
+		}
+		taken := slices.Clone(q.waiting[:len(command.Births)])
+		q.waiting = slices.Delete(q.waiting, 0, len(taken))
+		q.pace.Propose(r.leader, r.encode(&pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: command}}), func(result any) {
+			for i, b := range result.([]born) {
+				taken[i].done(b)
+			}
+		})
+	}
+	return replica.Never
+}

@@ -1,0 +1,133 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// maxWaits bounds the permits and releases that one status names. A provisional certificate names them all.
+const maxWaits = 64
+
+// waiter is a request that waits for its roots to be final.
+type waiter struct {
+	roots []ident.Root
+	left  int
+	reply replica.Reply
+}
+
+// await answers once all the roots are final, or after the wait.
+func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Reply) {
+	w := &waiter{roots: roots, reply: reply}
+	for _, root := range roots {
+		if waitMs > 0 && !r.root(root).Final {
+			r.waiters[root] = append(r.waiters[root], w)
+			w.left++
+		}
+	}
+	if w.left == 0 {
+		r.answerWaiter(w)
+		return
+	}
+	r.after(time.Duration(waitMs)*time.Millisecond, func() {
+		if w.left == 0 {
+			return
+		}
+		for _, root := range roots {
+			if r.waiters[root] = slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w }); len(r.waiters[root]) == 0 {
+				delete(r.waiters, root)
+			}
+		}
+		r.answerWaiter(w)
+	})
+}
+
+func (r *role) wake(root ident.Root) {
+	for _, w := range r.waiters[root] {
+		if w.left--; w.left == 0 {
+			r.answerWaiter(w)
+		}
+	}
+	delete(r.waiters, root)
+}
+
+func (r *role) answerWaiter(w *waiter) {
+	out := &pb.Revocations{}
+	for _, root := range w.roots {
+		out.Revocations = append(out.Revocations, r.revocation(root, r.root(root)))
+	}
+	w.reply(out, nil)
+}
+
+func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
+
+func (r *role) state(root ident.Root, record *pb.RootRecord) string {
+	switch {
+	case record.Cut == nil:
+		return "live"
+	case record.Forced:
+		return "forced"
+	case record.Final:
+		return "acknowledged"
+	case len(r.revokes[root].Leaves) == len(record.Partitions):
+		return "fenced"
+	}
+	return "cut"
+}
+
+func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
+	out := &apiv1.Revocation{
+		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record), Acknowledged: record.Final && !record.Forced, Forced: record.Forced,
+	}
+	var partitions []uint32
+	out.Carriers, partitions = r.extent(root, record)
+	out.Services = make([]string, len(partitions))
+	for i, partition := range partitions {
+		out.Services[i] = r.groupOf(partition).Service
+	}
+	slices.Sort(out.Services)
+	out.Services = slices.Compact(out.Services)
+	if cut := record.Cut; cut != nil {
+		out.RevokedBy, out.Reason, out.RevokedAt = cut.Actor, cut.Reason, formatTime(cut.TimeMs)
+	}
+	if v := r.revokes[root]; v != nil {
+		out.WaitingOn = r.waits(v, record)
+	}
+	return out
+}
+
+// waits names every partition that the revoke waits for, and as many permits and releases as fit.
+func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
+	var waits []*apiv1.Wait
+	for _, partition := range record.Partitions {
+		group, leaf := r.groupOf(partition), v.leaf(partition)
+		if leaf == nil {
+			waits = append(waits, &apiv1.Wait{Step: "fence", Service: group.Service, Group: group.Name})
+		}
+		for i, p := range leaf.GetOpen() {
+			if i == 0 || len(waits) < maxWaits {
+				waits = append(waits, &apiv1.Wait{Step: "permit", Service: group.Service, Group: group.Name, Carrier: p.Carrier, AttemptId: p.AttemptId})
+			}
+		}
+	}
+	for i, adoption := range record.Adopted {
+		if len(waits) < maxWaits && v.asked[i] && !v.released(adoption.Carrier) {
+			carrier := ident.CarrierFromKey(adoption.Carrier)
+			waits = append(waits, &apiv1.Wait{Step: "release", Group: r.leader.Map().Shard(carrier.Home()).Name, Carrier: carrier.String()})
+		}
+	}
+	return waits
+}
+
+func (r *role) gauges() *pb.Gauges {
+	g := &pb.Gauges{LiveRoots: r.counters.Get(liveRootsKey).GetValue(), PendingRevokes: uint64(len(r.revokes))}
+	now := r.leader.WallTime().UnixMilli()
+	for root := range r.revokes {
+		g.OldestPendingMs = max(g.OldestPendingMs, uint64(max(now-r.root(root).Cut.TimeMs, 0)))
+	}
+	return g
+}

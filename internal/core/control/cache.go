@@ -1,0 +1,160 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// KeyLease is how long a node uses its keys after it asked the control group's
+// leader about them. It outlasts several failovers, and it bounds how long a
+// node that is cut off honours a revoked key. A starting node has no lease,
+// because it cannot tell an old disk from a current one.
+const KeyLease = 10 * time.Second
+
+// renewalWait bounds how long Authorize waits for a lease that is probably about to come.
+const renewalWait = time.Second
+
+// Cache is one node's copy of the control state. It is safe for concurrent use.
+type Cache struct {
+	path     string
+	snapshot atomic.Pointer[snapshot]
+	lease    atomic.Pointer[lease]
+	// newer tells Follow that there is a snapshot to save.
+	newer chan struct{}
+	// adopting makes the comparison and replacement of a snapshot one step.
+	adopting sync.Mutex
+}
+
+// snapshot is one version of the state, indexed. It never changes.
+type snapshot struct {
+	state    *pb.ControlState
+	topology *topology.Map
+	keys     access.Keys
+}
+
+func index(state *pb.ControlState) (*snapshot, error) {
+	if state.GetFormat() != format {
+		return nil, fmt.Errorf("the control state has format %d, and this program reads format %d; upgrade it", state.GetFormat(), format)
+	}
+	m, err := topology.New(state.Map)
+	if err != nil {
+		return nil, fmt.Errorf("the cluster map is invalid: %w", err)
+	}
+	return &snapshot{state: state, topology: m, keys: access.Index(state.Keys)}, nil
+}
+
+// lease is the outcome of the polls so far. It never changes.
+type lease struct {
+	// asked is when the last answered poll was sent.
+	asked time.Time
+	// failures counts the polls since.
+	failures int
+	// replaced is closed when there is a later lease.
+	replaced chan struct{}
+}
+
+// holds reads two clocks: the monotonic one stops while a machine is suspended, and the wall clock can be set back.
+func (l *lease) holds(now time.Time) bool {
+	return now.Sub(l.asked) < KeyLease && now.Round(0).Sub(l.asked) < KeyLease
+}
+
+// NewCache starts from the newer of the initial state and the one saved in dataDir.
+func NewCache(initial *pb.ControlState, dataDir string) (*Cache, error) {
+	first, err := index(initial)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cache{path: filepath.Join(dataDir, "control.state"), newer: make(chan struct{}, 1)}
+	c.snapshot.Store(first)
+	c.lease.Store(&lease{replaced: make(chan struct{})})
+
+	saved := &pb.ControlState{}
+	switch err := Load(c.path, saved); {
+	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, ErrCorrupt):
+		slog.Warn("the saved cluster map is corrupt, and will be fetched from the cluster again", "file", c.path)
+	case err != nil:
+		return nil, err
+	default:
+		if err := c.Adopt(saved); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.path, err)
+		}
+	}
+	return c, nil
+}
+
+// Map returns the newest map that this node knows.
+func (c *Cache) Map() *topology.Map { return c.snapshot.Load().topology }
+
+// State returns the newest state that this node knows. Do not change it.
+func (c *Cache) State() *pb.ControlState { return c.snapshot.Load().state }
+
+// Current reports that the node holds a lease on its keys.
+func (c *Cache) Current() bool { return c.lease.Load().holds(time.Now()) }
+
+// Adopt takes a committed state, if it is newer. It never blocks for long, and gives no lease.
+func (c *Cache) Adopt(state *pb.ControlState) error {
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	old := c.State()
+	if ours, theirs := old.Map.ClusterId, state.GetMap().GetClusterId(); theirs != ours {
+		return fmt.Errorf("it is from cluster %s, and this node belongs to %s; give the node its own data directory", theirs, ours)
+	}
+	if state.Version <= old.Version || state.Map.Version < old.Map.Version {
+		return nil
+	}
+	next, err := index(state)
+	if err != nil {
+		return err
+	}
+	c.snapshot.Store(next)
+	select {
+	case c.newer <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// Authorize implements access.Authorizer. With a lease it costs a hash and takes no lock.
+func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err error) {
+	// The lease is read first: the keys that it covers were stored before it.
+	if key != "" && !c.Current() && !c.awaitLease() {
+		return "", reason.StaleView.Errorf("this node has not heard from the control group lately, so it cannot tell whether the API key was revoked; try again, or try another node")
+	}
+	return c.AuthorizeLastKnown(key, anyOf...)
+}
+
+// AuthorizeLastKnown checks a key without a lease, so it may honour a revoked one.
+// It is for the calls that an operator needs to bring the control group back.
+func (c *Cache) AuthorizeLastKnown(key string, anyOf ...access.Role) (actor string, err error) {
+	return c.snapshot.Load().keys.Authorize(key, anyOf...)
+}
+
+// awaitLease hides the moment without a lease after a start, a pause or a step of
+// the clock. One failed poll may be from before it; after two, refusals are immediate.
+func (c *Cache) awaitLease() bool {
+	timeout := time.NewTimer(renewalWait)
+	defer timeout.Stop()
+	for {
+		l := c.lease.Load()
+		if held := l.holds(time.Now()); held || l.failures >= 2 {
+			return held
+		}
+		select {
+		case <-l.replaced:
+		case <-timeout.C:
+			return false
+		}
+	}
+}

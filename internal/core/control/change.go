@@ -1,0 +1,73 @@
+package control
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// draft is a copy of the state that one change edits. An edit that finds its
+// change already made returns no event.
+type draft struct {
+	*pb.ControlState
+	actor  string
+	timeMs int64
+}
+
+// Decide returns the state after a change, and the event that records it. If the
+// change has been made already, it returns the same state and no event.
+func Decide(state *pb.ControlState, change *pb.ChangeControl, now time.Time) (*pb.ControlState, *apiv1.AuditEvent, error) {
+	actor, err := access.Index(state.Keys).Authorize(change.Secret, access.Operator)
+	if err != nil {
+		if RevokedItself(state, change.Secret, change.GetRevokeKey().GetName()) {
+			return state, nil, nil
+		}
+		return nil, nil, err
+	}
+	d := &draft{ControlState: proto.CloneOf(state), actor: actor, timeMs: now.UnixMilli()}
+	event, err := d.edit(change)
+	if err != nil {
+		return nil, nil, err
+	}
+	if event == nil {
+		return state, nil, nil
+	}
+	if !proto.Equal(d.Map, state.Map) {
+		if change.MapVersion != 0 && change.MapVersion != state.Map.Version {
+			return nil, nil, reason.Unavailable.Errorf("the cluster map changed while this change was being checked; try again")
+		}
+		if _, err := topology.New(d.Map); err != nil {
+			return nil, nil, reason.Invalid.Errorf("the change would break the cluster map: %v", err)
+		}
+		d.Map.Version++
+	}
+	d.Version++
+	event.Actor, event.TimeMs = actor, d.timeMs
+	return d.ControlState, event, nil
+}
+
+func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
+	switch c := change.Change.(type) {
+	case *pb.ChangeControl_AddNode:
+		return d.addNode(c.AddNode.GetNode())
+	case *pb.ChangeControl_MoveReplica:
+		return d.moveReplica(c.MoveReplica)
+	case *pb.ChangeControl_ReplaceNode:
+		return d.replaceNode(c.ReplaceNode)
+	case *pb.ChangeControl_RemoveNode:
+		return d.removeNode(c.RemoveNode.GetNode())
+	case *pb.ChangeControl_AddService:
+		return d.addService(c.AddService)
+	case *pb.ChangeControl_CreateKey:
+		return d.createKey(c.CreateKey)
+	case *pb.ChangeControl_RevokeKey:
+		return d.revokeKey(c.RevokeKey.GetName())
+	}
+	return nil, reason.Invalid.Errorf("the control group's leader does not know this change; upgrade the authority nodes first")
+}

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// pollWait is how long the leader holds a poll that has no news.
+	pollWait = 2 * time.Second
+	// pollSlack is how much longer a node waits for the answer.
+	pollSlack = time.Second
+	saveRetry = time.Second
+)
+
+// Follow keeps the cache current until ctx ends. It calls onMap with each newer map, one at a time.
+func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*topology.Map)) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { c.keepSaved(ctx, caller.Map().Proto.Version, onMap) })
+
+	for ctx.Err() == nil {
+		old := c.lease.Load()
+		next := &lease{asked: time.Now(), replaced: make(chan struct{})}
+		// A poll is held only on a fresh lease, so that a late one is renewed at once.
+		var wait time.Duration
+		if old.failures == 0 && old.holds(next.asked.Add(KeyLease-pollWait-pollSlack)) {
+			wait = pollWait
+		}
+		err := c.poll(ctx, caller, wait)
+		if err != nil {
+			next.asked, next.failures = old.asked, old.failures+1
+		}
+		c.lease.Store(next)
+		close(old.replaced)
+		if next.failures > 1 {
+			slog.Debug("the control group did not answer", "error", err)
+			backoff.Wait(ctx, next.failures)
+		}
+	}
+}
+
+func (c *Cache) poll(ctx context.Context, caller replica.Caller, wait time.Duration) error {
+	watch := &pb.WatchControl{Version: c.State().Version, WaitMs: uint32(wait.Milliseconds())}
+	state, err := Ask[*pb.ControlState](ctx, caller, topology.Control, watch, replica.CallOptions{Timeout: wait + pollSlack, Urgent: true})
+	if err != nil || state.Version <= watch.Version {
+		return err
+	}
+	return c.Adopt(state)
+}
+
+// keepSaved saves each new state. It announces a map only once it is saved, or a
+// restart could start from an older map, and drop a replica that the node had taken on.
+func (c *Cache) keepSaved(ctx context.Context, announced uint64, onMap func(*topology.Map)) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.newer:
+		case <-retry:
+		}
+		s := c.snapshot.Load()
+		if err := Save(c.path, s.state); err != nil {
+			slog.Error("cannot save the cluster map, so this node's replicas do not follow it yet", "error", err)
+			retry = time.After(saveRetry)
+		} else if s.state.Map.Version > announced {
+			announced = s.state.Map.Version
+			onMap(s.topology)
+		}
+	}
+}
+
+// Ask calls a group's leader, and waits for its reply.
+func Ask[R proto.Message](ctx context.Context, caller replica.Caller, to topology.GroupID, request proto.Message, options replica.CallOptions) (reply R, err error) {
+	type answer struct {
+		message proto.Message
+		err     error
+	}
+	answered := make(chan answer, 1)
+	caller.Call(to, request, options, func(m proto.Message, err error) { answered <- answer{m, err} })
+	select {
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	case a := <-answered:
+		reply, ok := a.message.(R)
+		if a.err == nil && !ok {
+			return reply, fmt.Errorf("group %d answered a %T with a %T", to, request, a.message)
+		}
+		return reply, a.err
+	}
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/core/audit"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	statePrefix    = 's'
+	recordedPrefix = 'r'
+	stateKey       = "state"
+)
+
+// machine applies entries that carry the whole next state. Changes are rare and the
+// state is small, and so replicas agree even if they were configured with different
+// initial states, or run versions that validate differently.
+type machine struct {
+	initial *pb.ControlState
+	states  *store.Table[*pb.ControlState]
+	// recorded has the ids of the events that nodes sent.
+	recorded *store.Table[[]byte]
+	audit    *audit.Log
+}
+
+// Open returns the control group's state machine. Its state is the initial one until the first change.
+func Open(initial *pb.ControlState) replica.Open {
+	return func(_ *topology.Group, state store.Reader) replica.Machine {
+		return &machine{
+			initial:  initial,
+			states:   store.NewTable[pb.ControlState](state, statePrefix, 1),
+			recorded: store.NewBytesTable(state, recordedPrefix, 0),
+			audit:    audit.Open(state),
+		}
+	}
+}
+
+func (m *machine) state() *pb.ControlState {
+	if state := m.states.Get(stateKey); state != nil {
+		return state
+	}
+	return m.initial
+}
+
+func (m *machine) Apply(committed replica.Entry) any {
+	entry := &pb.ControlEntry{}
+	if err := proto.Unmarshal(committed.Data, entry); err != nil || entry.Format != format {
+		panic(fmt.Sprintf("control: entry %d has format %d, and this program reads format %d: %v", committed.Index, entry.Format, format, err))
+	}
+	if entry.State != nil {
+		m.states.Put(stateKey, entry.State)
+	}
+	if entry.EventId != "" {
+		defer m.recorded.Trim()
+		if m.recorded.Get(entry.EventId) != nil {
+			return nil
+		}
+		m.recorded.Put(entry.EventId, []byte{1})
+	}
+	if entry.Event != nil {
+		m.audit.Append(entry.Event)
+	}
+	return nil
+}
+
+func (m *machine) Checkpoint() store.Checkpoint {
+	return store.Checkpoints{m.states.Checkpoint(), m.recorded.Checkpoint(), m.audit.Checkpoint()}
+}
+
+func (m *machine) Lead(leader replica.Leader) replica.Role {
+	return &role{machine: m, leader: leader, proposed: m.state()}
+}

@@ -1,0 +1,104 @@
+package control
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	maxWatches = 4 * limits.Nodes
+	// watchTick rounds the ends of watches, so that one confirmation of the leadership answers many.
+	watchTick = 250 * time.Millisecond
+)
+
+type role struct {
+	machine *machine
+	leader  replica.Leader
+	// proposed is the state once all proposals are applied. Changes are decided against it.
+	proposed *pb.ControlState
+	watches  []watch
+}
+
+type watch struct {
+	version uint64
+	until   replica.Instant
+	reply   replica.Reply
+}
+
+func (r *role) Request(request proto.Message, reply replica.Reply) {
+	switch request := request.(type) {
+	case *pb.WatchControl:
+		if len(r.watches) >= maxWatches {
+			reply(nil, reason.Overloaded.Errorf("the control group holds %d polls already; try again", maxWatches))
+			return
+		}
+		wait := min(time.Duration(request.WaitMs)*time.Millisecond, pollWait)
+		r.watches = append(r.watches, watch{request.Version, (r.leader.Now() + wait).Truncate(watchTick), reply})
+	case *pb.ChangeControl:
+		r.change(request, reply)
+	case *pb.RecordEvent:
+		r.propose(&pb.ControlEntry{Event: request.Event, EventId: request.Id}, func() { reply(&pb.Empty{}, nil) })
+	case *pb.ListAudit:
+		r.leader.Read(func() { reply(r.machine.audit.List(request), nil) })
+	default:
+		reply(nil, reason.Invalid.Errorf("the control group does not answer a %T", request))
+	}
+}
+
+// change answers through the log even when nothing changes, since the answer may
+// rest on a proposal that is not yet committed.
+func (r *role) change(change *pb.ChangeControl, reply replica.Reply) {
+	next, event, err := Decide(r.proposed, change, r.leader.WallTime())
+	if err != nil {
+		r.propose(&pb.ControlEntry{}, func() { reply(nil, err) })
+		return
+	}
+	entry := &pb.ControlEntry{Event: event}
+	if event != nil {
+		entry.State, r.proposed = next, next
+	}
+	r.propose(entry, func() { reply(next, nil) })
+}
+
+func (r *role) propose(entry *pb.ControlEntry, applied func()) {
+	entry.Format = format
+	r.leader.Propose(store.Encode(entry), func(any) { applied() })
+}
+
+// Step answers the watches that have news or have waited long enough.
+func (r *role) Step() replica.Instant {
+	now, version := r.leader.Now(), r.machine.state().Version
+	wake := now + time.Hour
+	var due []watch
+	held := r.watches[:0]
+	for _, w := range r.watches {
+		if w.version < version || w.until <= now {
+			due = append(due, w)
+		} else {
+			held, wake = append(held, w), min(wake, w.until)
+		}
+	}
+	r.watches = held
+	if len(due) > 0 {
+		r.leader.Read(func() { r.answer(due) })
+	}
+	return wake
+}
+
+func (r *role) answer(watches []watch) {
+	state := r.machine.state()
+	for _, w := range watches {
+		if w.version < state.Version {
+			w.reply(state, nil)
+		} else {
+			w.reply(&pb.ControlState{Format: format, Version: state.Version}, nil)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// replicas is the size of a new group.
+const replicas = 3
+
+func (d *draft) service(name string) *apiv1.Service {
+	return find(d.Map.Services, func(s *apiv1.Service) bool { return s.Name == name })
+}
+
+func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, error) {
+	name, partitions := add.GetService().GetName(), int(max(add.GetPartitions(), 1))
+	if err := limits.NewService(name); err != nil {
+		return nil, err
+	}
+	if err := limits.Count("partitions", partitions, limits.PartitionsPerService); err != nil {
+		return nil, err
+	}
+	nodes, err := d.distinctNodes(add.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	groups := d.newPartitions(name, partitions, nodes)
+	if old := d.service(name); old != nil {
+		existing := slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool { return g.Service != name })
+		sameMembers := func(a, b *apiv1.Group) bool { return slices.Equal(a.Members, b.Members) }
+		if old.External == add.Service.External && slices.EqualFunc(existing, groups, sameMembers) {
+			return nil, nil
+		}
+		return nil, reason.Invalid.Errorf("the service %q exists with another way of committing, other partitions or other nodes; choose another name", name)
+	}
+	if err := limits.Count("groups", len(d.Map.Groups)+partitions, limits.Groups); err != nil {
+		return nil, err
+	}
+	d.Map.Services = append(d.Map.Services, &apiv1.Service{Name: name, External: add.Service.External})
+	d.Map.Groups = append(d.Map.Groups, groups...)
+	detail := fmt.Sprintf("external: %t, partitions: %d, nodes: %s", add.Service.External, partitions, strings.Join(add.Nodes, ", "))
+	return &apiv1.AuditEvent{Action: "add-service", Target: name, Detail: detail}, nil
+}
+
+func (d *draft) distinctNodes(names []string) ([]uint64, error) {
+	if len(names) < replicas {
+		return nil, reason.Invalid.Errorf("a service needs at least %d nodes to survive the loss of one, and %d were named; name more", replicas, len(names))
+	}
+	var ids []uint64
+	for _, name := range names {
+		n, err := d.liveNode(name)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(ids, n.Id) {
+			return nil, reason.Invalid.Errorf("node %q is named twice; name each node once", name)
+		}
+		ids = append(ids, n.Id)
+	}
+	return ids, nil
+}
+
+// newPartitions gives each partition consecutive nodes, starting one further each time to spread the leaders.
+func (d *draft) newPartitions(service string, count int, nodes []uint64) []*apiv1.Group {
+	var lastID uint32
+	for _, g := range d.Map.Groups {
+		lastID = max(lastID, g.Id)
+	}
+	groups := make([]*apiv1.Group, count)
+	for i := range groups {
+		first, last := topology.Range(i, count)
+		groups[i] = &apiv1.Group{
+			Id: lastID + 1 + uint32(i), Name: fmt.Sprintf("%s.%d", service, i), Kind: topology.KindSink,
+			Service: service, FirstSlot: uint32(first), LastSlot: uint32(last),
+		}
+		for r := range replicas {
+			groups[i].Members = append(groups[i].Members, nodes[(i+r)%len(nodes)])
+		}
+	}
+	return groups
+}

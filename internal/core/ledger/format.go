@@ -1,0 +1,254 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+)
+
+// formatVersion opens the meta record, and covers every other record:
+//
+//	L                    meta
+//	H root               head
+//	R root lastSequence  chunk: consecutive rows of one root
+//	T root               tallies
+//	X run page           page of a run
+//
+// Numbers are eight big-endian bytes in keys, and varints in values.
+const formatVersion = 1
+
+const (
+	headPrefix    = 'H'
+	chunkPrefix   = store.Permanent
+	talliesPrefix = 'T'
+	pagePrefix    = 'X'
+)
+
+var metaKey = []byte{'L'}
+
+func rootKey(prefix byte, root ident.Root) []byte {
+	return append(append(make([]byte, 0, 1+len(root)), prefix), root...)
+}
+
+func appendChunkKey(b []byte, root ident.Root, lastSequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(b, chunkPrefix), root...), lastSequence)
+}
+
+func chunkKey(root ident.Root, lastSequence uint64) []byte {
+	return appendChunkKey(make([]byte, 0, 9+len(root)), root, lastSequence)
+}
+
+func pageKey(run, page uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), pagePrefix), run), page)
+}
+
+// mustHold reports damage that got past the store's checksums as the store would have.
+func mustHold(ok bool, otherwise string) {
+	if !ok {
+		panic(&store.ReadError{Err: errors.New("the ledger is corrupt: " + otherwise)})
+	}
+}
+
+func readNumbers(r *codec.Reader, numbers ...*uint64) {
+	for _, n := range numbers {
+		*n = r.Uvarint()
+	}
+}
+
+// meta is the ledger's one record that belongs to no root.
+type meta struct {
+	hashKey       [16]byte
+	rows, lastRun uint64
+	// replaced has the id and size of each run whose pages are still to be deleted.
+	replaced []run
+}
+
+func appendMeta(b []byte, m *meta) []byte {
+	b = codec.AppendNumbers(append(append(b, formatVersion), m.hashKey[:]...), m.rows, m.lastRun)
+	for _, r := range m.replaced {
+		b = codec.AppendNumbers(b, r.id, r.entries)
+	}
+	return b
+}
+
+func decodeMeta(value []byte) (m meta) {
+	r := codec.Reader{Rest: value}
+	// This is no ReadError, which would have the replica discard a sound store.
+	if version := r.Byte(); version > formatVersion {
+		panic(fmt.Errorf("ledger: the store has format %d, and this program reads %d; run a newer rootfence", version, formatVersion))
+	}
+	copy(m.hashKey[:], r.Fixed(uint64(len(m.hashKey))))
+	readNumbers(&r, &m.rows, &m.lastRun)
+	for len(r.Rest) > 0 {
+		m.replaced = append(m.replaced, run{id: r.Uvarint(), entries: r.Uvarint()})
+	}
+	mustHold(!r.Failed && value[0] == formatVersion, "the meta record is malformed")
+	return m
+}
+
+func appendHead(b []byte, h *head) []byte {
+	b = codec.AppendNumbers(b, h.sealed.rows, h.sealed.sequence, h.folded.rows, h.folded.sequence, h.tallies)
+	for _, r := range h.runs {
+		b = codec.AppendNumbers(b, r.id, r.entries, r.after, r.inputs, r.writtenPages)
+	}
+	return b
+}
+
+func decodeHead(value []byte) (h head) {
+	r := codec.Reader{Rest: value}
+	readNumbers(&r, &h.sealed.rows, &h.sealed.sequence, &h.folded.rows, &h.folded.sequence, &h.tallies)
+	var indexed uint64
+	for len(r.Rest) > 0 {
+		var next run
+		readNumbers(&r, &next.id, &next.entries, &next.after, &next.inputs, &next.writtenPages)
+		mustHold(next.inputs <= uint64(len(h.runs)) && next.entries <= h.sealed.rows, "a run is malformed")
+		if next.finished() {
+			indexed += next.entries
+		}
+		h.runs = append(h.runs, next)
+	}
+	mustHold(!r.Failed && indexed == h.sealed.rows, "a root's head is malformed")
+	return h
+}
+
+func appendPage(b []byte, page []entry, after uint64) []byte {
+	var previous fingerprint
+	for _, e := range page {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.fingerprint-previous)), e.sequence-after)
+		previous = e.fingerprint
+	}
+	return b
+}
+
+func decodePage(page []entry, value []byte, after uint64) []entry {
+	const commonEntryBytes = 6
+	page = slices.Grow(page, len(value)/commonEntryBytes)
+	r := codec.Reader{Rest: value}
+	for f := fingerprint(0); len(r.Rest) > 0; {
+		f += fingerprint(r.Uvarint())
+		page = append(page, entry{fingerprint: f, sequence: after + r.Uvarint()})
+	}
+	mustHold(!r.Failed, "a page of the index is malformed")
+	return page
+}
+
+// appendCarrier leaves out the birth root when it is the book's, as it nearly always is.
+func appendCarrier(b []byte, root ident.Root, c ident.Carrier) []byte {
+	if c.Birth == root {
+		return binary.AppendUvarint(b, uint64(c.Ordinal)<<1)
+	}
+	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Ordinal)<<1|1), c.Birth)
+}
+
+func readCarrier(r *codec.Reader, root ident.Root, c *ident.Carrier) {
+	n := r.Uvarint()
+	c.Ordinal = uint32(n >> 1)
+	if n&1 == 0 {
+		c.Birth = root
+	} else if birth := r.Bytes(); string(birth) != string(c.Birth) {
+		c.Birth = ident.Root(birth)
+	}
+}
+
+func appendTallies(b []byte, root ident.Root, tallies []Tally, through uint64) []byte {
+	b = binary.AppendUvarint(b, through)
+	for i := range tallies {
+		t := &tallies[i]
+		b = append(codec.AppendNumbers(appendCarrier(b, root, t.Carrier), t.Committed, t.Unknown, t.Abandoned), t.Digest[:]...)
+	}
+	return b
+}
+
+func decodeTallies(value []byte, root ident.Root) (tallies []Tally, through uint64) {
+	const leastTallyBytes = 36
+	tallies = make([]Tally, 0, len(value)/leastTallyBytes)
+	r := codec.Reader{Rest: value}
+	through = r.Uvarint()
+	for t := (Tally{}); len(r.Rest) > 0; tallies = append(tallies, t) {
+		readCarrier(&r, root, &t.Carrier)
+		readNumbers(&r, &t.Committed, &t.Unknown, &t.Abandoned)
+		copy(t.Digest[:], r.Fixed(uint64(len(t.Digest))))
+	}
+	mustHold(!r.Failed, "a root's tallies are malformed")
+	return tallies, through
+}
+
+// origin is what a row's sequence and time are counted from: the row before it in its chunk.
+type origin struct {
+	sequence uint64
+	timeMs   int64
+}
+
+func originOf(row *Row) origin { return origin{row.Sequence, row.TimeMs} }
+
+// A row opens with its outcome, shifted past these flags.
+const (
+	hasResult = 1 << iota
+	hasAttempt
+	flagBits = iota
+)
+
+func maxEncodedSize(row *Row) int {
+	const numbers = 11
+	return numbers*binary.MaxVarintLen64 + len(row.PayloadDigest) + len(row.Carrier.Birth) + len(row.Key) +
+		len(row.Result) + len(row.Holder) + len(row.Operation) + len(row.ExternalRef)
+}
+
+func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
+	flags := uint64(row.Outcome) << flagBits
+	if len(row.Result) > 0 {
+		flags |= hasResult
+	}
+	if row.Attempt != 0 {
+		flags |= hasAttempt
+	}
+	b = binary.AppendVarint(codec.AppendNumbers(b, flags, row.Sequence-from.sequence), row.TimeMs-from.timeMs)
+	b = append(codec.AppendBytes(appendCarrier(b, root, row.Carrier), row.Key), row.PayloadDigest[:]...)
+	if flags&hasResult != 0 {
+		b = codec.AppendBytes(b, row.Result)
+	}
+	if flags&hasAttempt != 0 {
+		b = codec.AppendBytes(binary.AppendUvarint(b, row.Attempt), row.Holder)
+		b = codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef)
+	}
+	return b
+}
+
+// readRow sets every field. The row's slices point into the reader's buffer.
+func readRow(r *codec.Reader, root ident.Root, row *Row, from origin) {
+	flags := r.Uvarint()
+	row.Outcome = ident.Outcome(flags >> flagBits)
+	row.Sequence = from.sequence + r.Uvarint()
+	zigzag := r.Uvarint()
+	row.TimeMs = from.timeMs + (int64(zigzag>>1) ^ -int64(zigzag&1))
+	readCarrier(r, root, &row.Carrier)
+	row.Key = r.Bytes()
+	copy(row.PayloadDigest[:], r.Fixed(uint64(len(row.PayloadDigest))))
+	row.Result, row.Attempt, row.Holder, row.Operation, row.ExternalRef = nil, 0, nil, nil, nil
+	if flags&hasResult != 0 {
+		row.Result = r.Bytes()
+	}
+	if flags&hasAttempt != 0 {
+		row.Attempt, row.Holder, row.Operation, row.ExternalRef = r.Uvarint(), r.Bytes(), r.Bytes(), r.Bytes()
+		r.Failed = r.Failed || row.Attempt == 0
+	}
+}
+
+// scanChunk decodes into row, and visits those with a sequence above after.
+func scanChunk(chunk []byte, root ident.Root, after uint64, row *Row, visit func(*Row) bool) bool {
+	r := codec.Reader{Rest: chunk}
+	for previous := (origin{}); len(r.Rest) > 0; {
+		readRow(&r, root, row, previous)
+		mustHold(!r.Failed && row.Sequence > previous.sequence, "a row is malformed")
+		previous = originOf(row)
+		if row.Sequence > after && !visit(row) {
+			return false
+		}
+	}
+	return true
+}

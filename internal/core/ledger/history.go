@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+)
+
+// history reads rows in order, from the store and then from memory. A checkpoint
+// has a copy with no active generation. Scans return whether they ran to the end.
+type history struct {
+	state store.Reader
+	// stored is the last sequence of the last checkpoint that is done.
+	stored uint64
+	// frozen is being written by a checkpoint, and active takes new rows.
+	frozen, active *generation
+}
+
+func (h *history) scan(b *Book, after uint64, visit func(*Row) bool) bool {
+	return h.scanStored(b.root, after, visit) && h.frozen.scan(b, after, visit) && h.active.scan(b, after, visit)
+}
+
+func (h *history) scanStored(root ident.Root, after uint64, visit func(*Row) bool) bool {
+	more := true
+	if after < h.stored {
+		row := new(Row)
+		h.state.Scan(chunkKey(root, after+1), chunkKey(root, h.stored+1), func(_, chunk []byte) bool {
+			more = scanChunk(chunk, root, after, row, visit)
+			return more
+		})
+	}
+	return more
+}
+
+// scanChunkOf visits a stored row and the rest of its chunk, and returns the chunk's last sequence.
+func (h *history) scanChunkOf(root ident.Root, sequence uint64, visit func(*Row) bool) (last uint64, more bool) {
+	h.state.Scan(chunkKey(root, sequence), chunkKey(root, h.stored+1), func(key, chunk []byte) bool {
+		last = binary.BigEndian.Uint64(key[len(key)-8:])
+		more = scanChunk(chunk, root, sequence-1, new(Row), visit)
+		return false
+	})
+	mustHold(last != 0, "a row that the index names is missing")
+	return last, more
+}
+
+// tally completes the stored tallies with the rows that are not folded into them.
+// The record says where it ends, so either side of a checkpoint in flight will do.
+func (h *history) tally(b *Book) *tallySet {
+	set, through := h.storedTallies(b.root)
+	h.scan(b, through, set.add)
+	return set
+}
+
+func (h *history) storedTallies(root ident.Root) (set *tallySet, through uint64) {
+	var tallies []Tally
+	if value, found := h.state.Get(rootKey(talliesPrefix, root)); found {
+		tallies, through = decodeTallies(value, root)
+	}
+	return newTallySet(root, tallies), through
+}

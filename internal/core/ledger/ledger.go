@@ -1,0 +1,108 @@
+// Package ledger keeps a partition's rows, filed by root, and finds them by
+// carrier and key.
+//
+// Its invariants:
+//   - An answer depends only on the rows appended: never on when checkpoints
+//     came, on the memory limit or on the hash. The stored bytes do depend on those.
+//   - A fingerprint only says where to look. A match is always decided by the row.
+//   - Each row is read from one place: the store if its sequence is at most
+//     history.stored, and otherwise memory, whatever the store already shows.
+//   - Stored rows never change. Index pages that a checkpoint replaces are
+//     deleted by the next one, so a reader never meets a gap.
+//
+// A row is first pending, in memory. A checkpoint writes each root's pending rows
+// as chunks. Until a few hundred have gathered they are the root's tail, whose
+// fingerprints are in memory. Then a checkpoint seals them: it adds them to the
+// root's runs, which are sorted fingerprints behind filters, and folds them into
+// the root's stored tallies.
+package ledger
+
+import (
+	"crypto/sha256"
+	"strings"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+)
+
+// tuning changes costs and never results, which tests show by shrinking it.
+type tuning struct {
+	// sealRows is the length of tail at which a checkpoint seals it.
+	sealRows uint64
+	// chunkBytes is the size at which a chunk ends.
+	chunkBytes int
+	// mergeEntries is about how much of one merge a checkpoint does.
+	mergeEntries uint64
+	// hotRows is the number of pending rows from which a root's tallies are kept running.
+	hotRows uint64
+	// hashMask clears bits of each fingerprint, to force collisions.
+	hashMask uint64
+}
+
+var defaultTuning = tuning{
+	sealRows: 512, chunkBytes: 8 << 10, mergeEntries: 256 << 10, hotRows: 4096, hashMask: 1<<fingerprintBits - 1,
+}
+
+// Ledger is one partition's rows. It is not safe for concurrent use.
+type Ledger struct {
+	history
+	tuning tuning
+	hasher hasher
+	rows   uint64
+	// meta is as of the last checkpoint that is done.
+	meta  meta
+	cache cache
+	// spare is an empty table for the next generation, made off this goroutine.
+	spare *splitSlots
+	// page is the buffer of lookups.
+	page   []entry
+	warmed warmed
+	// noise keeps prefetching reads from being compiled away.
+	noise uint64
+}
+
+// Open returns the ledger in a store, which may be empty. It reads one key.
+//
+// The memory limit, in bytes, bounds what is kept of stored rows. Rows that no
+// checkpoint has saved yet come on top, as do the books that they are in.
+//
+// The secret keys the index of a new ledger. Whoever knows it can choose keys
+// that make their own root's lookups slow. An existing ledger keeps its first.
+func Open(state store.Reader, memoryLimit int64, secret []byte) *Ledger {
+	return open(state, memoryLimit, secret, defaultTuning)
+}
+
+func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledger {
+	l := &Ledger{tuning: t, cache: newCache(memoryLimit, t.hashMask)}
+	if value, found := state.Get(metaKey); found {
+		l.meta = decodeMeta(value)
+	} else {
+		sum := sha256.Sum256(append([]byte("rootfence ledger index\x00"), secret...))
+		copy(l.meta.hashKey[:], sum[:])
+	}
+	l.rows = l.meta.rows
+	l.hasher = newHasher(l.meta.hashKey, t.hashMask)
+	l.history = history{state: state, stored: l.rows, active: newGeneration(1, l.spare)}
+	return l
+}
+
+// Rows returns the last sequence, which is the number of rows.
+func (l *Ledger) Rows() uint64 { return l.rows }
+
+// Book returns the rows filed under a root, which may point into a buffer. The
+// book is valid until the next call of Book, Checkpoint or a checkpoint's Done.
+func (l *Ledger) Book(root ident.Root) *Book {
+	c := &l.cache
+	if c.current != nil && c.current.root == root {
+		return c.current
+	}
+	c.trim()
+	b := c.find(root)
+	if b == nil {
+		b = &Book{ledger: l, root: ident.Root(strings.Clone(string(root)))}
+		c.add(b)
+	}
+	b.used = true
+	c.current = b
+	return b
+}

@@ -1,0 +1,337 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+)
+
+// model is the obvious ledger: every row of each root, in order.
+type model map[ident.Root][]Row
+
+func (m model) where(root ident.Root, keep func(*Row) bool) (rows []Row) {
+	for i := range m[root] {
+		if row := &m[root][i]; keep(row) {
+			rows = append(rows, *row)
+		}
+	}
+	return rows
+}
+
+func (m model) tallies(root ident.Root) []Tally {
+	byKey := map[string]Tally{}
+	for _, row := range m.where(root, func(row *Row) bool { return row.Outcome.Accepted() }) {
+		t := byKey[string(row.Carrier.Key())]
+		t.Carrier = row.Carrier
+		*map[ident.Outcome]*uint64{ident.Committed: &t.Committed, ident.Unknown: &t.Unknown, ident.Abandoned: &t.Abandoned}[row.Outcome]++
+		certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.Key)
+		byKey[string(row.Carrier.Key())] = t
+	}
+	var tallies []Tally
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		tallies = append(tallies, byKey[key])
+	}
+	return tallies
+}
+
+func cloneRow(row *Row) Row {
+	c := *row
+	c.Carrier.Birth = ident.Root([]byte(c.Carrier.Birth))
+	for _, field := range []*[]byte{&c.Key, &c.Result, &c.Holder, &c.Operation, &c.ExternalRef} {
+		*field = append([]byte(nil), *field...)
+	}
+	return c
+}
+
+// collect returns a visitor that copies up to limit rows.
+func collect(rows *[]Row, limit int) func(*Row) bool {
+	return func(row *Row) bool {
+		*rows = append(*rows, cloneRow(row))
+		return len(*rows) < limit
+	}
+}
+
+func memoryDB(t testing.TB) store.DB {
+	t.Helper()
+	db, err := store.NewMemory().Open("ledger")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return db
+}
+
+func save(t testing.TB, db store.DB, l *Ledger) {
+	t.Helper()
+	c := l.Checkpoint()
+	if err := db.Commit(c.Write); err != nil {
+		t.Fatal(err)
+	}
+	c.Done()
+}
+
+// trial drives a ledger and the model with the same random steps.
+type trial struct {
+	t      *testing.T
+	random *rand.Rand
+	db     store.DB
+	ledger *Ledger
+	roots  []ident.Root
+	mask   uint64
+	// A busy trial has few roots and few checkpoints, so that a book gathers many pending rows.
+	busy bool
+	// saved is the model as the store has it, and saving as the checkpoint in flight does.
+	model, saved, saving model
+	checkpoint           store.Checkpoint
+	committed            chan error
+}
+
+func TestLedgerAgreesWithModel(t *testing.T) {
+	for seed := range uint64(50) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
+			for i := range 1 + x.random.IntN(12) {
+				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint("root-", i/2), uint32(1+i%2)))
+			}
+			x.mask = pick(x, defaultTuning.hashMask, defaultTuning.hashMask, 0xf0_0000_0003, 0xff)
+			if x.busy = seed >= 40; x.busy {
+				x.roots = x.roots[:min(2, len(x.roots))]
+			}
+			x.reopen()
+			for range 2500 {
+				x.step()
+			}
+			for _, root := range x.roots {
+				x.checkScan(root, 0, math.MaxInt)
+				x.checkTallies(root)
+			}
+			x.reopen()
+			checkPages(t, x.db)
+		})
+	}
+}
+
+func pick[T any](x *trial, choices ...T) T { return choices[x.random.IntN(len(choices))] }
+
+func (x *trial) step() {
+	root := x.roots[min(x.random.IntN(len(x.roots)), x.random.IntN(len(x.roots)))]
+	switch n := x.random.IntN(1000); {
+	case n < 60:
+		var lookups []Lookup
+		for range x.random.IntN(WarmBatch + 1) {
+			lookups = append(lookups, Lookup{Carrier: ident.Carrier{Birth: pick(x, x.roots...), Ordinal: 1}, Key: fmt.Append(nil, n)})
+		}
+		rows := make([]Row, len(lookups))
+		for i := range lookups {
+			if i%2 == 0 {
+				rows[i] = x.someRow(root)
+				lookups[i] = Lookup{Carrier: rows[i].Carrier, Key: rows[i].Key}
+			}
+		}
+		x.ledger.Warm(lookups)
+		for i := 0; i < min(len(rows), 8); i += 2 {
+			x.checkFind(root, rows[i])
+		}
+	case n < 700:
+		x.append(root)
+	case n < 820:
+		x.checkFind(root, x.someRow(root))
+	case n < 830:
+		x.checkScan(root, x.random.Uint64N(x.ledger.Rows()+2), pick(x, 1, 7, math.MaxInt))
+	case n < 840:
+		x.checkTallies(root)
+	case n < 850:
+		x.ledger.Book(root).Retire()
+	case n < 853:
+		x.reopen()
+	case !x.busy || n >= 985:
+		x.advanceCheckpoint()
+	}
+	checkAccounts(x.t, x.ledger)
+}
+
+// reopen is a crash. The tuning, the limit and the secret all change.
+func (x *trial) reopen() {
+	if x.committed != nil {
+		x.awaitCommit()
+	}
+	x.checkpoint, x.model = nil, x.saved.frozenCopy()
+	x.ledger = open(x.db, pick[int64](x, 0, 3<<10, 8<<10, 1<<30), fmt.Append(nil, x.random.Int()), tuning{
+		sealRows: pick[uint64](x, 1, 3, 20, 200), chunkBytes: pick(x, 1, 300, 8<<10),
+		mergeEntries: pick[uint64](x, 1, 100, 1<<20), hotRows: pick[uint64](x, 1, 10, 4096), hashMask: x.mask,
+	})
+}
+
+func (m model) frozenCopy() model {
+	c := model{}
+	for root, rows := range m {
+		c[root] = slices.Clip(rows)
+	}
+	return c
+}
+
+// advanceCheckpoint takes one of four steps, so that other calls fall between any two.
+func (x *trial) advanceCheckpoint() {
+	switch {
+	case x.checkpoint == nil:
+		x.checkpoint, x.saving = x.ledger.Checkpoint(), x.model.frozenCopy()
+	case x.committed != nil:
+		x.awaitCommit()
+	case x.saving != nil:
+		x.committed = make(chan error, 1)
+		go func(c store.Checkpoint, done chan<- error) { done <- x.db.Commit(c.Write) }(x.checkpoint, x.committed)
+	default:
+		x.checkpoint.Done()
+		x.checkpoint = nil
+	}
+}
+
+func (x *trial) awaitCommit() {
+	if err := <-x.committed; err != nil {
+		x.t.Fatal(err)
+	}
+	x.saved, x.saving, x.committed = x.saving, nil, nil
+}
+
+func (x *trial) someBytes(most int) []byte {
+	var b []byte
+	for range x.random.IntN(most + 1) {
+		b = append(b, byte(x.random.Uint32()))
+	}
+	return b
+}
+
+// someRow often has the carrier and key of an earlier row, of this root or another.
+func (x *trial) someRow(root ident.Root) Row {
+	row := Row{
+		Carrier: ident.Carrier{Birth: pick(x, root, root, pick(x, x.roots...)), Ordinal: pick(x, 1+x.random.Uint32N(20), math.MaxUint32)},
+		Key:     x.someBytes(pick(x, 2, 40)), Outcome: ident.Outcome(1 + x.random.IntN(5)),
+		TimeMs: pick(x, x.random.Int64N(1000), math.MinInt64, math.MaxInt64), Result: x.someBytes(pick(x, 0, 0, 9, 2000)),
+	}
+	if x.busy {
+		row.Carrier.Ordinal = 1 + row.Carrier.Ordinal%2
+	}
+	copy(row.PayloadDigest[:], x.someBytes(32))
+	if rows := x.model[pick(x, root, pick(x, x.roots...))]; len(rows) > 0 && x.random.IntN(2) == 0 {
+		earlier := pick(x, rows...)
+		row.Carrier, row.Key = earlier.Carrier, earlier.Key
+	}
+	if x.random.IntN(3) == 0 {
+		row.Attempt, row.Holder, row.Operation, row.ExternalRef = x.random.Uint64()|1, x.someBytes(9), x.someBytes(9), x.someBytes(9)
+	}
+	return row
+}
+
+// append lends the ledger buffers that it then wipes, as a log entry's would be reused.
+func (x *trial) append(root ident.Root) {
+	row := x.someRow(root)
+	lent, name, birth := cloneRow(&row), []byte(root), []byte(row.Carrier.Birth)
+	lent.Carrier.Birth = ident.Root(unsafe.String(&birth[0], len(birth)))
+	x.ledger.Book(ident.Root(unsafe.String(&name[0], len(name)))).Append(&lent)
+	for _, buffer := range [][]byte{name, birth, lent.Key, lent.Result, lent.Holder, lent.Operation, lent.ExternalRef} {
+		clear(buffer)
+	}
+	row.Sequence = 1
+	for _, rows := range x.model {
+		row.Sequence += uint64(len(rows))
+	}
+	if lent.Sequence != row.Sequence || x.ledger.Rows() != row.Sequence {
+		x.t.Fatalf("sequence %d of %d rows, want %d", lent.Sequence, x.ledger.Rows(), row.Sequence)
+	}
+	x.model[root] = append(x.model[root], row)
+}
+
+func (x *trial) checkFind(root ident.Root, like Row) {
+	want := x.model.where(root, func(row *Row) bool { return row.Carrier == like.Carrier && bytes.Equal(row.Key, like.Key) })
+	var got, first []Row
+	x.ledger.Book(root).Find(like.Carrier, like.Key, collect(&got, math.MaxInt))
+	slices.SortFunc(got, func(a, b Row) int { return int(a.Sequence) - int(b.Sequence) })
+	x.ledger.Book(root).Find(like.Carrier, like.Key, collect(&first, 1))
+	if !reflect.DeepEqual(got, want) || len(first) != min(1, len(want)) {
+		x.t.Fatalf("Find in %s gave %d rows when told to stop at one, and\n%v, want\n%v", root, len(first), got, want)
+	}
+}
+
+func (x *trial) checkScan(root ident.Root, after uint64, limit int) {
+	want := x.model.where(root, func(row *Row) bool { return row.Sequence > after })
+	var got []Row
+	x.ledger.Book(root).Scan(after, collect(&got, limit))
+	if want = want[:min(limit, len(want))]; !reflect.DeepEqual(got, want) {
+		x.t.Fatalf("Scan of %s after %d gave\n%v, want\n%v", root, after, got, want)
+	}
+}
+
+func (x *trial) checkTallies(root ident.Root) {
+	got := x.ledger.Book(root).Tallies()
+	if want := x.model.tallies(root); !slices.Equal(got, want) {
+		x.t.Fatalf("Tallies of %s gave\n%v, want\n%v", root, got, want)
+	}
+	clear(got)
+}
+
+// checkAccounts holds the cache's running totals against its books.
+func checkAccounts(t *testing.T, l *Ledger) {
+	t.Helper()
+	var used, filters int64
+	for slot, b := range l.cache.ring {
+		if b.slot != slot || l.cache.find(b.root) != b {
+			t.Fatalf("the book of %s is misplaced", b.root)
+		}
+		used += b.weight
+		for _, r := range b.head.runs {
+			for _, f := range r.filters {
+				filters += f.size()
+			}
+		}
+	}
+	if c := &l.cache; c.used != used+filters || c.usedByFilters != filters || linkedBooks(c) != len(c.ring) {
+		t.Fatalf("the cache counts %d bytes, %d in filters, but has %d and %d", c.used, c.usedByFilters, used+filters, filters)
+	}
+}
+
+// checkPages holds that the store has the pages that its records name, and no others.
+func checkPages(t *testing.T, db store.Reader) {
+	t.Helper()
+	want, got := map[string]bool{}, map[string]bool{}
+	name := func(id, pages uint64) {
+		for page := range pages {
+			want[string(pageKey(id, page))] = true
+		}
+	}
+	db.Scan(nil, nil, func(key, value []byte) bool {
+		switch key[0] {
+		case pagePrefix:
+			got[string(key)] = true
+		case headPrefix:
+			for _, r := range decodeHead(value).runs {
+				name(r.id, r.writtenPages)
+			}
+		case metaKey[0]:
+			for _, r := range decodeMeta(value).replaced {
+				name(r.id, r.pages())
+			}
+		}
+		return true
+	})
+	if !maps.Equal(got, want) {
+		t.Fatalf("the store has %d pages, and names %d", len(got), len(want))
+	}
+}
+
+func linkedBooks(c *cache) (n int) {
+	for _, at := range c.byHash.table {
+		for b := at.value; b != nil; b = b.twin {
+			n++
+		}
+	}
+	return n
+}

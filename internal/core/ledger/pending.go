@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/rootfence/rootfence/internal/wire/codec"
+)
+
+// generation is the rows appended between two checkpoints. They lie in large
+// blocks that the garbage collector need not scan, and are linked in two ways.
+// A nil generation is empty.
+type generation struct {
+	number uint64
+	blocks [][]byte
+	// newest leads to the last row with each fingerprint, under any root.
+	newest *splitSlots
+	// books are those with a row here.
+	books []*Book
+	// hot are those of them with at least tuning.hotRows.
+	hot []*Book
+	// posts has every rowsPerPost-th row of each book, so that a scan need not follow all the links.
+	posts map[*Book][]post
+}
+
+const rowsPerPost = 64
+
+type post struct {
+	at       place
+	sequence uint64
+}
+
+// place is a block's number, from 1, and an offset in it. Zero is nowhere.
+type place uint64
+
+func placeOf(block, offset int) place { return place(block+1)<<32 | place(offset) }
+
+// A record is a header, with numbers at these offsets, and then the row. A twin
+// has the same fingerprint. The book is a position in the generation's list.
+const (
+	previousInBookAt = 0
+	previousTwinAt   = 8
+	bookAt           = 16
+	lengthAt         = 20
+	recordHeader     = 24
+)
+
+const (
+	cacheLine       = 64
+	firstBlockBytes = 1 << 10
+	maxBlockBytes   = 256 << 10
+)
+
+// span is one book's rows in one generation.
+type span struct {
+	generation uint64
+	last       place
+	rows       uint64
+	book       uint32
+	// end is the number of rows that the root had after the last of these.
+	end uint64
+}
+
+func newGeneration(number uint64, table *splitSlots) *generation {
+	if table == nil {
+		table = newSplitSlots(0)
+	}
+	return &generation{number: number, newest: table, posts: map[*Book][]post{}}
+}
+
+var emptySpan span
+
+// spanOf returns a span that the caller must not change.
+func (g *generation) spanOf(b *Book) *span {
+	if g == nil || b.spans[g.number%2].generation != g.number {
+		return &emptySpan
+	}
+	return &b.spans[g.number%2]
+}
+
+// add returns the number of rows that the book now has in this generation.
+func (g *generation) add(b *Book, f fingerprint, row *Row) uint64 {
+	block := g.blockWithRoom(recordHeader + maxEncodedSize(row))
+	start := len(*block)
+	at := placeOf(len(g.blocks)-1, start)
+	s := &b.spans[g.number%2]
+	if s.generation != g.number {
+		*s = span{generation: g.number, book: uint32(len(g.books))}
+		g.books = append(g.books, b)
+	}
+	previous := s.last
+	s.last, s.end = at, b.rows
+	if s.rows++; s.rows%rowsPerPost == 0 {
+		g.posts[b] = append(g.posts[b], post{at, row.Sequence})
+	}
+
+	*block = appendRow((*block)[:start+recordHeader], b.root, row, origin{})
+	record := (*block)[start:]
+	binary.LittleEndian.PutUint64(record[previousInBookAt:], uint64(previous))
+	binary.LittleEndian.PutUint64(record[previousTwinAt:], uint64(g.newest.of(f).swap(uint64(f), at)))
+	binary.LittleEndian.PutUint32(record[bookAt:], s.book)
+	binary.LittleEndian.PutUint32(record[lengthAt:], uint32(len(record)))
+	return s.rows
+}
+
+func (g *generation) blockWithRoom(n int) *[]byte {
+	size := firstBlockBytes
+	if len(g.blocks) > 0 {
+		last := &g.blocks[len(g.blocks)-1]
+		if cap(*last)-len(*last) >= n {
+			return last
+		}
+		size = min(2*cap(*last), maxBlockBytes)
+	}
+	g.blocks = append(g.blocks, make([]byte, 0, max(size, n)))
+	return &g.blocks[len(g.blocks)-1]
+}
+
+func (g *generation) record(at place) []byte { return g.blocks[at>>32-1][uint32(at):] }
+
+func (g *generation) link(at place, offset int) place {
+	return place(binary.LittleEndian.Uint64(g.record(at)[offset:]))
+}
+
+func (g *generation) read(at place, b *Book, row *Row) {
+	readRow(&codec.Reader{Rest: g.record(at)[recordHeader:]}, b.root, row, origin{})
+}
+
+func (g *generation) find(b *Book, q *query) bool {
+	s := g.spanOf(b)
+	if s.rows == 0 {
+		return true
+	}
+	for at := g.newest.of(q.fingerprint).get(uint64(q.fingerprint)); at != 0; at = g.link(at, previousTwinAt) {
+		if binary.LittleEndian.Uint32(g.record(at)[bookAt:]) == s.book {
+			row := new(Row)
+			if g.read(at, b, row); !q.offer(row) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (g *generation) scan(b *Book, after uint64, visit func(*Row) bool) bool {
+	s := g.spanOf(b)
+	if s.rows == 0 {
+		return true
+	}
+	posts, row := g.posts[b], new(Row)
+	for i := sort.Search(len(posts), func(i int) bool { return posts[i].sequence > after }); i <= len(posts); i++ {
+		at, rows := s.last, s.rows%rowsPerPost
+		if i < len(posts) {
+			at, rows = posts[i].at, rowsPerPost
+		}
+		var places [rowsPerPost]place
+		for n := rows; n > 0; n-- {
+			places[n-1], at = at, g.link(at, previousInBookAt)
+		}
+		for _, at := range places[:rows] {
+			if g.read(at, b, row); row.Sequence > after && !visit(row) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// byBook lists the rows of each book in turn. It reads the blocks in order,
+// because following the links would wait for memory at every row.
+func (g *generation) byBook() []place {
+	next := make([]uint64, len(g.books))
+	var rows uint64
+	for i, b := range g.books {
+		next[i] = rows
+		rows += g.spanOf(b).rows
+	}
+	places := make([]place, rows)
+	for number, block := range g.blocks {
+		for offset := 0; offset < len(block); offset += int(binary.LittleEndian.Uint32(block[offset+lengthAt:])) {
+			book := binary.LittleEndian.Uint32(block[offset+bookAt:])
+			places[next[book]] = placeOf(number, offset)
+			next[book]++
+		}
+	}
+	return places
+}
+
+// prefetch reads from some records, so that the processor fetches them all at
+// once. The caller must keep the result, or the reads are compiled away.
+func (g *generation) prefetch(places []place) (noise byte) {
+	for _, at := range places {
+		record := g.record(at)
+		noise += record[0] + record[min(cacheLine, len(record)-1)] + record[min(2*cacheLine, len(record)-1)]
+	}
+	return noise
+}

@@ -1,0 +1,114 @@
+package sink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// The rest that a list earns: about five times what it takes to look at a root
+	// or a permit, to sort one that matches, and to spell one out.
+	restToLook  = 300 * time.Nanosecond
+	restToSort  = time.Microsecond
+	restToSpell = 10 * time.Microsecond
+	// listBurst is the rest that may be owed before a list has to wait.
+	listBurst       = 50 * time.Millisecond
+	maxWaitingLists = 4096
+	pageRows        = 1000
+)
+
+// lists paces the listing of permits. A list costs as much as there are open permits, and every process
+// of a service polls. Unpaced, that keeps a leader from its heartbeats and from settling, so the permits never get fewer.
+type lists struct {
+	// waiting has the requests whose read is confirmed. Any later page is right for them.
+	waiting []waitingList
+	rested  replica.Instant
+}
+
+type waitingList struct {
+	listQuery
+	reply replica.Reply
+}
+
+type listQuery struct {
+	root    string
+	dueOnly bool
+	after   uint64
+}
+
+func (r *role) takeList(request *pb.ListPermits, reply replica.Reply) {
+	r.leader.Read(func() {
+		if len(r.lists.waiting) >= maxWaitingLists {
+			reply(nil, reason.Overloaded.Errorf("too many lists of permits are waiting at %s; poll less often", r.names.Group.Name))
+			return
+		}
+		r.lists.waiting = append(r.lists.waiting, waitingList{listQuery{request.Root, request.DueOnly, request.After}, reply})
+	})
+}
+
+// serveLists gives one page to all who ask the same, and returns when it next has work.
+func (r *role) serveLists(now replica.Instant) replica.Instant {
+	for l := &r.lists; len(l.waiting) > 0; {
+		if due := l.rested - listBurst; now < due {
+			return due
+		}
+		query := l.waiting[0].listQuery
+		page, rest := r.listPermits(query)
+		l.rested = max(l.rested, now) + rest
+		l.waiting = slices.DeleteFunc(l.waiting, func(w waitingList) bool {
+			if w.listQuery == query {
+				w.reply(page, nil)
+			}
+			return w.listQuery == query
+		})
+	}
+	return replica.Never
+}
+
+func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Duration) {
+	now := r.leader.WallTime()
+	var matches []*permit
+	looked := len(r.permits.byRoot)
+	for root, open := range r.permits.byRoot {
+		if query.root != "" && root.Name() != query.root {
+			continue
+		}
+		all := !query.dueOnly || r.fenced(root)
+		for _, p := range open {
+			if p.attempt > query.after && (all || p.neglected(now)) {
+				matches = append(matches, p)
+			}
+		}
+		looked += len(open)
+	}
+	slices.SortFunc(matches, byAttempt)
+	page = &pb.PermitPage{}
+	for _, p := range matches[:min(len(matches), pageRows)] {
+		page.Permits = append(page.Permits, r.describe(p, now))
+	}
+	if len(page.Permits) == pageRows {
+		page.Next = matches[pageRows-1].attempt
+	}
+	return page, time.Duration(looked)*restToLook + time.Duration(len(matches))*restToSort + time.Duration(len(page.Permits))*restToSpell
+}
+
+// neglected reports that resolvers should take the permit, even if no fence waits for it.
+func (p *permit) neglected(now time.Time) bool {
+	silence := p.silence(now)
+	return silence >= OverdueAfter || p.contested && silence >= contestedAfter
+}
+
+func (r *role) describe(p *permit, now time.Time) *apiv1.Permit {
+	id := permitid.ID{Cluster: r.names.Cluster, Service: r.names.Group.Service, Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt}
+	return &apiv1.Permit{
+		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service, Carrier: id.Carrier.String(), Key: string(id.Key),
+		Root: p.root.Name(), Epoch: p.root.Epoch(), Holder: string(p.admit.Holder), Operation: string(p.admit.Operation),
+		AgeMs: uint64(p.age(now).Milliseconds()), Fenced: r.fenced(p.root), Overdue: p.silence(now) >= OverdueAfter,
+	}
+}

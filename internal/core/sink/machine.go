@@ -1,0 +1,213 @@
+// Package sink is a sink partition: the state machine that orders a service's
+// effects against its fences, and the logic of its leader.
+//
+// Invariants:
+//   - Whether an effect is accepted is decided when its entry is applied, from
+//     replicated state alone: a known key first, then the fences, then the view
+//     that the entry names. A leader's own checks only ever refuse or replay.
+//   - No permit opens and no atomic effect commits under a root after its fence,
+//     so a leaf without open permits never changes.
+//   - A (carrier, key) has at most one open permit, and at most one row that is not failed.
+package sink
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/audit"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/service"
+)
+
+// Config is what the partitions of one node need.
+type Config struct {
+	Cluster string
+	// Signers signs leaves, by service.
+	Signers map[string]certificate.Signer
+	// Atomic has the implementation of each atomic service.
+	Atomic map[string]service.Atomic
+	// LedgerMemory bounds each partition's duplicate index, in bytes.
+	LedgerMemory int64
+}
+
+// The first byte of an entry. A new format takes a new number.
+const (
+	entryOps  = 1
+	entryFeed = 2
+)
+
+const (
+	recordKey    = "partition"
+	cachedRoots  = 1 << 17
+	cachedValues = 1 << 17
+)
+
+type machine struct {
+	names  Names
+	signer certificate.Signer
+	atomic service.Atomic
+
+	records *store.Table[*pb.PartitionRecord]
+	record  *pb.PartitionRecord
+	roots   *store.Table[*pb.SinkRoot]
+	state   stagedState
+	ledger  *ledger.Ledger
+	permits permits
+	audit   *audit.Log
+
+	// Scratch space, kept here so that an effect allocates nothing.
+	cursor cursor
+	result Result
+	past   past
+}
+
+// Open returns the constructor of partitions.
+func Open(config Config) replica.Open {
+	return func(group *topology.Group, state store.Reader) replica.Machine {
+		m := &machine{
+			names:   Names{Cluster: config.Cluster, Group: group},
+			signer:  config.Signers[group.Service],
+			atomic:  config.Atomic[group.Service],
+			records: store.NewTable[pb.PartitionRecord](state, 'p', 1),
+			roots:   store.NewTable[pb.SinkRoot](state, 'r', cachedRoots),
+			state:   stagedState{table: store.NewBytesTable(state, 's', cachedValues)},
+			ledger:  ledger.Open(state, config.LedgerMemory, config.Signers[group.Service].Key),
+			audit:   audit.Open(state),
+		}
+		if !group.External && m.atomic == nil {
+			panic(fmt.Sprintf("sink: the atomic service %q has no implementation", group.Service))
+		}
+		m.record = &pb.PartitionRecord{Applied: map[uint32]uint64{}}
+		if stored := m.records.Get(recordKey); stored != nil {
+			proto.Merge(m.record, stored)
+		}
+		m.permits = loadPermits(m.record.Permits)
+		m.record.Permits = nil
+		return m
+	}
+}
+
+func (m *machine) Checkpoint() store.Checkpoint {
+	record := proto.CloneOf(m.record)
+	record.Permits = m.permits.records()
+	m.records.Put(recordKey, record)
+	return store.Checkpoints{
+		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.table.Checkpoint(), m.ledger.Checkpoint(), m.audit.Checkpoint(),
+	}
+}
+
+func (m *machine) Apply(entry replica.Entry) any {
+	m.roots.Trim()
+	m.state.table.Trim()
+	switch entry.Data[0] {
+	case entryOps:
+		return m.applyOps(entry)
+	case entryFeed:
+		m.applyFeed(entry)
+		return nil
+	}
+	panic(fmt.Sprintf("sink: entry %d has the format %d, which is newer than this program", entry.Index, entry.Data[0]))
+}
+
+// applied is the outcome of one entry of operations.
+type applied struct {
+	// results has the encoded results of each request in the entry.
+	results [][]byte
+	// drained has the fenced roots whose last permit the entry settled.
+	drained []ident.Root
+}
+
+// stamp is what the leader knew when it proposed an entry.
+type stamp struct {
+	timeMs int64
+	view   slotRanges
+}
+
+func (m *machine) applyOps(entry replica.Entry) *applied {
+	in := codec.Reader{Rest: entry.Data[1:]}
+	at := stamp{timeMs: int64(in.Uvarint()), view: in.Bytes()}
+	out := &applied{}
+	for len(in.Rest) > 0 {
+		count := in.Uvarint()
+		m.cursor.reset(in.Bytes(), m.ledger.Warm)
+		var results []byte
+		if entry.Awaited {
+			results = make([]byte, 0, count*typicalResultBytes)
+		}
+		for range count {
+			op, _ := m.cursor.next()
+			if op == nil {
+				panic(fmt.Sprintf("sink: entry %d holds a malformed operation", entry.Index))
+			}
+			m.result = Result{}
+			m.result.Status = m.run(op, at, out)
+			if entry.Awaited {
+				results = m.result.append(results)
+			}
+		}
+		out.results = append(out.results, results)
+	}
+	return out
+}
+
+// applyFeed applies the items that come next in their shard's order. A grant
+// therefore never follows the fence of its carrier's birth root unless the
+// carrier already has one, which is what makes REVOKED final.
+func (m *machine) applyFeed(entry replica.Entry) {
+	var d pb.Deliver
+	if err := proto.Unmarshal(entry.Data[1:], &d); err != nil {
+		panic(fmt.Sprintf("sink: entry %d: %v", entry.Index, err))
+	}
+	for i, item := range d.Items {
+		if d.Offset+uint64(i) != m.record.Applied[d.Shard] {
+			continue
+		}
+		m.record.Applied[d.Shard]++
+		switch {
+		case item.Fence != nil:
+			root := m.editRoot(ident.Root(item.Fence.Root))
+			root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, item.Fence.ManifestDigest
+			m.ledger.Book(ident.Root(item.Fence.Root)).Retire()
+		case item.Grant != nil:
+			grants := m.editGrants(ident.CarrierFromKey(item.Grant.Carrier))
+			grants.Roots = append(grants.Roots, item.Grant.Root)
+			if at, found := slices.BinarySearch(m.record.GrantingShards, item.Grant.Shard); !found {
+				m.record.GrantingShards = slices.Insert(m.record.GrantingShards, at, item.Grant.Shard)
+			}
+		default:
+			m.editGrants(ident.CarrierFromKey(item.Ended)).Ended = true
+		}
+	}
+}
+
+func (m *machine) editRoot(root ident.Root) *pb.SinkRoot {
+	record := m.roots.Get(string(root))
+	if record == nil {
+		record = &pb.SinkRoot{}
+	}
+	m.roots.Put(string(root), record)
+	m.ledger.Book(root).Marked = false
+	return record
+}
+
+func (m *machine) editGrants(carrier ident.Carrier) *pb.Grants {
+	root := m.editRoot(carrier.Birth)
+	if root.Grants == nil {
+		root.Grants = map[uint32]*pb.Grants{}
+	}
+	if root.Grants[carrier.Ordinal] == nil {
+		root.Grants[carrier.Ordinal] = &pb.Grants{}
+	}
+	return root.Grants[carrier.Ordinal]
+}
+
+func (m *machine) fenced(root ident.Root) bool { return m.roots.Get(string(root)).GetFenceIndex() != 0 }

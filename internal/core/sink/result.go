@@ -1,0 +1,128 @@
+package sink
+
+import (
+	"encoding/binary"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Status is the kind of answer that an operation got.
+type Status uint8
+
+// The statuses.
+const (
+	// Recorded: this operation made the ledger row.
+	Recorded Status = iota + 1
+	// Replayed: an earlier operation made the row.
+	Replayed
+	// Permitted: the holder has the permit for Row.Attempt or, from Check, may act on it.
+	Permitted
+	// Stop answers Check: do not act, and settle the permit as failed.
+	Stop
+
+	// The rest are refusals, which Result.Err explains.
+	revoked
+	staleView
+	betweenRoots
+	overloaded
+	lowOnDisk
+	inProgress
+	keyReused
+	noSuchPermit
+)
+
+// Result answers one operation.
+type Result struct {
+	Status Status
+	// Root is the epoch whose authority was used.
+	Root ident.Root
+	// Row is set with Recorded and Replayed. It lacks Carrier and Key, which the caller knows.
+	Row ledger.Row
+}
+
+func (r *Result) append(b []byte) []byte {
+	b = append(b, byte(r.Status))
+	if r.Status > Permitted {
+		return b
+	}
+	row := &r.Row
+	if b = binary.AppendUvarint(b, row.Attempt); r.Status == Permitted {
+		return b
+	}
+	b = binary.AppendUvarint(codec.AppendBytes(b, r.Root), row.Sequence)
+	b = binary.AppendUvarint(append(b, byte(row.Outcome)), uint64(row.TimeMs))
+	b = codec.AppendBytes(append(b, row.PayloadDigest[:]...), row.Result)
+	return codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef)
+}
+
+// Decode reads the next result of a pb.Results. Its fields point into the buffer.
+func (r *Result) Decode(in *codec.Reader) {
+	*r = Result{Status: Status(in.Byte())}
+	if r.Status > Permitted {
+		return
+	}
+	row := &r.Row
+	if row.Attempt = in.Uvarint(); r.Status == Permitted {
+		return
+	}
+	r.Root, row.Sequence = viewRoot(in.Bytes()), in.Uvarint()
+	row.Outcome, row.TimeMs = ident.Outcome(in.Byte()), int64(in.Uvarint())
+	copy(row.PayloadDigest[:], in.Fixed(32))
+	row.Result, row.Operation, row.ExternalRef = in.Bytes(), in.Bytes(), in.Bytes()
+}
+
+var refusals = map[Status]error{
+	revoked:      reason.Revoked.Errorf("every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
+	staleView:    reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),
+	betweenRoots: reason.Unavailable.Errorf("this carrier's roots are fenced, and a rebind may still be under way; try again"),
+	overloaded:   reason.Overloaded.Errorf("too many effects are waiting, for this root or in all; slow down and try again"),
+	lowOnDisk:    reason.Overloaded.Errorf("a disk of this sink is nearly full; try again once an operator has freed space"),
+	inProgress:   reason.InProgress.Errorf("another holder has an open attempt with this key; try again with the same key"),
+	keyReused:    reason.KeyReused.Errorf("this carrier has used this key with another payload; choose a new key"),
+	noSuchPermit: reason.NotFound.Errorf("this sink never issued that permit; send the permit as Admit returned it"),
+}
+
+// Err returns the refusal, or nil.
+func (r *Result) Err() error {
+	switch {
+	case r.Status == 0:
+		return reason.OutcomeUnknown.Errorf("the partition's answer was cut short; try again with the same key")
+	case r.Status <= Stop:
+		return nil
+	}
+	return refusals[r.Status]
+}
+
+// Names spells the ids of one partition.
+type Names struct {
+	Cluster string
+	Group   *topology.Group
+}
+
+// FillReceipt sets what the caller of an operation does not already know.
+func (n Names) FillReceipt(out *apiv1.Receipt, root ident.Root, row *ledger.Row) {
+	out.Id, out.Root, out.Epoch = ident.AcceptanceID(n.Group.Name, row.Sequence), root.Name(), root.Epoch()
+	out.Outcome, out.TimeMs, out.Result = row.Outcome.String(), row.TimeMs, row.Result
+	if row.Attempt != 0 {
+		out.AttemptId, out.Operation, out.ExternalRef = n.AttemptID(row.Attempt), string(row.Operation), string(row.ExternalRef)
+	}
+}
+
+// Receipt returns a whole receipt, which shares no memory with the row. The row needs its Carrier and Key.
+func (n Names) Receipt(root ident.Root, row *ledger.Row) *apiv1.Receipt {
+	digest := row.PayloadDigest
+	out := &apiv1.Receipt{Carrier: row.Carrier.String(), Service: n.Group.Service, Key: string(row.Key), PayloadDigest: digest[:]}
+	n.FillReceipt(out, root, row)
+	out.Result = append([]byte(nil), row.Result...)
+	return out
+}
+
+// AttemptID returns an id that no other attempt has, in any cluster.
+func (n Names) AttemptID(attempt uint64) string {
+	return ident.AcceptanceID(n.Cluster+"-"+n.Group.Name, attempt)
+}

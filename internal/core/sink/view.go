@@ -1,0 +1,143 @@
+package sink
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// renewalsPerLease leaves most of the lease for an authority failover.
+	renewalsPerLease = 12
+	renewTimeout     = 400 * time.Millisecond
+	renewRetry       = 25 * time.Millisecond
+)
+
+// slotRanges is a set of slots: the first and last slot of each range, big-endian.
+type slotRanges []byte
+
+func (rs slotRanges) contain(slot ident.Slot) bool {
+	for ; len(rs) >= 4; rs = rs[4:] {
+		if uint16(slot) >= binary.BigEndian.Uint16(rs) && uint16(slot) <= binary.BigEndian.Uint16(rs[2:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// view is a leader's knowledge that it has missed no fence older than a lease.
+// It bounds harm before an acknowledgement, and never justifies one.
+type view struct {
+	leader replica.Leader
+	record *pb.PartitionRecord
+	shards []*shardView
+	// granting is how many of the record's granting shards are watched.
+	granting int
+}
+
+type shardView struct {
+	shard *topology.Group
+	// asOf is when the newest question that counts was sent, if confirmed.
+	asOf      replica.Instant
+	confirmed bool
+	// behind has answers that count once the feed has been applied that far.
+	behind  []answer
+	asking  bool
+	nextAsk replica.Instant
+}
+
+type answer struct {
+	askedAt replica.Instant
+	length  uint64
+}
+
+func newView(leader replica.Leader, group *topology.Group, record *pb.PartitionRecord) *view {
+	v := &view{leader: leader, record: record}
+	for _, shard := range leader.Map().Shards {
+		if shard.First <= group.Last && group.First <= shard.Last {
+			v.watch(shard)
+		}
+	}
+	return v
+}
+
+func (v *view) watch(shard *topology.Group) {
+	if !slices.ContainsFunc(v.shards, func(s *shardView) bool { return s.shard.ID == shard.ID }) {
+		v.shards = append(v.shards, &shardView{shard: shard, asOf: v.leader.Now()})
+	}
+}
+
+// step asks the questions that are due, and returns when the next one is.
+func (v *view) step(partition topology.GroupID, now replica.Instant) replica.Instant {
+	if v.granting != len(v.record.GrantingShards) {
+		for _, id := range v.record.GrantingShards {
+			v.watch(v.leader.Map().Group(topology.GroupID(id)))
+		}
+		v.granting = len(v.record.GrantingShards)
+	}
+	wake := now + time.Second
+	for _, s := range v.shards {
+		if !s.asking && now >= s.nextAsk {
+			v.ask(s, partition, now)
+		}
+		if !s.asking {
+			wake = min(wake, s.nextAsk)
+		}
+	}
+	return wake
+}
+
+// ask counts the lease from before the question left. Counting from the answer
+// would let a reply that was held up vouch for the time that it was held.
+func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Instant) {
+	s.asking = true
+	options := replica.CallOptions{Timeout: renewTimeout, Urgent: true}
+	v.leader.Call(s.shard.ID, &pb.Renew{Partition: uint32(partition)}, options, func(reply proto.Message, err error) {
+		s.asking = false
+		if err != nil {
+			s.nextAsk = askedAt + renewRetry
+			return
+		}
+		lease := v.leader.Map().Lease()
+		s.nextAsk = askedAt + lease/renewalsPerLease
+		s.behind = slices.DeleteFunc(s.behind, func(a answer) bool { return a.askedAt+lease <= askedAt })
+		s.behind = append(s.behind, answer{askedAt, reply.(*pb.Renewed).Length})
+		v.catchUp()
+	})
+}
+
+// catchUp counts the answers whose fences are now applied.
+func (v *view) catchUp() {
+	for _, s := range v.shards {
+		for len(s.behind) > 0 && s.behind[0].length <= v.record.Applied[uint32(s.shard.ID)] {
+			s.asOf, s.confirmed, s.behind = s.behind[0].askedAt, true, s.behind[1:]
+		}
+	}
+}
+
+// current returns the slots of the roots whose view is current.
+func (v *view) current(now replica.Instant) slotRanges {
+	lease := v.leader.Map().Lease()
+	ranges := make(slotRanges, 0, 4*len(v.shards))
+	for _, s := range v.shards {
+		if s.confirmed && now < s.asOf+lease {
+			ranges = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(ranges, uint16(s.shard.First)), uint16(s.shard.Last))
+		}
+	}
+	return ranges
+}
+
+// age returns the age of the oldest part of the view, and whether all of it is current.
+func (v *view) age(now replica.Instant) (age time.Duration, current bool) {
+	for _, s := range v.shards {
+		age = max(age, now-s.asOf)
+	}
+	return age, len(v.current(now)) == 4*len(v.shards)
+}

@@ -1,0 +1,225 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+)
+
+// claims is the documented part of a certificate. The checker reads it for
+// itself, as any outside auditor would.
+type claims struct {
+	Root     string
+	Epoch    uint32
+	Final    bool
+	Verdict  string
+	Carriers []entry
+}
+
+type entry struct {
+	ID, Name, Parent, Bucket, ReboundTo string
+	Accepted                            uint64
+}
+
+const (
+	acceptedBeforeCut = "accepted-before-cut"
+	rejected          = "rejected"
+	rebound           = "rebound"
+	indeterminate     = "indeterminate"
+)
+
+func readClaims(envelope string) (*claims, error) {
+	var outer struct{ Payload []byte }
+	var statement struct{ Predicate claims }
+	if err := json.Unmarshal([]byte(envelope), &outer); err != nil {
+		return nil, err
+	}
+	return &statement.Predicate, json.Unmarshal(outer.Payload, &statement)
+}
+
+// tally counts one carrier's rows in one root's ledger.
+type tally struct{ committed, unsettled uint64 }
+
+// judgeRoot holds the root's ledger against the record, and its certificates against both.
+func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
+	if j.RevokeSent(root) == record.Never {
+		return j.readLedger(ctx, root, func(*apiv1.Receipt) {})
+	}
+	revoke := j.Roots.At(root).Revoke
+	final, export := j.open(root, revoke.Final)
+	tallies := map[string]tally{}
+	var mismatch error
+	err := j.readLedger(ctx, root, func(receipt *apiv1.Receipt) {
+		t := tallies[receipt.Carrier]
+		if receipt.Outcome == "committed" {
+			t.committed++
+			j.judgeCommitted(receipt)
+		} else {
+			t.unsettled++
+		}
+		tallies[receipt.Carrier] = t
+		if export != nil && mismatch == nil {
+			mismatch = export.Add(receipt)
+		}
+	})
+	if err != nil || final == nil {
+		return err
+	}
+	if export != nil && mismatch == nil {
+		mismatch = export.Finish()
+	}
+	if mismatch != nil {
+		j.breach(record.BucketsTrue, "the ledger does not match the certificate's digests", "%s: %v", j.RootName(root), mismatch)
+	}
+	entries := j.judgeFinal(root, final, tallies)
+	j.judgeEarlier(root, entries)
+	return nil
+}
+
+func (j *judge) readLedger(ctx context.Context, root record.RootID, visit func(*apiv1.Receipt)) error {
+	var rows int64
+	defer func() { j.ledgerRows.Add(rows) }()
+	return j.product.Ledger(ctx, j.RootName(root), func(receipt *apiv1.Receipt) {
+		rows++
+		j.judgeRow(root, receipt)
+		visit(receipt)
+	})
+}
+
+// judgeCommitted requires an external effect that a certificate counts to be real.
+// A live root's row need not be: it may have settled after the upstream was read.
+func (j *judge) judgeCommitted(receipt *apiv1.Receipt) {
+	id, known := j.EffectKeyed(receipt.Key)
+	if known && j.Services[j.Effects.At(id).Service()].External && j.calls[id]&becameReal == 0 {
+		j.breach(record.BucketsTrue, "a revoked root's ledger counts an effect that never became real", "%v", j.story(id))
+	}
+}
+
+// open returns what a certificate claims, or nil if it cannot be read. Export is nil unless it verifies.
+func (j *judge) open(root record.RootID, envelope string) (*claims, Export) {
+	name := j.RootName(root)
+	if envelope == "" {
+		j.breach(record.CertificateComplete, "a revoked root has no final certificate", "%s, first revoked at %v", name, j.RevokeSent(root))
+		return nil, nil
+	}
+	export, err := j.product.Verify(envelope)
+	if err != nil {
+		j.breach(record.CertificateComplete, "a certificate does not verify", "%s: %v", name, err)
+		export = nil
+	}
+	c, err := readClaims(envelope)
+	if err == nil && (c.Root != name || c.Epoch != record.Epoch) {
+		err = fmt.Errorf("it is for %q, epoch %d", c.Root, c.Epoch)
+	}
+	if err != nil {
+		j.breach(record.CertificateComplete, "a certificate is unreadable or another root's", "%s: %v", name, err)
+		return nil, nil
+	}
+	return c, export
+}
+
+// judgeFinal judges a final certificate, and returns its entries by carrier id.
+func (j *judge) judgeFinal(root record.RootID, c *claims, tallies map[string]tally) map[string]*entry {
+	name, unknowns := j.RootName(root), 0
+	entries := make(map[string]*entry, len(c.Carriers))
+	for i := range c.Carriers {
+		e := &c.Carriers[i]
+		if entries[e.ID] != nil {
+			j.breach(record.CertificateComplete, "a certificate places a carrier twice", "%s places %s", name, e.ID)
+		}
+		entries[e.ID] = e
+		if e.Bucket == indeterminate {
+			unknowns++
+		}
+		j.judgeEntry(root, e, tallies[e.ID])
+	}
+	for _, id := range j.members[root] {
+		if e := entries[j.Address(id)]; e == nil || e.Name != record.CarrierName(id) || e.Parent != j.parentOf(id) {
+			j.breach(record.CertificateComplete, "a certificate leaves out or misdescribes a confirmed carrier", "%s has %+v for %s", name, e, j.Address(id))
+		}
+	}
+	for carrier := range tallies {
+		if entries[carrier] == nil {
+			j.breach(record.CertificateComplete, "a certificate leaves out a carrier that acted", "%s lacks %s", name, carrier)
+		}
+	}
+	verdict := "quiescent"
+	if unknowns > 0 {
+		verdict = indeterminate
+	}
+	if !c.Final || c.Verdict != verdict {
+		j.breach(record.BucketsTrue, "a certificate has the wrong verdict", "%s: final %v, verdict %q, with %d indeterminate carriers", name, c.Final, c.Verdict, unknowns)
+	}
+	j.certificates.Add(1)
+	j.carriers.Add(int64(len(c.Carriers)))
+	j.indeterminate.Add(int64(unknowns))
+	return entries
+}
+
+func (j *judge) parentOf(id record.CarrierID) string {
+	if parent := j.Carriers.At(id).Parent; parent != record.NoCarrier {
+		return j.Address(parent)
+	}
+	return ""
+}
+
+// judgeEntry works out which buckets the record allows for one carrier. An entry
+// that no client was told of, after a spawn with an unknown outcome, has no token and so no effects.
+func (j *judge) judgeEntry(root record.RootID, e *entry, t tally) {
+	if e.Accepted != t.committed {
+		j.breach(record.BucketsTrue, "a certificate's count differs from the ledger", "%s counts %d for %s, and the ledger has %d", j.RootName(root), e.Accepted, e.ID, t.committed)
+	}
+	id := j.CarrierNamed(e.Name)
+	known := id != record.NoCarrier && j.HasAddress(id, e.ID)
+	want := rejected
+	switch {
+	case t.unsettled > 0:
+		want = indeterminate
+	case known && e.Bucket == rebound && j.mayStillHold(j.RootNamed(e.ReboundTo, record.Epoch), id, root):
+		return
+	case known && j.liveHolder(id, j.Acked(root), root) != record.NoRoot:
+		want = "rebound to " + j.RootName(j.liveHolder(id, j.Acked(root), root))
+	case t.committed > 0:
+		want = acceptedBeforeCut
+	}
+	if e.Bucket != want {
+		j.breach(record.BucketsTrue, "a carrier is in the wrong bucket", "%s has %+v, and the record says %s", j.RootName(root), *e, want)
+	}
+	if known && (e.Bucket == rejected || e.Bucket == acceptedBeforeCut) && j.surelyHeld(root, id) {
+		j.settled[id].CompareAndSwap(0, int64(j.Acked(root)))
+	}
+}
+
+// mayStillHold reports whether other may have held the carrier when the revoked root let it go.
+func (j *judge) mayStillHold(other record.RootID, id record.CarrierID, revoked record.RootID) bool {
+	return other != revoked && j.mayHold(other, id) && j.Acked(other) > j.RevokeSent(revoked)
+}
+
+func (j *judge) surelyHeld(root record.RootID, id record.CarrierID) (held bool) {
+	j.holders(id, func(holder record.RootID, surely bool) { held = held || holder == root && surely })
+	return held
+}
+
+// judgeEarlier holds whatever else the operators were given against the final certificate.
+func (j *judge) judgeEarlier(root record.RootID, final map[string]*entry) {
+	r := j.Roots.At(root)
+	if r.Repeat != nil && r.Repeat.Final != r.Revoke.Final {
+		j.breach(record.CertificateComplete, "two operators who revoked one root got different certificates", "%s: %d and %d bytes",
+			j.RootName(root), len(r.Revoke.Final), len(r.Repeat.Final))
+	}
+	if r.Revoke.Provisional == "" {
+		return
+	}
+	provisional, _ := j.open(root, r.Revoke.Provisional)
+	if provisional == nil {
+		return
+	}
+	for _, early := range provisional.Carriers {
+		if late := final[early.ID]; late == nil || early.Bucket != indeterminate && early != *late {
+			j.breach(record.BucketsTrue, "a provisional certificate settled a carrier otherwise than the final one", "%s had %+v, and then %+v", j.RootName(root), early, late)
+		}
+	}
+}

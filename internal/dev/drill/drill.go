@@ -1,0 +1,184 @@
+// Package drill runs a workload against a cluster, checks the promises and takes the measures.
+//
+// It reaches the product only as a user would: through the public client, the
+// public verifier and the nodes' HTTP ports. Package load sends the traffic,
+// fault breaks things, check judges and measure counts. They meet only in the record.
+package drill
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/drill/fault"
+	"github.com/rootfence/rootfence/internal/dev/drill/load"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+)
+
+// Options says where and how a workload runs. The report repeats them.
+type Options struct {
+	// Cluster is the cluster.json of a running cluster. Without it, a fresh local one is started.
+	Cluster string `json:"cluster,omitempty"`
+	// Dir keeps the local cluster's files. The default is a temporary directory.
+	Dir string `json:"-"`
+	// Binary is the program that local nodes run. The default is this one.
+	Binary     string `json:"-"`
+	Shards     int    `json:"shards,omitempty"`
+	Partitions int    `json:"partitions,omitempty"`
+	Colocate   bool   `json:"colocate,omitempty"`
+	// InFlight, if positive, replaces the workload's rate with a closed loop.
+	InFlight int `json:"in_flight,omitempty"`
+	// StartAt is when timed traffic starts, for generators that load one cluster together.
+	StartAt time.Time `json:"start_at,omitzero"`
+	// Generators is how many drills load the cluster together, if more than one.
+	Generators int `json:"generators,omitempty"`
+	// Profiles is a directory for CPU profiles of timed traffic.
+	Profiles string       `json:"-"`
+	Log      *slog.Logger `json:"-"`
+}
+
+// run is one drill in progress.
+type run struct {
+	Options
+	*target
+	w         *workload.Workload
+	rec       *record.Record
+	generator *load.Generator
+	upstreams upstreams
+	meter     *meter
+	// peaks has the figures that the record does not hold.
+	peaks map[string]measure.Value
+	// permitsStuck spares the audit a second wait for permits that have already outlasted one.
+	permitsStuck bool
+}
+
+// Run carries out the workload. An error means that there is no report; a
+// product that misbehaves once timed traffic has begun gets a failing one.
+func Run(ctx context.Context, w *workload.Workload, options Options) (report *Report, err error) {
+	if err := options.suit(w); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options, w: w, peaks: map[string]measure.Value{}}
+	r.rec = &record.Record{Origin: time.Now(), Prefix: fmt.Sprintf("drill-%d-", w.Seed)}
+	if options.Cluster != "" {
+		// A cluster that outlives the run never takes the same root twice.
+		r.rec.Prefix += strings.ToLower(rand.Text()[:6]) + "-"
+	}
+	if r.target, err = openTarget(ctx, w, options); err != nil {
+		return nil, err
+	}
+	defer func() {
+		err = errors.Join(err, r.close(r.Log, ctx.Err() == nil && (err != nil || len(report.Violations) > 0)))
+	}()
+	r.rec.Services = r.services
+	if r.upstreams, err = dialUpstreams(r.file, r.rec); err != nil {
+		return nil, err
+	}
+	defer r.upstreams.close()
+	r.generator = load.New(ctx, load.Config{Workload: w, Client: r.client, Record: r.rec, Payload: r.payloads(), InFlight: r.InFlight})
+	defer r.generator.Close()
+	r.meter = newMeter(r.target)
+	defer inBackground(ctx, func(ctx context.Context) { r.meter.watch(ctx, max(r.Generators, 1)) })()
+	defer inBackground(ctx, r.showProgress)()
+
+	injector := fault.New(fault.Config{
+		Workload: w, Record: r.rec, Client: r.client, Cluster: r.local, Proxy: r.proxy, Dir: filepath.Join(r.dir, "rollback"),
+		CPU: r.meter.cpuOf, Probe: r.generator.Probe, Log: r.Log,
+	})
+	if err := r.setUp(ctx, injector); err != nil {
+		return nil, errors.Join(err, r.crashes())
+	}
+	if err := r.timedTraffic(ctx, injector); err != nil {
+		return nil, errors.Join(err, r.crashes())
+	}
+	samples := r.audit(ctx)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return r.report(samples), nil
+}
+
+// inBackground starts work, and returns the function that ends it and waits for it.
+func inBackground(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (r *run) setUp(ctx context.Context, injector *fault.Injector) error {
+	if err := r.upstreams.behave(ctx, nil); err != nil {
+		return err
+	}
+	r.Log.Info("creating the fleet", "roots", r.w.Roots)
+	began := r.rec.Now()
+	if err := r.generator.Populate(); err != nil {
+		return err
+	}
+	r.peaks[measure.SpawnSeconds] = seconds(r.rec.Now() - began)
+	r.peaks[measure.DiskBytes] = -r.meter.diskBytes()
+	if r.w.HistoryEffects > 0 {
+		r.Log.Info("committing the history", "effects", r.w.HistoryEffects)
+	}
+	if err := r.generator.History(); err != nil {
+		return err
+	}
+	if err := injector.Prepare(ctx); err != nil {
+		return err
+	}
+	r.peaks[measure.SetupSeconds] = seconds(r.rec.Now())
+	return nil
+}
+
+func seconds(d time.Duration) measure.Value { return measure.Value(d.Seconds()) }
+
+// headStart lets every goroutine get going before the first request is due.
+const headStart = 500 * time.Millisecond
+
+func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error {
+	r.rec.Start = r.rec.Now() + headStart
+	if !r.StartAt.IsZero() {
+		wait := time.Until(r.StartAt)
+		if wait < headStart {
+			return fmt.Errorf("set-up took %.0f s and ended after --start-at; choose a later time", r.rec.Now().Seconds())
+		}
+		r.Log.Info("waiting for the common start", "for", wait.Round(time.Second))
+		r.rec.Start = r.rec.Now() + wait
+		r.rec.SleepUntil(ctx, r.rec.Start-headStart)
+	}
+	r.rec.End = r.rec.Start + r.w.Duration.Duration()
+	if err := r.upstreams.behave(ctx, r.w); err != nil {
+		return err
+	}
+	r.Log.Info("timed traffic begins", "for", r.w.Duration.Duration())
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	measuring.Go(func() {
+		r.peaks[measure.CPUSeconds], r.peaks[measure.GeneratorCPUSeconds] = r.meter.cpuBetween(ctx, r.rec)
+	})
+	if r.Profiles != "" {
+		measuring.Go(func() { r.saveProfiles(ctx) })
+	}
+	return r.generator.Run(injector.Run)
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	const every = 5 * time.Second
+	var before int64
+	for r.rec.SleepUntil(ctx, r.rec.Now()+every) {
+		effects, revokes := r.generator.Progress()
+		r.Log.Info("progress", "carriers", r.rec.Carriers.Len(), "effects", effects, "effects/s", (effects-before)/int64(every.Seconds()), "revokes", revokes)
+		before = effects
+	}
+}

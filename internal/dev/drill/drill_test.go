@@ -1,0 +1,155 @@
+package drill_test
+
+import (
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+)
+
+const fleet = `"seed": 7, "roots": 60, "carriers_per_root": 24, "start_carriers": [4, 12], "delegation_depth": 3, "services": 2,
+	"effects_per_second": 300, "root_skew": 1, "carrier_skew": 0.5, "service_skew": 1, "payload_bytes": [40, 400],
+	"replay_fraction": 0.1, "replay_delay_s": [0, 1], "race_fraction": 0.5, "race_window_ms": 5, "rebind_fraction": 0.4, "rebind_window_ms": 200`
+
+func parse(t *testing.T, rest string) *workload.Workload {
+	t.Helper()
+	w, err := workload.Parse([]byte("{" + fleet + ", " + rest + "}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+
+// requireClean fails unless the run has no violation, and has at least these counts.
+func requireClean(t *testing.T, report *drill.Report, err error, least map[string]int64) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := report.WriteSummary(t.Output()); err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Violations) > 0 {
+		t.Errorf("violations: %+v", report.Violations)
+	}
+	for name, want := range least {
+		if got := report.Counts[name]; got < want {
+			t.Errorf("%s is %d, want at least %d", name, got, want)
+		}
+	}
+}
+
+func TestEveryKindOfTraffic(t *testing.T) {
+	w := parse(t, `"duration_s": 5, "history_effects": 500, "one_shot_fraction": 0.2, "zombie_fraction": 0.2, "zombie_retry_ms": 250,
+		"slow_services": [1], "slow_effect_ms": [10, 100], "lost_reply_fraction": 0.05,
+		"surges": [{"at_s": 1, "for_s": 2, "roots": 2, "effects_per_second": 200}],
+		"storms": [
+			{"at_s": 1, "roots": 12, "over_s": 2, "pick": "random", "repeat_fraction": 0.5, "replace_after_s": 0.1},
+			{"at_s": 2, "roots": 1, "pick": "surging"}, {"at_s": 3, "roots": 5, "pick": "busiest"}, {"at_s": 4, "roots": 3, "pick": "successors"}],
+		"faults": [{"at_s": 3, "for_s": 1, "kind": "kill", "target": "workers", "count": 50, "redeliver_s": 1}],
+		"limits": {"duplicate_commits": 0, "certificate_bytes": 1}`)
+	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Shards: 2, Partitions: 2, Log: logTo(t)})
+	requireClean(t, report, err, map[string]int64{
+		"ledger_rows": 1000, "certificates": 17, "timed_spawns_confirmed": 100, "replays": 100, "rebinds_confirmed": 1, "live_lost_reply": 1,
+	})
+	if report.Passed || !slices.Equal(report.Missed, []string{"certificate_bytes"}) {
+		t.Errorf("passed is %v, with the limits %v missed", report.Passed, report.Missed)
+	}
+	for _, name := range []string{"cpu_us_per_effect", "effects_per_second", "ack_p99_ms"} {
+		if value := report.Measures[name]; value <= 0 || value.String() == "not measured" {
+			t.Errorf("%s is %v", name, value)
+		}
+	}
+}
+
+func TestEveryKindOfFault(t *testing.T) {
+	w := parse(t, `"duration_s": 20, "external_services": [1],
+		"storms": [{"at_s": 1, "roots": 36, "over_s": 18, "pick": "random", "replace_after_s": 0.1}],
+		"faults": [
+			{"at_s": 1, "for_s": 5, "kind": "partition", "target": "sink", "service": 0, "count": 3},
+			{"at_s": 2, "for_s": 1, "kind": "wipe", "target": "ledger", "service": 1},
+			{"at_s": 7, "for_s": 2, "kind": "pause", "target": "authority"},
+			{"at_s": 7, "for_s": 3, "kind": "slow_disk", "target": "sink", "ms": 100},
+			{"at_s": 8, "for_s": 1, "kind": "kill", "target": "sink"},
+			{"at_s": 10, "for_s": 5, "kind": "clock_step", "target": "machine", "ms": -86400000},
+			{"at_s": 11, "for_s": 1, "kind": "rollback", "target": "authority"},
+			{"at_s": 17, "for_s": 0.5, "kind": "power_loss", "target": "product"}]`)
+	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t, "-tags=faults"), Dir: t.TempDir(), Log: logTo(t)})
+	requireClean(t, report, err, map[string]int64{"ledger_rows": 1000, "certificates": 36, "faults": 8, "lease_probes": 3})
+	// The cut-off service must have fallen silent, or the proxy cut nothing.
+	if outage := report.Measures["live_outage_ms"]; outage < 1000 {
+		t.Errorf("the longest outage is %v ms", outage)
+	}
+}
+
+func TestGeneratorsShareARunningCluster(t *testing.T) {
+	cluster := localtest.Start(t, local.Spec{Colocate: true, Services: []local.Service{local.StandIn("mail"), local.StandIn("payments")}})
+	w := parse(t, `"duration_s": 2, "external_services": [1], "storms": [{"at_s": 1, "roots": 6, "pick": "random"}]`)
+	options := drill.Options{Cluster: cluster.Path, StartAt: time.Now().Add(12 * time.Second), Log: logTo(t)}
+	paths := []string{filepath.Join(t.TempDir(), "1.json"), filepath.Join(t.TempDir(), "2.json")}
+	parts := make([]*drill.Report, len(paths))
+	var generators errgroup.Group
+	for i, path := range paths {
+		generators.Go(func() error {
+			report, err := drill.Run(t.Context(), w.Share(i, len(paths)), options)
+			if err != nil {
+				return err
+			}
+			data, _ := json.Marshal(report)
+			if err = os.WriteFile(path, data, 0o600); err == nil {
+				parts[i], err = drill.ReadReport(path)
+			}
+			return err
+		})
+	}
+	if err := generators.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := drill.Merge(parts)
+	requireClean(t, merged, err, map[string]int64{"certificates": 6, "live_offered": 500})
+	if _, err := drill.Merge([]*drill.Report{parts[0], parts[0]}); err == nil {
+		t.Error("a report was merged with itself")
+	}
+
+	report, err := drill.Run(t.Context(), w, drill.Options{Cluster: cluster.Path, InFlight: 32, Log: logTo(t)})
+	requireClean(t, report, err, map[string]int64{"certificates": 6, "live_confirmed": 32})
+
+	w.ExternalServices = nil
+	if _, err := drill.Run(t.Context(), w, drill.Options{Cluster: cluster.Path, Log: logTo(t)}); err == nil || !strings.Contains(err.Error(), "no atomic stand-in left") {
+		t.Errorf("a cluster without the workload's services gave %v", err)
+	}
+}
+
+func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		rest    string
+		options drill.Options
+		want    string
+	}{
+		{`"machines": 4`, drill.Options{}, "pass --cluster"},
+		{`"round_trip_ms": 2`, drill.Options{}, "round_trip_ms"},
+		{`"sinks_per_service": 5`, drill.Options{Colocate: true}, "three processes"},
+		{`"faults": [{"kind": "power_loss", "target": "sink"}]`, drill.Options{Binary: "no-hooks"}, "-tags faults"},
+		{`"faults": [{"kind": "wipe", "target": "product"}]`, drill.Options{}, "every copy"},
+		{`"faults": [{"kind": "kill", "target": "sink"}]`, drill.Options{Cluster: "cluster.json"}, "only processes that the run started"},
+		{`"name": "x"`, drill.Options{Cluster: "cluster.json", Shards: 2}, "names a running one"},
+		{`"name": "x"`, drill.Options{StartAt: time.Unix(1, 0)}, "in the past"},
+	} {
+		if _, err := drill.Run(t.Context(), parse(t, test.rest), test.options); err == nil || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%s: got %v, want %q", test.rest, err, test.want)
+		}
+	}
+}

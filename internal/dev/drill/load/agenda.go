@@ -1,0 +1,115 @@
+package load
+
+import (
+	"container/heap"
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+)
+
+// tick is the least that a pacing goroutine sleeps. Whatever falls due in it is
+// sent together, which costs less than a wake-up for each.
+const tick = 200 * time.Microsecond
+
+// agenda runs short tasks at their times, on a few goroutines. Once its context
+// has ended, every task runs at once.
+type agenda struct {
+	pages   []*page
+	running sync.WaitGroup
+}
+
+type page struct {
+	mu     sync.Mutex
+	tasks  tasks
+	closed bool
+	// earlier says that the first task has changed.
+	earlier chan struct{}
+}
+
+type task struct {
+	at  record.Time
+	run func()
+}
+
+type tasks []task
+
+func (t tasks) Len() int           { return len(t) }
+func (t tasks) Less(i, j int) bool { return t[i].at < t[j].at }
+func (t tasks) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
+func (t *tasks) Push(x any)        { *t = append(*t, x.(task)) }
+
+func (t *tasks) Pop() any {
+	last := len(*t) - 1
+	popped := (*t)[last]
+	(*t)[last], *t = task{}, (*t)[:last]
+	return popped
+}
+
+func newAgenda(ctx context.Context, clock *record.Record) *agenda {
+	a := new(agenda)
+	for range max(runtime.GOMAXPROCS(0)/8, 1) {
+		p := &page{earlier: make(chan struct{}, 1)}
+		a.pages = append(a.pages, p)
+		a.running.Go(func() { p.run(ctx, clock) })
+	}
+	return a
+}
+
+func (a *agenda) wait() { a.running.Wait() }
+
+func (a *agenda) add(at record.Time, run func()) {
+	p := a.pages[rand.IntN(len(a.pages))]
+	p.mu.Lock()
+	closed, first := p.closed, len(p.tasks) == 0 || at < p.tasks[0].at
+	if !closed {
+		heap.Push(&p.tasks, task{at, run})
+	}
+	p.mu.Unlock()
+	if closed {
+		run()
+	} else if first {
+		select {
+		case p.earlier <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *page) run(ctx context.Context, clock *record.Record) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		timer.Reset(max(p.runUntil(clock.Now())-clock.Now(), tick))
+		select {
+		case <-timer.C:
+		case <-p.earlier:
+		case <-ctx.Done():
+		}
+	}
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.runUntil(record.Never)
+}
+
+// runUntil runs the tasks that are due by now, and returns when the next one is.
+func (p *page) runUntil(now record.Time) record.Time {
+	for {
+		p.mu.Lock()
+		next := record.Never
+		if len(p.tasks) > 0 {
+			next = p.tasks[0].at
+		}
+		if len(p.tasks) == 0 || next > now {
+			p.mu.Unlock()
+			return next
+		}
+		due := heap.Pop(&p.tasks).(task)
+		p.mu.Unlock()
+		due.run()
+	}
+}

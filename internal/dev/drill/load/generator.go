@@ -1,0 +1,226 @@
+// Package load plays a workload's workers and operators against a cluster, and
+// writes down what they sent and were told. It judges nothing.
+//
+// Timed traffic is open-loop: due times follow from the seed alone, and a
+// request that leaves late still counts from when it was due. An effect costs no
+// goroutine and no timer, and whatever is kept for each effect or carrier holds
+// no pointers, so that the generator's own pauses stay out of the figures.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+)
+
+// Patience is how long a request that must succeed is retried, and how long the
+// run waits for stragglers after timed traffic, storms and faults have ended.
+const Patience = 90 * time.Second
+
+// Config is what a Generator needs.
+type Config struct {
+	Workload *workload.Workload
+	Client   *client.Client
+	// Record has its origin, prefix and services set, and is otherwise empty.
+	Record *record.Record
+	// Payload returns the same bytes whenever it is asked about one effect.
+	Payload func(record.EffectID) []byte
+	// InFlight, if positive, closes the loop: that many live effects are kept in
+	// flight, whatever the workload's rate.
+	InFlight int
+}
+
+// Generator carries out one workload. Call Populate, History, Run and Recheck, in that order.
+type Generator struct {
+	Config
+	rec *record.Record
+	w   *workload.Workload
+	// ctx ends when the generator stops waiting for answers.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+
+	services     []service
+	serviceNames []string
+	serviceRanks Zipf
+	carrierRanks Zipf
+
+	wallet     wallet
+	ranks      ranks
+	successors []*root
+	surges     []*surge
+	agenda     *agenda
+	// fetching bounds the certificates that are being fetched.
+	fetching chan struct{}
+
+	revokedMu sync.Mutex
+	revoked   []*root
+
+	// Every effect writes to what follows, and reads what comes before.
+	_ cpu.CacheLinePad
+	// busy counts everything that has yet to write to the record.
+	busy sync.WaitGroup
+
+	acked, unplaced, unpicked atomic.Int64
+}
+
+type counter struct {
+	atomic.Int64
+	_ cpu.CacheLinePad
+}
+
+type service struct {
+	name  string
+	nodes []string
+	// timeout is how long a worker waits for an answer.
+	timeout time.Duration
+	// confirmed is counted by service, since each one's answers come on their own goroutines.
+	confirmed *counter
+}
+
+// New returns a generator, which gives up when ctx ends. Close it.
+func New(ctx context.Context, config Config) *Generator {
+	w := config.Workload
+	g := &Generator{
+		Config: config, rec: config.Record, w: w,
+		serviceRanks: NewZipf(w.Services, w.ServiceSkew),
+		carrierRanks: NewZipf(min(w.CarriersPerRoot, int(config.Client.Map().ManifestLimit)), w.CarrierSkew),
+		fetching:     make(chan struct{}, concurrentFetches),
+	}
+	g.ctx, g.stop = context.WithCancelCause(ctx)
+	g.agenda = newAgenda(g.ctx, g.rec)
+	for i, s := range g.rec.Services {
+		g.services = append(g.services, service{s.Name, nodesOf(config.Client, s.Name), time.Second + w.LongestEffect(i), new(counter)})
+		g.serviceNames = append(g.serviceNames, s.Name)
+	}
+	for _, s := range w.Surges {
+		g.surges = append(g.surges, &surge{Surge: s})
+	}
+	return g
+}
+
+func nodesOf(c *client.Client, service string) (names []string) {
+	m := c.Map()
+	for _, node := range m.Nodes {
+		for _, group := range m.Groups {
+			if group.Service == service && slices.Contains(group.Members, node.Id) && !slices.Contains(names, node.Name) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	return names
+}
+
+// Close ends whatever is still going on.
+func (g *Generator) Close() {
+	g.stop(nil)
+	g.agenda.wait()
+}
+
+// Progress returns how many effects have been confirmed, and how many revokes acknowledged.
+func (g *Generator) Progress() (effects, revokes int64) {
+	for _, s := range g.services {
+		effects += s.confirmed.Load()
+	}
+	return effects, g.acked.Load()
+}
+
+// Shortfalls describes the parts of the workload that found no root to act on.
+func (g *Generator) Shortfalls() (notes []string) {
+	if n := g.unplaced.Load(); n > 0 {
+		notes = append(notes, fmt.Sprintf("%d effects were not offered, because no root that could send them was live", n))
+	}
+	if n := g.unpicked.Load(); n > 0 {
+		notes = append(notes, fmt.Sprintf("%d revokes were not made, because no live root fitted the storm's pick", n))
+	}
+	return notes
+}
+
+// Streams of random numbers. Each part of the run draws from its own, so that
+// one part's timing cannot change another's choices.
+const (
+	streamFleet = iota
+	streamRoot
+	streamHistory
+	streamLive
+	streamStorm
+	streamSurge
+	streamAudit
+)
+
+func (g *Generator) random(stream, n int) *rand.Rand {
+	// Two draws spread neighbouring seeds apart.
+	first := rand.NewPCG(uint64(g.w.Seed), uint64(stream)<<48|uint64(n))
+	return rand.New(rand.NewPCG(first.Uint64(), first.Uint64()))
+}
+
+// Run sends timed traffic from the record's Start to its End, runs alongside at
+// the same time, and returns when both are over and every request has ended.
+func (g *Generator) Run(alongside func(context.Context) error) error {
+	g.startLive()
+	for i, s := range g.surges {
+		g.startSurge(i, s)
+	}
+	successors := g.successors
+	for i, storm := range g.w.Storms {
+		mine := successors[:min(storm.Roots, len(successors))]
+		successors = successors[len(mine):]
+		g.busy.Go(func() { g.runStorm(i, mine) })
+	}
+	if err := alongside(g.ctx); err != nil {
+		g.stop(err)
+	}
+	g.rec.SleepUntil(g.ctx, g.rec.End)
+	return g.settle()
+}
+
+var errOutOfPatience = errors.New("the drill stopped waiting")
+
+// settle waits for every request to end, and ends those that take too long.
+func (g *Generator) settle() error {
+	longest := 2 * g.w.SlowEffect.High.Duration() * liveAttempts
+	for _, f := range g.w.Faults {
+		longest = max(longest, g.rec.Start+(f.At+f.For).Duration()-g.rec.Now())
+	}
+	for _, storm := range g.w.Storms {
+		longest = max(longest, g.rec.Start+(storm.At+storm.Over).Duration()-g.rec.Now())
+	}
+	timer := time.AfterFunc(Patience+longest, func() { g.stop(errOutOfPatience) })
+	defer timer.Stop()
+	g.busy.Wait()
+	if err := context.Cause(g.ctx); !errors.Is(err, errOutOfPatience) {
+		return err
+	}
+	return nil
+}
+
+// later runs task at the given time, or at once if the generator stops first. Task must not block.
+func (g *Generator) later(at record.Time, task func()) {
+	g.busy.Add(1)
+	g.agenda.add(at, func() {
+		defer g.busy.Done()
+		task()
+	})
+}
+
+// during is later for timed traffic: a task that is due after the end is dropped.
+func (g *Generator) during(at record.Time, task func()) {
+	if at < g.rec.End && g.ctx.Err() == nil {
+		g.later(at, task)
+	}
+}
+
+// unexpected notes an answer that says that the drill's own request was wrong.
+func (g *Generator) unexpected(call string, err error) {
+	g.rec.Complaints.Add(record.Progress, "a well-formed "+call+" was refused for good", err.Error)
+}

@@ -1,0 +1,257 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// How often a request is attempted. The workload fixes how workers retry, so the client is told to try once.
+const (
+	once         = 1
+	liveAttempts = 5
+	// untilDone retries for as long as the generator's patience lasts.
+	untilDone = 0
+)
+
+const (
+	firstPause = 100 * time.Millisecond
+	// patientTimeout is the wait for one answer to a request that is not timed.
+	patientTimeout = 10 * time.Second
+)
+
+// retries is the state of one request over its attempts.
+type retries struct {
+	limit, made int
+	uncertain   bool
+}
+
+func (r *retries) timeout(timed time.Duration) time.Duration {
+	if r.limit == untilDone {
+		return timed + patientTimeout
+	}
+	return timed
+}
+
+// failed takes an attempt's error. It returns the pause before the next attempt, or how the request has ended.
+func (r *retries) failed(g *Generator, sent record.Time, err error) (pause time.Duration, end record.Answer) {
+	why := reason.Of(err)
+	r.made++
+	r.uncertain = r.uncertain || why.Uncertain()
+	more := r.made < r.limit || r.limit == untilDone && g.rec.Now() < sent+Patience
+	switch {
+	case why == reason.Revoked:
+		return 0, record.Revoked
+	case more && (why.Temporary() || why.Uncertain()) && g.ctx.Err() == nil:
+		return firstPause << min(r.made-1, liveAttempts-2), record.Unsent
+	case r.uncertain:
+		return 0, record.Uncertain
+	}
+	return 0, record.Refused
+}
+
+// callersMistake reports whether the product says that the request itself was wrong.
+func callersMistake(err error) bool {
+	why := reason.Of(err)
+	return err != nil && why != reason.Revoked && !why.Temporary() && !why.Uncertain()
+}
+
+// insist repeats a blocking call until it has a final answer, or patience runs out.
+func (g *Generator) insist(ctx context.Context, call func(context.Context) error) error {
+	state, sent := retries{limit: untilDone}, g.rec.Now()
+	for {
+		attempt, cancel := context.WithTimeout(ctx, patientTimeout)
+		err := call(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		pause, end := state.failed(g, sent, err)
+		if end != record.Unsent || !g.rec.SleepUntil(ctx, g.rec.Now()+pause) {
+			return err
+		}
+	}
+}
+
+// delivery is one worker sending one effect.
+type delivery struct {
+	retries
+	g       *Generator
+	id      record.EffectID
+	reply   *record.Reply
+	node    string
+	then    func()
+	service *service
+	request apiv1.CommitRequest
+}
+
+// deliver sends an effect, and fills in the reply. Then, if not nil, runs when that has ended.
+func (g *Generator) deliver(id record.EffectID, reply *record.Reply, attempts int, node string, then func()) {
+	e := g.rec.Effects.At(id)
+	d := &delivery{retries: retries{limit: attempts}, g: g, id: id, reply: reply, node: node, then: then, service: &g.services[e.Service()]}
+	d.request.Token, d.request.Key, d.request.Payload = g.wallet.token(e.Carrier), record.Key(id), g.Payload(id)
+	g.busy.Add(1)
+	reply.Sent = g.rec.Now()
+	d.attempt()
+}
+
+func (d *delivery) attempt() {
+	if restart, down := d.workerDown(); down {
+		d.g.later(restart, d.attempt)
+		return
+	}
+	options := client.Options{Once: true, Timeout: d.timeout(d.service.timeout), Node: d.node}
+	d.g.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
+}
+
+// workerDown reports whether a fault has stopped the worker that began this delivery, and until when.
+func (d *delivery) workerDown() (restart record.Time, down bool) {
+	for i := range d.g.w.Faults {
+		f := &d.g.w.Faults[i]
+		from, until := d.g.span(f)
+		if hitsWorker(f, d.id) && d.reply.Sent < from && d.limit == liveAttempts {
+			if now := d.g.rec.Now(); now >= from && now < until && d.g.ctx.Err() == nil {
+				return until, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// hitsWorker reports whether the fault stops the effect's worker. There are a hundred, and they take turns.
+func hitsWorker(f *workload.Fault, id record.EffectID) bool {
+	return f.Target == workload.Workers && int(id%100) < f.Count
+}
+
+func (g *Generator) span(f *workload.Fault) (from, until record.Time) {
+	return g.rec.Start + f.At.Duration(), g.rec.Start + (f.At + f.For).Duration()
+}
+
+var errNotDone = reason.Unavailable.Errorf("the attempt failed at the upstream, and the key may be tried again")
+
+func (d *delivery) answered(response *apiv1.CommitResponse, err error) {
+	if restart, down := d.workerDown(); down {
+		d.uncertain = true // Nobody was there to hear the answer.
+		d.g.later(restart, d.attempt)
+		return
+	}
+	receipt := response.GetReceipt()
+	outcome := ident.ParseOutcome(receipt.GetOutcome())
+	if outcome == ident.Failed {
+		err = errNotDone
+	}
+	if err == nil {
+		d.confirmed(receipt, outcome)
+		return
+	}
+	if callersMistake(err) {
+		d.g.unexpected("effect", err)
+	}
+	pause, end := d.failed(d.g, d.reply.Sent, err)
+	if end == record.Unsent {
+		d.g.later(d.g.rec.Now()+pause, d.attempt)
+		return
+	}
+	d.end(end)
+}
+
+func (d *delivery) confirmed(receipt *apiv1.Receipt, outcome ident.Outcome) {
+	rec := d.g.rec
+	d.reply.Receipt, d.reply.Root, d.reply.Outcome = rec.Receipt(receipt.GetId()), rec.RootNamed(receipt.GetRoot(), receipt.GetEpoch()), outcome
+	if d.reply.Receipt == 0 || outcome == 0 {
+		rec.Complaints.Add(record.Progress, "a receipt is malformed", receipt.String)
+	}
+	d.service.confirmed.Add(1)
+	d.end(record.Confirmed)
+}
+
+func (d *delivery) end(answer record.Answer) {
+	d.reply.Answer, d.reply.Done = answer, d.g.rec.Now()
+	if d.then != nil {
+		d.then()
+	}
+	d.g.busy.Done()
+}
+
+// birth is one call that creates carriers with the same parent.
+type birth struct {
+	retries
+	g       *Generator
+	brood   []record.CarrierID
+	sent    record.Time
+	then    func(error)
+	request apiv1.SpawnRequest
+}
+
+// spawn asks for carriers that have been conceived. Then runs when that has ended.
+func (g *Generator) spawn(r *root, brood []record.CarrierID, attempts int, then func(error)) {
+	b := &birth{retries: retries{limit: attempts}, g: g, brood: brood, then: then}
+	b.request.Token = r.token
+	if parent := g.rec.Carriers.At(brood[0]).Parent; parent != record.NoCarrier {
+		b.request.Token = g.wallet.token(parent)
+	}
+	specs := make([]apiv1.CarrierSpec, len(brood))
+	b.request.Carriers = make([]*apiv1.CarrierSpec, len(brood))
+	for i, id := range brood {
+		specs[i].Name, specs[i].Kind, specs[i].Services = record.CarrierName(id), kinds[int(id)%len(kinds)], g.serviceNames
+		b.request.Carriers[i] = &specs[i]
+	}
+	g.busy.Add(1)
+	b.sent = g.rec.Now()
+	b.attempt()
+}
+
+var kinds = []string{"task", "job", "callback", "reservation", "call"}
+
+func (b *birth) attempt() {
+	b.g.Client.SpawnFunc(b.g.ctx, &b.request, client.Options{Once: true, Timeout: b.timeout(time.Second)}, b.answered)
+}
+
+func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
+	if err == nil {
+		err = b.keep(response.GetCarriers())
+	}
+	end := record.Confirmed
+	if err != nil {
+		// A carrier that races a revoke may find the manifest full.
+		if callersMistake(err) && !errors.Is(err, reason.TooLarge) {
+			b.g.unexpected("spawn", err)
+		}
+		var pause time.Duration
+		if pause, end = b.failed(b.g, b.sent, err); end == record.Unsent {
+			b.g.later(b.g.rec.Now()+pause, b.attempt)
+			return
+		}
+	}
+	done := b.g.rec.Now()
+	for _, id := range b.brood {
+		c := b.g.rec.Carriers.At(id)
+		c.Sent, c.Done, c.Answer = b.sent, done, end
+	}
+	b.then(err)
+	b.g.busy.Done()
+}
+
+func (b *birth) keep(spawned []*apiv1.SpawnedCarrier) error {
+	if len(spawned) != len(b.brood) {
+		return fmt.Errorf("%w: %d carriers were asked for, and %d came back", reason.Invalid, len(b.brood), len(spawned))
+	}
+	for i, id := range b.brood {
+		born, ordinal := b.g.rec.ParseAddress(spawned[i].Id)
+		if born == record.NoRoot || spawned[i].Token == "" {
+			return fmt.Errorf("%w: the new carrier %q has no token, or is under no root of this run", reason.Invalid, spawned[i].Id)
+		}
+		c := b.g.rec.Carriers.At(id)
+		c.Root, c.Ordinal = born, ordinal
+		b.g.wallet.put(id, spawned[i].Token)
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// rootsPerCall splits a bulk revoke, so that certificates are fetched while later roots are still being cut.
+	rootsPerCall = 250
+	repeatWithin = 50 * time.Millisecond
+	// planningTime is how long before it is needed each root's revoke is planned.
+	planningTime = 20 * time.Microsecond
+	// spawnShare of racing attempts create a child first.
+	spawnShare = 0.1
+)
+
+// runStorm revokes a storm's roots. The nth has the nth successor, if there are any.
+func (g *Generator) runStorm(index int, successors []*root) {
+	storm, rng := g.w.Storms[index], g.random(streamStorm, index)
+	together := 1
+	if storm.Over == 0 {
+		together = storm.Roots
+	}
+	// A root is picked early, because its carriers start racing and rebinding before the revoke is due.
+	lead := max(g.w.RaceWindow, g.w.RebindWindow).Duration() + time.Millisecond + time.Duration(together)*planningTime
+	for first := 0; first < storm.Roots; first += together {
+		due := g.rec.Start + storm.Due(first)
+		if !g.rec.SleepUntil(g.ctx, max(due-lead, g.rec.Start)) {
+			return
+		}
+		var jobs []*job
+		for n, r := range g.pick(rng, storm, due, together) {
+			var successor *root
+			if len(successors) > 0 {
+				successor = successors[first+n]
+			}
+			jobs = append(jobs, g.plan(fork(rng), index, r, successor, due))
+		}
+		g.unpicked.Add(int64(together - len(jobs)))
+		for call := range slices.Chunk(jobs, rootsPerCall) {
+			g.operate(due, call)
+		}
+	}
+}
+
+func (g *Generator) operate(at record.Time, jobs []*job) {
+	g.later(at, func() { g.busy.Go(func() { g.revoke(jobs, "drill storm") }) })
+}
+
+// pick dooms up to n live roots.
+func (g *Generator) pick(rng *rand.Rand, storm workload.Storm, due record.Time, n int) (picked []*root) {
+	take := func(r *root) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.holdsRebound == (storm.Pick == workload.Successors) && r.doomed.CompareAndSwap(false, true)
+	}
+	var surging []*root
+	for _, s := range g.surges {
+		if storm.Pick == workload.Surging && g.rec.Start+s.At.Duration() <= due {
+			surging = append(surging, g.surging(s)...)
+		}
+	}
+	for from := 0; len(picked) < n; {
+		var r *root
+		switch storm.Pick {
+		case workload.Busiest:
+			r = g.ranks.first(from, take)
+		case workload.Surging:
+			if at := slices.IndexFunc(surging, take); at >= 0 {
+				r, surging = surging[at], surging[at+1:]
+			}
+		default:
+			r = g.ranks.any(rng, take)
+		}
+		if r == nil {
+			break
+		}
+		picked, from = append(picked, r), r.rank
+	}
+	return picked
+}
+
+// plan schedules all that happens around one revoke, and returns the revoke itself.
+func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due record.Time) *job {
+	storm := g.w.Storms[index]
+	j := g.newJob(r, index, due)
+	j.replaceAfter = storm.ReplaceAfter.Duration()
+	if chance(rng, storm.RepeatFraction) {
+		repeat := &job{root: r, second: true, Revoke: &record.Revoke{Storm: index, Due: due + between(rng, 0, repeatWithin)}}
+		g.rec.Roots.At(r.id).Repeat = repeat.Revoke
+		g.operate(repeat.Due, []*job{repeat})
+	}
+	around := func(window workload.Millis) record.Time {
+		return due + between(rng, -window.Duration(), window.Duration())
+	}
+	r.mu.Lock()
+	carriers := r.carriers
+	r.mu.Unlock()
+	for _, carrier := range carriers {
+		if chance(rng, g.w.RaceFraction) {
+			at, own := around(g.w.RaceWindow), fork(rng)
+			g.later(at, func() { g.attempt(own, r, carrier, at) })
+		}
+		if chance(rng, g.w.ZombieFraction) {
+			g.haunt(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
+		}
+		if chance(rng, g.w.RebindFraction) {
+			own := fork(rng)
+			g.later(around(g.w.RebindWindow), func() { g.busy.Go(func() { g.rebind(own, r, carrier, successor) }) })
+		}
+	}
+	return j
+}
+
+// haunt makes an attempt at the given time, and again at the zombies' interval until the run ends.
+func (g *Generator) haunt(rng *rand.Rand, r *root, carrier record.CarrierID, at record.Time) {
+	g.during(at, func() {
+		g.attempt(rng, r, carrier, at)
+		g.haunt(rng, r, carrier, at+g.w.ZombieRetry.Duration())
+	})
+}
+
+// attempt is one try by a carrier of a doomed root: an effect, or a child that then tries one.
+func (g *Generator) attempt(rng *rand.Rand, r *root, carrier record.CarrierID, due record.Time) {
+	try := func(rng *rand.Rand, carrier record.CarrierID) {
+		id, e := g.newEffect(rng, record.Race, r, carrier, due)
+		g.deliver(id, &e.Reply, once, "", nil)
+	}
+	if !chance(rng, spawnShare) {
+		try(rng, carrier)
+		return
+	}
+	child, own := g.wallet.enrol(g.rec, 1), fork(rng)
+	g.conceive(child, r, carrier)
+	g.spawn(r, []record.CarrierID{child}, once, func(err error) {
+		if err == nil {
+			try(own, child)
+		}
+	})
+}
+
+// rebind moves a carrier to the successor. If that succeeds, the carrier tries its
+// old token once the old root's revoke is acknowledged.
+func (g *Generator) rebind(rng *rand.Rand, old *root, carrier record.CarrierID, successor *root) {
+	_, rebind := g.rec.Rebinds.Add()
+	*rebind = record.Rebind{Carrier: carrier, To: successor.id, Answer: record.Uncertain}
+	request := &apiv1.RebindRequest{Carriers: []string{g.rec.Address(carrier)}, ToRoot: g.rec.RootName(successor.id), ToEpoch: record.Epoch}
+	rebind.Sent = g.rec.Now()
+	err := g.insist(g.ctx, func(ctx context.Context) error {
+		_, err := g.Client.Rebind(ctx, request)
+		return err
+	})
+	rebind.Done = g.rec.Now()
+	if callersMistake(err) {
+		g.unexpected("rebind", err)
+	}
+	if reason.Of(err) == reason.Revoked {
+		rebind.Answer = record.Revoked
+	}
+	if err != nil {
+		return
+	}
+	rebind.Answer = record.Confirmed
+	g.adopt(successor, carrier)
+	select {
+	case <-old.acked:
+		id, e := g.newEffect(rng, record.Rebound, successor, carrier, g.rec.Now())
+		g.deliver(id, &e.Reply, untilDone, "", nil)
+	case <-g.ctx.Done():
+	}
+}

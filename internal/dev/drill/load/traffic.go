@@ -1,0 +1,287 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+)
+
+// ratePerLane is what one goroutine sends with time to spare. The number of lanes
+// follows from the rate alone, so a seed means the same due times on any machine.
+const ratePerLane = 25_000
+
+// poisson starts goroutines that call send for each arrival between from and until.
+func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*rand.Rand, record.Time)) {
+	lanes := int(math.Ceil(rate / ratePerLane))
+	for lane := range lanes {
+		// Arrivals have their own stream, since what send draws depends on which roots are live.
+		choices := g.random(stream, n<<24|lane)
+		arrivals := fork(choices)
+		g.busy.Go(func() {
+			gap, now := float64(time.Second)*float64(lanes)/rate, record.Time(0)
+			for at := float64(from) + arrivals.ExpFloat64()*gap; at < float64(until) && g.ctx.Err() == nil; at += arrivals.ExpFloat64() * gap {
+				due := record.Time(at)
+				if due > now {
+					if now = g.rec.Now(); due > now {
+						g.pause(max(due-now, tick))
+					}
+				}
+				send(choices, due)
+			}
+		})
+	}
+}
+
+// pause sleeps. Only a long sleep is worth the cost of watching the context.
+func (g *Generator) pause(d time.Duration) {
+	if d < firstPause {
+		time.Sleep(d)
+	} else {
+		g.rec.SleepUntil(g.ctx, g.rec.Now()+d)
+	}
+}
+
+// closedLoop keeps inFlight requests going, for as long as more says so. Send
+// must call its last argument when its request has ended, and may draw senders ahead.
+func (g *Generator) closedLoop(stream, inFlight int, more func(lane, lanes, sent int) bool, send func(*lookahead, func())) {
+	const perLane = 1024
+	lanes := min((inFlight+perLane-1)/perLane, max(runtime.GOMAXPROCS(0)/2, 1))
+	for lane := range lanes {
+		g.busy.Go(func() {
+			ahead, window := &lookahead{g: g, rng: g.random(stream, lane)}, make(chan struct{}, (inFlight+lane)/lanes)
+			release := func() { <-window }
+			for sent := 0; more(lane, lanes, sent) && g.ctx.Err() == nil; sent++ {
+				window <- struct{}{}
+				send(ahead, release)
+			}
+		})
+	}
+}
+
+// newEffect adds an effect to the record, and draws its service and size.
+func (g *Generator) newEffect(rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time) (record.EffectID, *record.Effect) {
+	return g.newEffectAt(g.serviceRanks.Draw(rng, len(g.services)), rng, class, r, carrier, due)
+}
+
+func (g *Generator) newEffectAt(service int, rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time) (record.EffectID, *record.Effect) {
+	id, e := g.rec.Effects.Add()
+	e.Carrier, e.Root, e.Due = carrier, r.id, due
+	e.Describe(class, service, payloadSize(rng, g.w.PayloadBytes.Low, g.w.PayloadBytes.High))
+	return id, e
+}
+
+// History commits the workload's history as fast as the product takes it.
+func (g *Generator) History() error {
+	if g.w.HistoryEffects == 0 {
+		return nil
+	}
+	if g.ranks.first(0, hasWorkers) == nil {
+		return errors.New("history_effects needs carriers, and no root drew any; raise start_carriers")
+	}
+	more := func(lane, lanes, sent int) bool { return sent*lanes+lane < g.w.HistoryEffects }
+	g.closedLoop(streamHistory, 512*runtime.GOMAXPROCS(0), more, func(ahead *lookahead, done func()) {
+		s := ahead.next()
+		if s.worker == record.NoCarrier {
+			s.root = g.ranks.any(ahead.rng, hasWorkers)
+			s.worker = g.worker(ahead.rng, s.root)
+		}
+		id, e := g.newEffect(ahead.rng, record.History, s.root, s.worker, g.rec.Now())
+		g.deliver(id, &e.Reply, untilDone, "", func() {
+			if e.Answer != record.Confirmed {
+				g.stop(errors.New("an effect of the history was never confirmed; see the nodes' logs"))
+			}
+			done()
+		})
+	})
+	g.busy.Wait()
+	return context.Cause(g.ctx)
+}
+
+func (g *Generator) startLive() {
+	if g.InFlight == 0 {
+		g.poisson(streamLive, 0, g.w.EffectsPerSecond, g.rec.Start, g.rec.End, func(rng *rand.Rand, due record.Time) { g.sendLive(rng, nobody, due, nil) })
+		return
+	}
+	g.later(g.rec.Start, func() {
+		more := func(_, _, _ int) bool { return g.rec.Now() < g.rec.End }
+		g.closedLoop(streamLive, g.InFlight, more, func(ahead *lookahead, done func()) { g.sendLive(ahead.rng, ahead.next(), g.rec.Now(), done) })
+	})
+}
+
+// sendLive offers one live effect, from the sender if that has been drawn. If no root is live, it waits for one. Then may be nil.
+func (g *Generator) sendLive(rng *rand.Rand, s sender, due record.Time, then func()) {
+	oneShot := chance(rng, g.w.OneShotFraction)
+	replayAt := record.Never
+	if chance(rng, g.w.ReplayFraction) {
+		replayAt = due + between(rng, g.w.ReplayDelay.Low.Duration(), g.w.ReplayDelay.High.Duration())
+	}
+	for ; ; s = nobody {
+		r := s.root
+		if r == nil {
+			r = g.ranks.draw(rng)
+		}
+		switch {
+		case r == nil && (g.rec.Now() >= g.rec.End || g.ctx.Err() != nil):
+			g.unplaced.Add(1)
+			if then != nil {
+				then()
+			}
+			return
+		case r == nil:
+			time.Sleep(time.Millisecond)
+		case oneShot || !hasWorkers(r):
+			if g.sendOneShot(rng, r, due, replayAt, then) {
+				return
+			}
+		default:
+			if s.worker == record.NoCarrier {
+				s.worker = g.worker(rng, r)
+			}
+			id, _ := g.newEffect(rng, classOf(r), r, s.worker, due)
+			g.sendAndRepeat(id, replayAt, then)
+			return
+		}
+	}
+}
+
+func classOf(r *root) record.Class {
+	if r.surges.Load() > 0 {
+		return record.Surge
+	}
+	return record.Live
+}
+
+// sendAndRepeat delivers a live effect, and arranges its replay and redeliveries.
+func (g *Generator) sendAndRepeat(id record.EffectID, replayAt record.Time, then func()) {
+	e := g.rec.Effects.At(id)
+	under := e.Root
+	if replayAt != record.Never {
+		g.during(replayAt, func() { g.replay(id, under, g.anySink(e.Service()), once, nil) })
+	}
+	for i := range g.w.Faults {
+		if f := &g.w.Faults[i]; hitsWorker(f, id) {
+			from, until := g.span(f)
+			if now := g.rec.Now(); now >= from-f.Redeliver.Duration() && now < from {
+				g.later(until, func() { g.replay(id, under, "", once, nil) })
+			}
+		}
+	}
+	g.deliver(id, &e.Reply, liveAttempts, "", then)
+}
+
+func (g *Generator) anySink(service int) string {
+	nodes := g.services[service].nodes
+	return nodes[rand.IntN(len(nodes))]
+}
+
+func (g *Generator) replay(id record.EffectID, under record.RootID, node string, attempts int, then func()) {
+	_, replay := g.rec.Replays.Add()
+	replay.Of, replay.Root = id, under
+	g.deliver(id, &replay.Reply, attempts, node, then)
+}
+
+// sendOneShot creates a carrier and uses it once. It returns false if the root has no room for it.
+func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Time, then func()) bool {
+	r.mu.Lock()
+	room := r.created < g.w.CarriersPerRoot
+	if room {
+		r.created++
+		r.open++
+	}
+	full, parent := r.created >= g.w.CarriersPerRoot, r.parents[rng.IntN(len(r.parents))]
+	r.mu.Unlock()
+	if full && g.retire(r) {
+		g.replace(r.rank)
+	}
+	if !room {
+		g.endOneShots(r, 0)
+		return false
+	}
+	carrier := g.wallet.enrol(g.rec, 1)
+	g.conceive(carrier, r, parent)
+	id, e := g.newEffect(rng, classOf(r), r, carrier, due)
+	end := func() {
+		g.endOneShots(r, 1)
+		if then != nil {
+			then()
+		}
+	}
+	g.spawn(r, []record.CarrierID{carrier}, liveAttempts, func(err error) {
+		if err != nil {
+			e.Done = g.rec.Now()
+			end()
+			return
+		}
+		// The child of a parent that has just been rebound belongs to the successor.
+		if e.Root = g.rec.Carriers.At(carrier).Root; e.Root == r.id {
+			r.mu.Lock()
+			g.admit(r, carrier)
+			r.mu.Unlock()
+		}
+		g.sendAndRepeat(id, replayAt, end)
+	})
+	return true
+}
+
+// endOneShots notes that n one-shot effects have ended. After a full root's last, its run is over.
+func (g *Generator) endOneShots(r *root, n int) {
+	r.mu.Lock()
+	r.open -= n
+	finished := r.open == 0 && r.created >= g.w.CarriersPerRoot
+	r.mu.Unlock()
+	if finished && r.doomed.CompareAndSwap(false, true) {
+		j := g.newJob(r, record.NoStorm, g.rec.Now())
+		g.busy.Go(func() { g.revoke([]*job{j}, "the run has finished") })
+	}
+}
+
+// surge is a workload's surge, and the roots that make it.
+type surge struct {
+	workload.Surge
+	choose sync.Once
+	roots  []*root
+}
+
+// surging returns the surge's roots: the busiest when it is first asked.
+func (g *Generator) surging(s *surge) []*root {
+	s.choose.Do(func() {
+		g.ranks.first(0, func(r *root) bool {
+			if len(s.roots) < s.Roots && hasWorkers(r) {
+				s.roots = append(s.roots, r)
+			}
+			return len(s.roots) == s.Roots
+		})
+	})
+	return s.roots
+}
+
+func (g *Generator) startSurge(n int, s *surge) {
+	from := g.rec.Start + s.At.Duration()
+	until := min(from+s.For.Duration(), g.rec.End)
+	mark := func(delta int32) {
+		for _, r := range g.surging(s) {
+			r.surges.Add(delta)
+		}
+	}
+	g.later(from, func() {
+		mark(1)
+		g.later(until, func() { mark(-1) })
+	})
+	g.poisson(streamSurge, n, s.EffectsPerSecond, from, until, func(rng *rand.Rand, due record.Time) {
+		roots := g.surging(s)
+		if len(roots) == 0 {
+			g.unplaced.Add(1)
+			return
+		}
+		r := roots[rng.IntN(len(roots))]
+		id, e := g.newEffect(rng, record.Surge, r, g.worker(rng, r), due)
+		g.deliver(id, &e.Reply, once, "", nil)
+	})
+}

@@ -1,0 +1,189 @@
+package drill
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/textfile"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+)
+
+const (
+	reportVersion  = 1
+	maxReportBytes = 256 << 20
+)
+
+// Report is the result of a drill. docs/drill.md describes it.
+type Report struct {
+	Version  int    `json:"version"`
+	Workload string `json:"workload"`
+	// Passed says that there is no violation, and that every limit is met.
+	Passed     bool                     `json:"passed"`
+	Violations []record.Complaint       `json:"violations"`
+	Limits     map[string]float64       `json:"limits"`
+	Missed     []string                 `json:"limits_missed"`
+	Measures   map[string]measure.Value `json:"measures"`
+	Counts     map[string]int64         `json:"counts"`
+	Runs       []RunInfo                `json:"runs"`
+	Faults     []FaultInfo              `json:"faults"`
+	// Notes are about parts of the workload that were not carried out, and Caveats about the measures.
+	Notes   []string        `json:"notes"`
+	Caveats []string        `json:"caveats"`
+	Series  []measure.Point `json:"series"`
+	// Outages shows faults that the drill did not cause, too.
+	Outages []measure.Outage `json:"outages"`
+	// Samples is what Merge needs. Only a run with a common start time keeps it.
+	Samples *measure.Samples `json:"samples,omitempty"`
+}
+
+// RunInfo says how one generator ran.
+type RunInfo struct {
+	Options
+	Seed int64 `json:"seed"`
+	// Prefix starts the names of its roots.
+	Prefix string `json:"root_prefix"`
+	// Rate is what it offered, which a flag may have changed from the file's. It is 0 in a closed loop.
+	Rate  float64 `json:"offered_effects_per_second"`
+	Nodes int     `json:"nodes"`
+	Cores int     `json:"cores"`
+}
+
+// FaultInfo is a fault as it was carried out, in seconds from the start of timed traffic.
+type FaultInfo struct {
+	What  string  `json:"what"`
+	Start float64 `json:"start_s"`
+	End   float64 `json:"end_s"`
+}
+
+func (r *run) report(samples *measure.Samples) *Report {
+	info := RunInfo{Options: r.Options, Seed: r.w.Seed, Prefix: r.rec.Prefix, Nodes: len(r.file.Nodes), Cores: runtime.NumCPU()}
+	if r.InFlight == 0 {
+		info.Rate = r.w.EffectsPerSecond
+	}
+	report := &Report{
+		Workload: r.w.Name, Violations: r.rec.Complaints.List(), Limits: r.w.Limits,
+		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(),
+	}
+	if r.Cluster != "" && (r.w.Machines > 1 || r.w.RoundTrip > 0 || r.w.SinksPerService > 3) {
+		report.Notes = append(report.Notes, "machines, round_trip_ms and sinks_per_service describe the cluster, which the drill took as it found it")
+	}
+	for _, f := range r.rec.Faults {
+		report.Faults = append(report.Faults, FaultInfo{f.Description, (f.Start - r.rec.Start).Seconds(), (f.End - r.rec.Start).Seconds()})
+	}
+	report.conclude(samples)
+	if !r.StartAt.IsZero() {
+		report.Samples = samples
+	}
+	return report
+}
+
+func (r *Report) conclude(samples *measure.Samples) {
+	r.Version, r.Measures, r.Counts, r.Series = reportVersion, samples.Measures(), samples.Counts, samples.Series()
+	r.Violations, r.Faults, r.Notes, r.Missed = nonNil(r.Violations), nonNil(r.Faults), nonNil(r.Notes), []string{}
+	r.Caveats, r.Outages = nonNil(samples.Caveats()), nonNil(samples.Outages())
+	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
+		// Written this way round, a measure that could not be taken misses its limit.
+		if met := float64(r.Measures[name]) <= r.Limits[name]; !met {
+			r.Missed = append(r.Missed, name)
+		}
+	}
+	r.Passed = len(r.Violations) == 0 && len(r.Missed) == 0
+}
+
+// nonNil makes JSON spell an empty list as one.
+func nonNil[T any](list []T) []T { return append([]T{}, list...) }
+
+// ReadReport reads a report that Merge can use.
+func ReadReport(path string) (*Report, error) {
+	data, err := textfile.Read(path, maxReportBytes)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Report)
+	switch err := json.Unmarshal(data, r); {
+	case err != nil:
+		return nil, fmt.Errorf("%s is not a drill's report: %w", path, err)
+	case r.Version != reportVersion || len(r.Runs) == 0:
+		return nil, fmt.Errorf("%s is not a drill's report of version %d", path, reportVersion)
+	case r.Samples == nil:
+		return nil, fmt.Errorf("%s has no samples to merge; run every drill with the same --start-at", path)
+	}
+	return r, nil
+}
+
+// Merge returns the report of drills that loaded one cluster together.
+func Merge(parts []*Report) (*Report, error) {
+	first := parts[0]
+	merged := &Report{Workload: first.Workload, Limits: first.Limits}
+	var samples []*measure.Samples
+	for _, part := range parts {
+		if !part.Runs[0].StartAt.Equal(first.Runs[0].StartAt) || !maps.Equal(part.Limits, first.Limits) {
+			return nil, errors.New("the reports differ in their start time or their limits; merge only those of one run")
+		}
+		if slices.ContainsFunc(merged.Runs, func(run RunInfo) bool { return run.Prefix == part.Runs[0].Prefix }) {
+			return nil, errors.New("one report is named twice; name each once")
+		}
+		merged.Violations = append(merged.Violations, part.Violations...)
+		merged.Runs, merged.Faults = append(merged.Runs, part.Runs...), append(merged.Faults, part.Faults...)
+		merged.Notes = append(merged.Notes, part.Notes...)
+		samples = append(samples, part.Samples)
+	}
+	merged.Notes = slices.Compact(slices.Sorted(slices.Values(merged.Notes)))
+	merged.conclude(measure.Merge(samples...))
+	return merged, nil
+}
+
+// WriteSummary writes the main figures, each limit and each violation, for people.
+func (r *Report) WriteSummary(w io.Writer) error {
+	var b strings.Builder
+	line := func(format string, args ...any) {
+		fmt.Fprintln(&b, certificate.Printable(fmt.Sprintf(format, args...)))
+	}
+	m, n := r.Measures, r.Counts
+	line("effects       %v/s; %v µs of CPU and %v bytes of disk each; %v GiB of memory", m["effects_per_second"], m["cpu_us_per_effect"], m["disk_bytes_per_effect"], m["memory_gib"])
+	line("live          p50 %v ms, p99 %v ms in the worst window; %d of %d failed", m["live_p50_ms"], m["live_p99_ms"], n["live_failed"], n["live_offered"])
+	if n["revokes"] > 0 {
+		line("acknowledged  p50 %v ms, p99 %v ms, max %v ms, over %d revokes", m["ack_p50_ms"], m["ack_p99_ms"], m["ack_max_ms"], n["revokes"])
+		line("certified     p50 %v ms, p99 %v ms, max %v ms", m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_max_ms"])
+	}
+	if len(r.Faults) > 0 {
+		line("faults        %d; longest outage %v ms, slowest recovery %v ms", len(r.Faults), m["live_outage_ms"], m["recovery_ms"])
+	}
+	if len(r.Outages) > 0 {
+		line("outages       %d listed; a partition was silent for up to %v ms", len(r.Outages), m["partition_outage_ms"])
+	}
+	line("audited       %d ledger rows and %d certificates in %v s, after %v s of set-up", n[measure.LedgerRows], n[measure.Certificates], m["audit_s"], m["setup_s"])
+	for _, note := range slices.Concat(r.Notes, r.Caveats) {
+		line("note          %s", note)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
+		verdict := "met"
+		if slices.Contains(r.Missed, name) {
+			verdict = "MISSED"
+		}
+		line("%-13s %s is %v, and the limit %v", verdict, name, m[name], r.Limits[name])
+	}
+	for _, v := range r.Violations {
+		what := v.What
+		if v.Promise != record.Progress {
+			what = fmt.Sprintf("promise %d: %s", v.Promise, what)
+		}
+		line("VIOLATION     %s (%d times)", what, v.Count)
+		line("              %.600s", strings.Join(v.Examples[:min(len(v.Examples), 1)], ""))
+	}
+	if r.Passed {
+		line("%s passed", r.Workload)
+	} else {
+		line("%s FAILED: %d violations, %d limits missed", r.Workload, len(r.Violations), len(r.Missed))
+	}
+	_, err := io.WriteString(w, b.String())
+	return err
+}

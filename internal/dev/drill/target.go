@@ -1,0 +1,207 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/dev/drill/fault"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/standin"
+)
+
+const connectTimeout = 30 * time.Second
+
+// suit returns every reason why the workload cannot be honoured with these options.
+func (o *Options) suit(w *workload.Workload) error {
+	var problems []error
+	refuse := func(when bool, message string) {
+		if when {
+			problems = append(problems, errors.New(message))
+		}
+	}
+	refuse(o.Shards < 0 || o.Partitions < 0 || o.InFlight < 0, "--shards, --partitions and --in-flight cannot be negative")
+	refuse(!o.StartAt.IsZero() && time.Until(o.StartAt) < 0, "--start-at is in the past; choose a time after set-up will have ended")
+	if o.Cluster != "" {
+		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate,
+			"--dir, --shards, --partitions and --colocate shape a new cluster, and --cluster names a running one; leave them out")
+		refuse(len(w.ProcessFaults()) > 0, "faults touch only processes that the run started, and --cluster names others; leave out --cluster, or every fault but those of workers")
+		return errors.Join(problems...)
+	}
+	refuse(w.Machines > 1, "the workload needs several machines, and a local cluster has one; set them up with rootfence init and pass --cluster")
+	refuse(w.RoundTrip > 0, "round_trip_ms is the delay between machines, and a local cluster has one; remove it or pass --cluster")
+	refuse(o.Colocate && w.SinksPerService > 3, "--colocate runs three processes, and sinks_per_service asks for more; drop either")
+	refuse(o.Dir != "" && local.Exists(o.Dir), "--dir already holds a cluster, and the drill starts a fresh one; choose an empty directory")
+	return errors.Join(append(problems, fault.Supported(w.ProcessFaults(), o.Binary))...)
+}
+
+// target is the cluster that a drill runs against.
+type target struct {
+	file     *client.ClusterFile
+	client   *client.Client
+	http     *http.Client
+	trust    *certificate.Trust
+	services []record.Service
+
+	// The rest is set only for a cluster that the drill started.
+	local     *local.Cluster
+	proxy     *fault.Proxy
+	dir       string
+	temporary bool
+}
+
+func openTarget(ctx context.Context, w *workload.Workload, o Options) (_ *target, err error) {
+	t := new(target)
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, t.close(o.Log, false))
+		}
+	}()
+	if o.Cluster != "" {
+		t.file, err = client.ReadClusterFile(o.Cluster)
+	} else {
+		err = t.start(ctx, w, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := t.connect(ctx); err != nil {
+		return nil, err
+	}
+	if limit := int(t.client.Map().ManifestLimit); w.CarriersPerRoot > limit && (w.StartCarriers.High > limit || w.OneShotFraction > 0) {
+		return nil, fmt.Errorf("carriers_per_root is %d, and this cluster's roots hold at most %d; lower it", w.CarriersPerRoot, limit)
+	}
+	t.services, err = t.matchServices(w)
+	return t, err
+}
+
+// standIn returns the name and the handler of a workload's service.
+func standIn(w *workload.Workload, n int) local.Service {
+	s := local.Service{Name: fmt.Sprintf("service%d", n), External: w.External(n), Handler: standin.HandlerGeneric}
+	if n < len(standin.Names) {
+		s.Name = standin.Names[n]
+	}
+	if usual := standin.Handler(s.Name); s.External {
+		s.Handler = standin.HandlerUpstream
+	} else if standin.Atomic(usual) != nil {
+		s.Handler = usual
+	}
+	return s
+}
+
+func (t *target) start(ctx context.Context, w *workload.Workload, o Options) (err error) {
+	if t.dir, t.temporary = o.Dir, o.Dir == ""; t.temporary {
+		if t.dir, err = os.MkdirTemp("", "rootfence-drill-"); err != nil {
+			return err
+		}
+	}
+	spec := local.Spec{Dir: t.dir, Binary: o.Binary, Log: o.Log, Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate}
+	if !o.Colocate {
+		spec.SinksPerService = w.SinksPerService
+	}
+	for n := range w.Services {
+		spec.Services = append(spec.Services, standIn(w, n))
+	}
+	if slices.ContainsFunc(w.ProcessFaults(), func(f workload.Fault) bool { return f.Kind == workload.Partition }) {
+		if t.proxy, err = fault.StartProxy(); err != nil {
+			return err
+		}
+		spec.PeerProxy = t.proxy.Address()
+	}
+	o.Log.Info("starting a cluster", "dir", t.dir)
+	if t.local, err = local.Start(ctx, spec); err != nil {
+		return err
+	}
+	t.file = t.local.File
+	return nil
+}
+
+func (t *target) connect(ctx context.Context) (err error) {
+	if t.trust, err = certificate.ReadTrust(t.file.TrustFile); err != nil {
+		return err
+	}
+	config, err := t.file.Config()
+	if err != nil {
+		return err
+	}
+	t.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	t.client, err = client.New(ctx, config)
+	return err
+}
+
+// matchServices gives each of the workload's services one of the cluster's that
+// commits in the same way: the stand-in of its usual name if that fits, or else the first that is left.
+func (t *target) matchServices(w *workload.Workload) ([]record.Service, error) {
+	free := slices.DeleteFunc(slices.Clone(t.client.Map().Services), func(s *apiv1.Service) bool {
+		return s.External && upstreamOf(t.file, s.Name) == ""
+	})
+	services := make([]record.Service, w.Services)
+	for _, anyName := range []bool{false, true} {
+		for n := range services {
+			want := standIn(w, n)
+			at := slices.IndexFunc(free, func(s *apiv1.Service) bool { return s.External == want.External && (anyName || s.Name == want.Name) })
+			switch {
+			case services[n].Name != "":
+			case at >= 0:
+				services[n] = record.Service{Name: free[at].Name, External: want.External, Slow: w.Slow(n), Splits: t.splits(free[at].Name)}
+				free = slices.Delete(free, at, at+1)
+			case anyName && want.External:
+				return nil, fmt.Errorf("the cluster has no external stand-in left for service %d; add one, and list its upstream in the cluster file", n)
+			case anyName:
+				return nil, fmt.Errorf("the cluster has no atomic stand-in left for service %d; add one, or lower services", n)
+			}
+		}
+	}
+	return services, nil
+}
+
+func (t *target) splits(service string) (slots []ident.Slot) {
+	for _, group := range t.client.Map().Groups {
+		if group.Service == service && group.FirstSlot > 0 {
+			slots = append(slots, ident.Slot(group.FirstSlot))
+		}
+	}
+	slices.Sort(slots)
+	return slots
+}
+
+// crashes returns an error if a local process has ended without being told to.
+func (t *target) crashes() error {
+	if t.local == nil {
+		return nil
+	}
+	return t.local.Crashes()
+}
+
+// close stops whatever the drill started. A temporary directory survives only as evidence.
+func (t *target) close(log *slog.Logger, evidence bool) (err error) {
+	if t.client != nil {
+		t.http.CloseIdleConnections()
+		err = t.client.Close()
+	}
+	if t.local != nil {
+		err = errors.Join(err, t.local.Stop())
+	}
+	if t.proxy != nil {
+		err = errors.Join(err, t.proxy.Close())
+	}
+	if t.temporary && evidence {
+		log.Warn("the cluster's logs and data are kept as evidence; delete them when you are done", "dir", t.dir)
+	} else if t.temporary {
+		err = errors.Join(err, os.RemoveAll(t.dir))
+	}
+	return err
+}

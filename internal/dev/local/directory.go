@@ -1,0 +1,159 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rootfence/rootfence/internal/server/config"
+)
+
+// What a local cluster adds to the directory that its plan is written to.
+const (
+	dataDir      = "data"
+	logsDir      = "logs"
+	upstreamsDir = "upstreams"
+	recordFile   = "local.json"
+	lockFile     = "lock"
+)
+
+// record is what only a local cluster needs to remember.
+type record struct {
+	Version int `json:"version"`
+	// Complete is set once every node is bootstrapped, and before any has run.
+	Complete bool      `json:"complete"`
+	Ports    PortRange `json:"ports"`
+	// Upstreams has the address of each upstream process, by service.
+	Upstreams map[string]string `json:"upstreams"`
+}
+
+// Exists reports whether dir has a cluster that Start would bring back.
+func Exists(dir string) bool {
+	var r record
+	return config.ReadJSON(filepath.Join(dir, recordFile), &r) == nil && r.Complete
+}
+
+func (c *Cluster) path(elements ...string) string {
+	return filepath.Join(c.spec.Dir, filepath.Join(elements...))
+}
+
+// lock keeps a second cluster off the directory until this process stops it or dies.
+func (c *Cluster) lock() error {
+	if err := os.MkdirAll(c.spec.Dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(c.path(lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return err
+	}
+	c.held = append(c.held, file)
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("the cluster in %s is already running; stop it first, or use another directory", c.spec.Dir)
+	}
+	return err
+}
+
+// open creates the cluster, or finds the one that is there.
+func (c *Cluster) open(ctx context.Context) (*config.Plan, *record, error) {
+	r := new(record)
+	made := append(config.Outputs(c.spec.Dir), c.path(dataDir), c.path(upstreamsDir), c.Path)
+	switch err := config.ReadJSON(c.path(recordFile), r); {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := config.CheckAbsent(made...); err != nil {
+			return nil, nil, err
+		}
+	case err != nil:
+		return nil, nil, err
+	case r.Complete:
+		plan, err := c.reopen(ctx, r)
+		return plan, r, err
+	default:
+		// Its creation was cut short before any node ran, so nothing here is of value.
+		for _, path := range made {
+			if err := os.RemoveAll(path); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	return c.create(ctx)
+}
+
+func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
+	ports, claim, err := ClaimPorts(c.spec.ports())
+	if err != nil {
+		return nil, nil, err
+	}
+	c.held = append(c.held, claim)
+	description, upstreams := c.spec.describe(ports.First)
+	plan, err := config.Generate(description)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := &record{Version: config.Version, Ports: ports, Upstreams: upstreams}
+	if err := config.WriteJSON(c.path(recordFile), r); err != nil {
+		return nil, nil, err
+	}
+	if err := plan.Write(c.spec.Dir); err != nil {
+		return nil, nil, err
+	}
+	if err := c.bootstrap(ctx, plan); err != nil {
+		return nil, nil, err
+	}
+	r.Complete = true
+	return plan, r, config.WriteJSON(c.path(recordFile), r)
+}
+
+func (c *Cluster) bootstrap(ctx context.Context, plan *config.Plan) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, node := range plan.Nodes {
+		group.Go(func() error {
+			command := exec.CommandContext(ctx, c.spec.Binary, "bootstrap", "--config", config.SettingsPath(c.spec.Dir, node.Name))
+			command.Env = append(os.Environ(), c.spec.Env...)
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("bootstrapping %s: %w: %s", node.Name, err, output)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
+	// Whoever waits for this file must not take the last run's for this one's.
+	if err := removeIfPresent(c.Path); err != nil {
+		return nil, err
+	}
+	plan, err := config.ReadPlan(c.spec.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.spec.checkAgainst(&plan.Description); err != nil {
+		return nil, err
+	}
+	// The claim only steers other clusters away. Whether the ports are free is found out next.
+	claim, _ := r.Ports.claim()
+	c.held = append(c.held, claim)
+	for _, node := range plan.Nodes {
+		if err := awaitRelease(ctx, func() error { return checkFree(node.Listen) }); err != nil {
+			return nil, fmt.Errorf("the port of %s is taken: %w; if that node was started by hand, stop it first", node.Name, err)
+		}
+	}
+	return plan, nil
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

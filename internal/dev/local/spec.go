@@ -1,0 +1,177 @@
+package local
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/standin"
+	"github.com/rootfence/rootfence/internal/server/config"
+)
+
+const loopback = "127.0.0.1"
+
+// Spec describes a local cluster. A zero field means the default or, for a
+// directory that has a cluster, whatever that cluster has.
+type Spec struct {
+	Dir string
+	// Binary is the rootfence program. The default is this executable.
+	Binary string
+	// Env is added to the environment of every process.
+	Env []string
+	// Log hears of processes that end by themselves.
+	Log *slog.Logger
+
+	Services []Service
+	// Partitions is for each service that does not set its own.
+	Shards, Partitions, SinksPerService int
+	AuthorityNodes                      int
+	// Colocate has three processes host every group.
+	Colocate      bool
+	Lease         time.Duration
+	ManifestLimit int
+	// LedgerMemory is in bytes, for each replica of a partition. It is rounded up to whole MiB.
+	LedgerMemory int64
+	// TLS protects the client ports.
+	TLS bool
+	// PeerProxy is an HTTP CONNECT proxy through which nodes dial each other, so that a test can cut them off.
+	PeerProxy string
+}
+
+// Service is a protected service.
+type Service struct {
+	Name     string
+	External bool
+	// An empty Upstream is started, and filled in, if Handler is "upstream".
+	Handler, Upstream string
+	// CredentialFile must be an absolute path.
+	CredentialFile, Resolver string
+	Partitions               int
+	// Listener gives each of its nodes a port for the service's own HTTP handler.
+	Listener bool
+	// Command runs its nodes in place of "rootfence serve --config". The path of the configuration is appended.
+	Command []string
+}
+
+// StandIn returns the stand-in of that name or, for any other name, an external service that serves only Admit and Settle.
+func StandIn(name string) Service {
+	handler := standin.Handler(name)
+	return Service{Name: name, Handler: handler, External: handler == "" || handler == standin.HandlerUpstream}
+}
+
+// HandlerHTTP is the handler of a service that is a reverse proxy to its upstream.
+const HandlerHTTP = "http"
+
+// Protected returns a service that is a reverse proxy to the URL.
+func Protected(name, upstream string) Service {
+	return Service{Name: name, External: true, Handler: HandlerHTTP, Upstream: upstream, Listener: true}
+}
+
+func (s *Service) needsUpstream() bool {
+	return s.Handler == standin.HandlerUpstream && s.Upstream == ""
+}
+
+// ports returns at least as many as the cluster will listen on.
+func (s *Spec) ports() int {
+	const perNode = 3
+	return perNode*max(config.Replicas, s.AuthorityNodes) + len(s.Services)*(1+perNode*max(config.Replicas, s.SinksPerService))
+}
+
+// describe returns the cluster, and the address of each upstream that is started with it.
+func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
+	d := config.Description{
+		Machines:        []config.Machine{{Host: loopback, Cores: runtime.GOMAXPROCS(0)}},
+		DataDir:         dataDir,
+		TLS:             s.TLS,
+		PeerProxy:       s.PeerProxy,
+		Shards:          s.Shards,
+		AuthorityNodes:  s.AuthorityNodes,
+		Colocate:        s.Colocate,
+		LeaseMs:         int(s.Lease.Milliseconds()),
+		ManifestLimit:   s.ManifestLimit,
+		LedgerMemoryMiB: int((s.LedgerMemory + 1<<20 - 1) >> 20),
+	}
+	upstreams := map[string]string{}
+	for _, service := range s.Services {
+		if service.needsUpstream() {
+			service.Upstream = address(firstPort + len(upstreams))
+			upstreams[service.Name] = service.Upstream
+		}
+		described := config.ServiceDescription{
+			Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream,
+			CredentialFile: service.CredentialFile, Resolver: service.Resolver,
+			Listener: service.Listener, Partitions: cmp.Or(service.Partitions, s.Partitions),
+		}
+		if !s.Colocate {
+			described.Nodes = max(config.Replicas, s.SinksPerService)
+		}
+		d.Services = append(d.Services, described)
+	}
+	d.FirstPort = firstPort + len(upstreams)
+	return d, upstreams
+}
+
+// checkAgainst refuses to reopen a cluster that is not the one asked for.
+func (s *Spec) checkAgainst(have *config.Description) error {
+	want, _ := s.describe(0)
+	var problem error
+	note := func(err error) { problem = cmp.Or(problem, err) }
+	note(differs("number of shards", want.Shards, have.Shards))
+	note(differs("number of authority nodes", want.AuthorityNodes, have.AuthorityNodes))
+	note(differs("lease in ms", want.LeaseMs, have.LeaseMs))
+	note(differs("manifest limit", want.ManifestLimit, have.ManifestLimit))
+	note(differs("ledger memory in MiB", want.LedgerMemoryMiB, have.LedgerMemoryMiB))
+	note(differs("colocation", want.Colocate, have.Colocate))
+	note(differs("TLS", want.TLS, have.TLS))
+	note(differs("peer proxy", want.PeerProxy, have.PeerProxy))
+	for _, service := range s.Services {
+		if !slices.ContainsFunc(have.Services, func(h config.ServiceDescription) bool { return h.Name == service.Name }) {
+			note(fmt.Errorf("it has no service %q", service.Name))
+		}
+	}
+	for _, h := range have.Services {
+		service := s.service(h.Name)
+		note(differs("number of partitions of "+h.Name, cmp.Or(service.Partitions, s.Partitions), h.Partitions))
+		note(differs("handler of "+h.Name, service.Handler, h.Handler))
+		note(differs("upstream of "+h.Name, redacted(service.Upstream), redacted(h.Upstream)))
+		note(differs("credential file of "+h.Name, service.CredentialFile, h.CredentialFile))
+		note(differs("resolver of "+h.Name, redacted(service.Resolver), redacted(h.Resolver)))
+		if service.Upstream != "" && service.Upstream != h.Upstream || service.Resolver != "" && service.Resolver != h.Resolver {
+			note(fmt.Errorf("it has another password for %s", h.Name))
+		}
+	}
+	if problem != nil {
+		return fmt.Errorf("%s has another cluster: %w; ask only for the directory to bring that one back, or use a new directory", s.Dir, problem)
+	}
+	return nil
+}
+
+// redacted hides the password of an address that is a URL.
+func redacted(address string) string {
+	if parsed, err := url.Parse(address); err == nil {
+		return parsed.Redacted()
+	}
+	return address
+}
+
+func differs[T comparable](what string, want, have T) error {
+	var unset T
+	if want != unset && want != have {
+		return fmt.Errorf("its %s is %v, not %v", what, have, want)
+	}
+	return nil
+}
+
+// service returns the service of that name, or a zero one.
+func (s *Spec) service(name string) Service {
+	for _, service := range s.Services {
+		if service.Name == name {
+			return service
+		}
+	}
+	return Service{}
+}

@@ -1,0 +1,117 @@
+// Package host runs package replica for real: goroutines, timers, the clock and the disk.
+//
+// It decides nothing. Each actor has one goroutine, which a Host owns and Close
+// ends. One process at a time uses a data directory. After a failed write, no
+// actor runs again.
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	handOverLimit = time.Second
+	handOverPoll  = 5 * time.Millisecond
+)
+
+// Config describes a node.
+type Config struct {
+	Self    topology.NodeID
+	DataDir string
+	Map     *topology.Map
+	Network replica.Network
+	// Open has the state machine for each kind of group.
+	Open  map[string]replica.Open
+	Store store.Options
+	Log   *slog.Logger
+}
+
+// Host is a running node. It is a replica.Caller, and is safe for concurrent use.
+type Host struct {
+	*replica.Node
+	shell *shell
+	data  *dataDir
+	close func() error
+}
+
+// Bootstrap makes a stopped node a founding member of groups. It refuses a group that the directory already has.
+func Bootstrap(dataDir string, self topology.NodeID, m *topology.Map, groups []topology.GroupID) error {
+	for _, id := range groups {
+		if g := m.Group(id); g == nil || !slices.Contains(g.Members, self) {
+			return fmt.Errorf("the map does not make node %d a member of group %d; bootstrap a group only on its members", self, id)
+		}
+	}
+	d, err := openDataDir(dataDir, store.Options{}, refuseStores)
+	if err != nil {
+		return err
+	}
+	defer d.lock.Close()
+	for _, id := range groups {
+		if err := replica.Bootstrap(d.volume, m.Group(id)); err != nil {
+			return fmt.Errorf("%s: %w", dataDir, err)
+		}
+	}
+	return nil
+}
+
+// Start locks the data directory, reads the log and starts the replicas. They become ready later.
+func Start(config Config) (*Host, error) {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Store.Log = cmp.Or(config.Store.Log, config.Log)
+	injectIntoNode := injectFaults(&config)
+	data, err := openDataDir(config.DataDir, config.Store, setStoresAside(config.Log))
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{shell: newShell(config.Network), data: data}
+	node := replica.Config{
+		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
+		Open: config.Open, Log: config.Log, Tuning: replica.DefaultTuning(),
+	}
+	injectIntoNode(&node)
+	if h.Node, err = replica.Start(node); err != nil {
+		h.shell.stop()
+		return nil, errors.Join(fmt.Errorf("%s: %w", config.DataDir, err), data.lock.Close())
+	}
+	h.close = sync.OnceValue(h.shutDown)
+	return h, nil
+}
+
+// Failed delivers the error of a failed write or sync. The node has stopped, and the process must exit.
+func (h *Host) Failed() <-chan error { return h.shell.failed }
+
+// Close hands the leaderships over, if that is quick, and stops the node. Keep the network up until it returns.
+func (h *Host) Close() error { return h.close() }
+
+func (h *Host) shutDown() error {
+	h.Resign()
+	for deadline := time.Now().Add(handOverLimit); h.handingOver() && time.Now().Before(deadline); {
+		time.Sleep(handOverPoll)
+	}
+	h.shell.stop()
+	return errors.Join(h.Node.Close(), h.data.lock.Close())
+}
+
+// handingOver reports that the node still leads a group that another member could lead.
+func (h *Host) handingOver() bool {
+	return slices.ContainsFunc(h.Status(), func(s replica.Status) bool {
+		caughtUp := 0
+		for _, p := range s.Progress {
+			if p.CaughtUp {
+				caughtUp++
+			}
+		}
+		// Without this node, the others must still be a majority. A leader with no Progress is in mid-transfer.
+		return s.Role == replica.RoleLeader && (len(s.Progress) == 0 || caughtUp-1 > len(s.Voters)/2)
+	})
+}

@@ -1,0 +1,168 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// The headers of a CONNECT request, with the names of the dialling and the dialled node.
+const (
+	FromHeader = "Rootfence-From"
+	ToHeader   = "Rootfence-To"
+)
+
+const (
+	lengthSize = 4
+	// recordSize is the most that one TLS record holds.
+	recordSize = 16 << 10
+	// socketBuffer is the most that one system call reads or writes.
+	socketBuffer = 64 << 10
+	// maxProxyReply bounds a proxy's answer to CONNECT.
+	maxProxyReply = 16 << 10
+)
+
+// outgoing is a connection that this node dialled. Frames are packed into full
+// TLS records, and the records into as few system calls as possible.
+type outgoing struct {
+	socket *corked
+	tls    *tls.Conn
+	frames *bufio.Writer
+	sent   *atomic.Uint64
+	broken atomic.Bool
+}
+
+// corked is a socket that holds its writes until a flush, once it has a buffer.
+type corked struct {
+	net.Conn
+	buffer *bufio.Writer
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	if c.buffer == nil {
+		return c.Conn.Write(p)
+	}
+	return c.buffer.Write(p)
+}
+
+// dial returns a connection that the node has accepted. It closes when ctx ends.
+func (t *Transport) dial(ctx context.Context, to topology.NodeID, address string) (*outgoing, error) {
+	t.dials.Add(1)
+	dialer, firstHop := net.Dialer{Deadline: time.Now().Add(silence)}, address
+	if t.proxy != "" {
+		firstHop = t.proxy
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", firstHop)
+	if err != nil {
+		return nil, err
+	}
+	out := &outgoing{socket: &corked{Conn: socket}, sent: &t.sent}
+	out.tls = tls.Client(out.socket, t.tls)
+	forget := context.AfterFunc(ctx, out.close)
+	if err = socket.SetDeadline(dialer.Deadline); err == nil {
+		err = t.introduce(out, to, address)
+	}
+	if err == nil {
+		err = socket.SetDeadline(time.Time{})
+	}
+	if err != nil {
+		forget()
+		out.close()
+		return nil, err
+	}
+	out.socket.buffer, out.frames = bufio.NewWriterSize(socket, socketBuffer), bufio.NewWriterSize(out.tls, recordSize)
+	t.workers.Go(func() {
+		defer forget()
+		out.watch()
+	})
+	return out, nil
+}
+
+func (t *Transport) introduce(out *outgoing, to topology.NodeID, address string) error {
+	if t.proxy != "" {
+		if err := t.tunnel(out.socket, to, address); err != nil {
+			return fmt.Errorf("through the proxy %s: %w", t.proxy, err)
+		}
+	}
+	if err := out.tls.Handshake(); err != nil {
+		return err
+	}
+	id, err := t.identify(out.tls)
+	if err != nil {
+		return err
+	}
+	if id != to {
+		return fmt.Errorf("node %d answers at %s, where the map has node %d", id, address, to)
+	}
+	// In TLS 1.3 a client finishes before the server has judged it. The first heartbeat is the verdict.
+	if _, err := out.tls.Read(make([]byte, 1)); err != nil {
+		return fmt.Errorf("it did not accept this node: %w", err)
+	}
+	return nil
+}
+
+func (t *Transport) tunnel(socket net.Conn, to topology.NodeID, address string) error {
+	m := t.clusterMap.Load()
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{
+		FromHeader: {m.Node(t.self).GetName()},
+		ToHeader:   {m.Node(to).GetName()},
+	}}
+	if err := request.Write(socket); err != nil {
+		return err
+	}
+	// The node says nothing until it is spoken to, so the buffer cannot swallow any of its bytes.
+	reply, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxProxyReply)), request) //nolint:bodyclose // The body is the tunnel.
+	if err != nil {
+		return err
+	}
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered %q", reply.Status)
+	}
+	return nil
+}
+
+// watch closes the connection when its heartbeats stop, which also frees a writer that is blocked on it.
+func (o *outgoing) watch() {
+	defer o.close()
+	var beats [16]byte
+	for o.socket.SetReadDeadline(time.Now().Add(silence)) == nil {
+		if _, err := o.tls.Read(beats[:]); err != nil {
+			return
+		}
+	}
+}
+
+func (o *outgoing) write(frames [][]byte) error {
+	size := 0
+	for _, frame := range frames {
+		// A bufio.Writer keeps its first error, so Flush reports these.
+		_, _ = o.frames.Write(binary.BigEndian.AppendUint32(o.frames.AvailableBuffer(), uint32(len(frame))))
+		_, _ = o.frames.Write(frame)
+		size += len(frame)
+	}
+	err := o.frames.Flush()
+	if err == nil {
+		err = o.socket.buffer.Flush()
+	}
+	if err != nil {
+		o.close()
+		return err
+	}
+	o.sent.Add(uint64(size))
+	return nil
+}
+
+func (o *outgoing) close() {
+	o.broken.Store(true)
+	o.socket.Close()
+}

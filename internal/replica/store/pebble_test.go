@@ -1,0 +1,139 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// version is a content that takes several files: its keys lie before, among and after the permanent ones.
+func version(n int) map[string]string {
+	value := strings.Repeat(fmt.Sprint(n), 3000)
+	return map[string]string{"A": value, string(store.Permanent): value, "z": value}
+}
+
+func TestPowerLossAtEveryWriteLeavesAWholeCommit(t *testing.T) {
+	type image struct {
+		fs      *vfs.MemFS
+		durable int
+	}
+	var (
+		mu      sync.Mutex
+		images  []image
+		durable atomic.Int64
+	)
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	v := onDisk(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			n := int(durable.Load())
+			images = append(images, image{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), n})
+		}
+		return nil
+	})), "/data/stores")
+	db := opened(t, v, "s")
+	const commits = 3
+	for n := 1; n <= commits; n++ {
+		must.Do(t, put(db, version(n)))
+		durable.Store(int64(n))
+	}
+	must.Do(t, db.Close())
+	durable.Store(commits + 1)
+	must.Do(t, v.Remove("s"))
+
+	if len(images) < 10*commits {
+		t.Fatalf("only %d writes were seen", len(images))
+	}
+	states := []map[string]string{nil, version(1), version(2), version(3), version(3), nil}
+	for i, crash := range images {
+		got, err := read(onDisk(t, crash.fs, "/data/stores"), "s")
+		if err != nil || !maps.Equal(got, states[crash.durable]) && !maps.Equal(got, states[crash.durable+1]) {
+			t.Fatalf("a crash at write %d, after step %d, left %.1q (%v)", i, crash.durable, got, err)
+		}
+	}
+}
+
+func TestFailedWriteFailsTheCommit(t *testing.T) {
+	for _, file := range []string{".sst", ".blob", "MANIFEST"} {
+		t.Run(file, func(t *testing.T) {
+			var broken atomic.Bool
+			disk := vfs.NewMem()
+			db := opened(t, onDisk(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if broken.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, file) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), "/stores"), "s")
+			must.Do(t, put(db, version(1)))
+			broken.Store(true)
+			for n := 2; n <= 3; n++ {
+				if err := put(db, version(n)); err == nil || isReadError(err) {
+					t.Fatalf("commit %d gave %v, want an error that is no ReadError", n, err)
+				}
+			}
+			_ = db.Close()
+			expect(t, onDisk(t, disk, "/stores"), "s", version(1))
+		})
+	}
+}
+
+func TestDamageIsAReadError(t *testing.T) {
+	flip := func(path string) error {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		data[10] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	damages := map[string]func(string) error{
+		"flipped": flip, "removed": os.Remove, "emptied": func(path string) error { return os.Truncate(path, 0) },
+	}
+	for name, damage := range damages {
+		patterns := []string{"*.sst", "*.blob", "MANIFEST-*"}
+		if name == "removed" {
+			patterns = append(patterns, "marker.manifest.*", "*")
+		}
+		for _, pattern := range patterns {
+			t.Run(name+" "+pattern, func(t *testing.T) {
+				dir := t.TempDir()
+				create(t, onDisk(t, nil, dir), "s", version(1))
+				paths, err := filepath.Glob(filepath.Join(dir, "s", pattern))
+				for _, path := range paths {
+					err = errors.Join(err, damage(path))
+				}
+				must.Do(t, err)
+				v := onDisk(t, nil, dir)
+				if got, err := read(v, "s"); !isReadError(err) {
+					t.Fatalf("read %.1q with the error %v, want a ReadError", got, err)
+				}
+				must.Do(t, v.Remove("s"))
+				expect(t, v, "s", nil)
+			})
+		}
+	}
+}
+
+func TestStoreInUseIsNotCalledCorrupt(t *testing.T) {
+	v := onDisk(t, nil, t.TempDir())
+	db := opened(t, v, "s")
+	if _, err := v.Open("s"); err == nil || isReadError(err) {
+		t.Errorf("a second Open gave %v, want an error that is no ReadError", err)
+	}
+	must.Do(t, db.Close())
+}

@@ -1,0 +1,105 @@
+package store_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/rootfence/rootfence/internal/replica/store"
+)
+
+// A table must act like a map whatever is cached, frozen or stored.
+func TestTableActsLikeAMap(t *testing.T) {
+	db, err := store.NewMemory().Open("state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	table, neighbour, want := store.NewBytesTable(db, 't', 2), store.NewBytesTable(db, 'u', 2), map[string]string{}
+	neighbour.Put("5", []byte("not ours"))
+	// A checkpoint advances one stage at a time, between other operations.
+	checkpoint, stage := store.Checkpoint(nil), 0
+	for step := range 20_000 {
+		key := fmt.Sprint(random.IntN(20))
+		switch random.IntN(6) {
+		case 0:
+			want[key] = fmt.Sprint(step)
+			table.Put(key, []byte(want[key]))
+		case 1:
+			delete(want, key)
+			table.Delete(key)
+		case 2:
+			switch stage = (stage + 1) % 3; stage {
+			case 1:
+				checkpoint = store.Checkpoints{table.Checkpoint(), neighbour.Checkpoint()}
+			case 2:
+				if err := db.Commit(checkpoint.Write); err != nil {
+					t.Fatal(err)
+				}
+			default:
+				checkpoint.Done()
+			}
+		case 3:
+			var got, expected []string
+			limit := 1 + random.IntN(20)
+			table.Scan(key, func(k string, v []byte) bool {
+				got = append(got, k+"="+string(v))
+				return len(got) < limit
+			})
+			for _, k := range slices.Sorted(maps.Keys(want)) {
+				if k > key && len(expected) < limit {
+					expected = append(expected, k+"="+want[k])
+				}
+			}
+			if !slices.Equal(got, expected) {
+				t.Fatalf("step %d: scanned %v, want %v", step, got, expected)
+			}
+		default:
+			if got := string(table.Get(key)); got != want[key] {
+				t.Fatalf("step %d: got %q, want %q", step, got, want[key])
+			}
+		}
+		table.Trim()
+	}
+}
+
+// A checkpoint holds each message as it stood, however it is changed in place while that is written.
+func TestACheckpointIgnoresLaterChangesInPlace(t *testing.T) {
+	db, err := store.NewMemory().Open("state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const keys, rounds = 50, 20
+	open := func() *store.Table[*wrapperspb.Int64Value] { return store.NewTable[wrapperspb.Int64Value](db, 't', 8) }
+	table := open()
+	raise := func() {
+		for i := range keys {
+			key := fmt.Sprint(i)
+			value := cmp.Or(table.Get(key), &wrapperspb.Int64Value{})
+			value.Value++
+			table.Put(key, value)
+			table.Trim()
+		}
+	}
+	raise()
+	for round := range int64(rounds) {
+		checkpoint, written := table.Checkpoint(), make(chan error)
+		raise()
+		go func() { written <- db.Commit(checkpoint.Write) }()
+		raise()
+		if err := <-written; err != nil {
+			t.Fatal(err)
+		}
+		checkpoint.Done()
+		for i, stored := 0, open(); i < keys; i++ {
+			if was, is := stored.Get(fmt.Sprint(i)).GetValue(), table.Get(fmt.Sprint(i)).GetValue(); was != 2*round+1 || is != was+2 {
+				t.Fatalf("round %d: key %d is stored as %d, and is now %d", round, i, was, is)
+			}
+		}
+	}
+}

@@ -1,0 +1,146 @@
+// Package admin serves the Cluster service, through which an operator sees and changes the cluster.
+//
+// Invariants:
+//   - Only the control group changes the map or the keys, and it checks the caller's key itself.
+//   - A change of members is checked against what the nodes say of themselves, and
+//     is refused if the map has changed since.
+//   - Looking and vouching work while the control group is down, since they bring it back.
+//   - An API key is passed on to the control group's leader, and to no other node.
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// lookTimeout is how long a node or a leader has to describe itself.
+	lookTimeout = time.Second
+	// callTimeout outlasts a failover.
+	callTimeout = 5 * time.Second
+	// upkeepInterval paces what a node does on its own while the control group is out of reach.
+	upkeepInterval = 500 * time.Millisecond
+)
+
+// Host is what a Server needs of its node's replicas.
+type Host interface {
+	replica.Caller
+	Status() []replica.Status
+	Vouch(group topology.GroupID) error
+}
+
+// Config describes the node that a Server runs on.
+type Config struct {
+	Self    topology.NodeID
+	DataDir string
+	Cache   *control.Cache
+	Host    Host
+	// Network reaches the other nodes' Server.Receive.
+	Network replica.Network
+	// Authority and Services say which groups the node's configuration lets it hold.
+	Authority bool
+	Services  []string
+	// SecretsRevision tells a rotation whether the node has restarted with its new secrets.
+	SecretsRevision uint64
+	Log             *slog.Logger
+}
+
+// Server implements apiv1.ClusterServer. Its errors have reasons.
+type Server struct {
+	apiv1.UnimplementedClusterServer
+	config Config
+
+	questions chan question
+	// surveys maps the nonce of each running survey to its channel of answers.
+	surveys sync.Map
+}
+
+// New returns a server. It needs Run and Receive to be called too.
+func New(config Config) *Server {
+	return &Server{config: config, questions: make(chan question, maxQuestions)}
+}
+
+// Run answers other nodes, and finishes what an outage left undone, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	answering.Go(func() { s.answerQuestions(ctx) })
+
+	tick := time.NewTicker(upkeepInterval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if !s.config.Cache.Current() {
+			s.gossip()
+		} else if err := s.deliverEvents(ctx); err != nil && ctx.Err() == nil {
+			s.config.Log.Warn("an audit event is still waiting on this node's disk", "error", err)
+		}
+	}
+}
+
+// GetMap implements apiv1.ClusterServer.
+func (s *Server) GetMap(context.Context, *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
+	m := s.config.Cache.Map()
+	reply := &apiv1.GetMapResponse{Map: proto.CloneOf(m.Proto), Leaders: map[uint32]uint64{}, Node: uint64(s.config.Self)}
+	for _, n := range reply.Map.Nodes {
+		n.PeerAddress = ""
+	}
+	for _, g := range m.Groups {
+		if leader := s.config.Host.LeaderOf(g.ID); leader != 0 {
+			reply.Leaders[uint32(g.ID)] = uint64(leader)
+		}
+	}
+	return reply, nil
+}
+
+// mayLook authorizes a call that only describes nodes and groups.
+func (s *Server) mayLook(ctx context.Context) error {
+	_, err := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker)
+	return err
+}
+
+// require authorizes a call by keys that are known to be current.
+func (s *Server) require(ctx context.Context, role access.Role) error {
+	_, err := s.config.Cache.Authorize(rpc.Key(ctx), role)
+	return err
+}
+
+// commit has the control group make a change, and then tells every node, so that the
+// caller can rely on it anywhere. It returns the nodes that did not confirm.
+func (s *Server) commit(ctx context.Context, change *pb.ChangeControl) (state *pb.ControlState, unconfirmed []string, err error) {
+	change.Secret = rpc.Key(ctx)
+	if state, err = control.Ask[*pb.ControlState](ctx, s.config.Host, topology.Control, change, urgent(callTimeout)); err != nil {
+		return nil, nil, err
+	}
+	if err := s.config.Cache.Adopt(state); err != nil {
+		return nil, nil, err
+	}
+	answers := s.survey(ctx, state)
+	for _, n := range state.Map.Nodes {
+		if !n.Removed && answers[topology.NodeID(n.Id)].GetVersion() < state.Version {
+			unconfirmed = append(unconfirmed, n.Name)
+		}
+	}
+	return state, unconfirmed, nil
+}
+
+// urgent keeps an operator's call from queuing behind the load that it may be about.
+func urgent(timeout time.Duration) replica.CallOptions {
+	return replica.CallOptions{Timeout: timeout, Urgent: true}
+}

@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	cursorFormat = 1
+	// maxAuditPage bounds the events that one call takes from the groups' pages.
+	maxAuditPage = 4_096
+)
+
+// ListAuditEvents implements apiv1.ClusterServer.
+func (s *Server) ListAuditEvents(ctx context.Context, request *apiv1.ListAuditEventsRequest) (*apiv1.ListAuditEventsResponse, error) {
+	if err := s.require(ctx, access.Auditor); err != nil {
+		return nil, err
+	}
+	cursor, err := parseCursor(request.PageToken)
+	if err != nil {
+		return nil, err
+	}
+	groups := s.config.Cache.Map().Groups
+	pages := make([]*pb.AuditPage, len(groups))
+	var asking sync.WaitGroup
+	for i, g := range groups {
+		// A group that missed a page stays out, or its events would come out of order.
+		if id := uint32(g.ID); !slices.Contains(cursor.Unreachable, id) {
+			list := &pb.ListAudit{After: cursor.Read[id]}
+			asking.Go(func() {
+				pages[i], _ = control.Ask[*pb.AuditPage](ctx, s.config.Host, g.ID, list, replica.CallOptions{Timeout: callTimeout})
+			})
+		}
+	}
+	asking.Wait()
+
+	reply := &apiv1.ListAuditEventsResponse{}
+	cursor.Unreachable = nil
+	for i, g := range groups {
+		if pages[i] == nil {
+			cursor.Unreachable, reply.Unreachable = append(cursor.Unreachable, uint32(g.ID)), append(reply.Unreachable, g.Name)
+		}
+	}
+	events, more := merge(groups, pages, cursor.Read)
+	reply.Events = slices.DeleteFunc(events, func(e *apiv1.AuditEvent) bool {
+		return e.TimeMs < request.SinceMs || (request.Actor != "" && e.Actor != request.Actor) || (request.Action != "" && e.Action != request.Action)
+	})
+	if more {
+		data, err := proto.Marshal(cursor)
+		if err != nil {
+			return nil, err
+		}
+		reply.NextPageToken = base64.RawURLEncoding.EncodeToString(data)
+	}
+	return reply, nil
+}
+
+// merge takes the groups' events oldest first, and counts them in read. It stops where
+// a group's page ends before its log does, since that group's next event may be the oldest.
+func merge(groups []*topology.Group, pages []*pb.AuditPage, read map[uint32]uint64) (events []*apiv1.AuditEvent, more bool) {
+	rest := make([][]*apiv1.AuditEvent, len(pages))
+	for i, page := range pages {
+		rest[i] = page.GetEvents()
+	}
+	for len(events) < maxAuditPage {
+		oldest := -1
+		for i := range rest {
+			switch {
+			case len(rest[i]) == 0 && pages[i].GetMore():
+				return events, true
+			case len(rest[i]) > 0 && (oldest < 0 || rest[i][0].TimeMs < rest[oldest][0].TimeMs):
+				oldest = i
+			}
+		}
+		if oldest < 0 {
+			return events, false
+		}
+		events, rest[oldest] = append(events, rest[oldest][0]), rest[oldest][1:]
+		read[uint32(groups[oldest].ID)]++
+	}
+	return events, true
+}
+
+func parseCursor(token string) (*pb.AuditCursor, error) {
+	cursor := &pb.AuditCursor{Format: cursorFormat}
+	if token != "" {
+		data, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil || proto.Unmarshal(data, cursor) != nil || cursor.Format != cursorFormat {
+			return nil, reason.Invalid.Errorf("the page token is malformed; send the last reply's nextPageToken, or none")
+		}
+	}
+	if cursor.Read == nil {
+		cursor.Read = map[uint32]uint64{}
+	}
+	return cursor, nil
+}

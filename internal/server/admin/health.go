@@ -1,0 +1,196 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// maxLag, in log entries, is several seconds of a busy group. Nodes answer at slightly different moments, so less may be noise.
+	maxLag = 5_000
+	// slowRevoke is far beyond a failover.
+	slowRevoke = 10 * time.Second
+)
+
+// GetHealth implements apiv1.ClusterServer.
+func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*apiv1.Health, error) {
+	if err := s.mayLook(ctx); err != nil {
+		return nil, err
+	}
+	m := s.config.Cache.Map()
+	gauges := make([]*pb.Gauges, len(m.Groups))
+	var asking sync.WaitGroup
+	for i, g := range m.Groups {
+		if g.Kind != topology.KindControl {
+			// A leader that does not answer shows as not measured.
+			asking.Go(func() {
+				gauges[i], _ = control.Ask[*pb.Gauges](ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(lookTimeout))
+			})
+		}
+	}
+	c := s.inspect(ctx, m)
+	asking.Wait()
+
+	health := &apiv1.Health{ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, Groups: c.groups}
+	for _, n := range m.Proto.Nodes {
+		if !n.Removed {
+			health.Nodes = append(health.Nodes, &apiv1.NodeHealth{Node: n, Status: c.nodes[n.Name]})
+			health.Problems = append(health.Problems, c.nodeProblems(n.Name)...)
+		}
+	}
+	for i, g := range c.groups {
+		setGauges(g, gauges[i])
+		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))
+	}
+	return health, nil
+}
+
+// cluster is what the nodes said of themselves at about one moment.
+type cluster struct {
+	// nodes has those that answered, by name.
+	nodes map[string]*apiv1.NodeStatus
+	// groups is in the order of the map's.
+	groups []*apiv1.GroupHealth
+}
+
+func (s *Server) inspect(ctx context.Context, m *topology.Map) *cluster {
+	var statuses []*apiv1.NodeStatus
+	for _, answer := range s.survey(ctx, nil) {
+		statuses = append(statuses, answer.Status)
+	}
+	return assemble(m, statuses)
+}
+
+// assemble moves the replicas from their nodes to their groups.
+func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
+	c := &cluster{nodes: map[string]*apiv1.NodeStatus{}}
+	replicas := map[uint32][]*apiv1.ReplicaStatus{}
+	for _, status := range statuses {
+		c.nodes[status.Name] = status
+		for _, r := range status.Replicas {
+			replicas[r.Group] = append(replicas[r.Group], r)
+		}
+		status.Replicas = nil
+	}
+	for _, g := range m.Groups {
+		health := &apiv1.GroupHealth{
+			Id: uint32(g.ID), Name: g.Name, Kind: g.Kind, Service: g.Service,
+			Members: names(m, g.Members), Replicas: replicas[uint32(g.ID)],
+		}
+		slices.SortFunc(health.Replicas, func(a, b *apiv1.ReplicaStatus) int { return strings.Compare(a.Node, b.Node) })
+		if leader := leaderOf(health); leader != nil {
+			health.Leader = leader.Node
+			health.Moving = len(leader.Learners) > 0 || !slices.Equal(leader.Voters, health.Members)
+			for _, r := range health.Replicas {
+				r.Lag = leader.Commit - min(r.Applied, leader.Commit)
+			}
+		}
+		c.groups = append(c.groups, health)
+	}
+	return c
+}
+
+// leaderOf takes the claim with the highest term, since a leader that was cut off may not know that it is deposed.
+func leaderOf(g *apiv1.GroupHealth) (leader *apiv1.ReplicaStatus) {
+	for _, r := range g.Replicas {
+		if r.Role == replica.RoleLeader && r.Term >= leader.GetTerm() {
+			leader = r
+		}
+	}
+	return leader
+}
+
+func replicaOn(g *apiv1.GroupHealth, node string) *apiv1.ReplicaStatus {
+	if at := slices.IndexFunc(g.Replicas, func(r *apiv1.ReplicaStatus) bool { return r.Node == node }); at >= 0 {
+		return g.Replicas[at]
+	}
+	return nil
+}
+
+func (c *cluster) nodeProblems(name string) []string {
+	switch status := c.nodes[name]; {
+	case status == nil:
+		return []string{fmt.Sprintf("node %s does not answer", name)}
+	case status.LowOnDisk:
+		return []string{fmt.Sprintf("node %s is low on disk, so its groups refuse new effects and spawns", name)}
+	case !status.KeysCurrent:
+		return []string{fmt.Sprintf("node %s has not heard from the control group lately, so it refuses API keys", name)}
+	}
+	return nil
+}
+
+func (c *cluster) groupProblems(g *apiv1.GroupHealth) []string {
+	problems := unsettled(g)
+	for _, member := range g.Members {
+		if c.nodes[member] != nil {
+			problems = append(problems, c.memberProblems(g, member)...)
+		}
+	}
+	return problems
+}
+
+// unsettled says why the group cannot take a change of members.
+func unsettled(g *apiv1.GroupHealth) []string {
+	switch {
+	case g.Leader == "":
+		return []string{fmt.Sprintf("%s has no leader", g.Name)}
+	case g.Moving:
+		return []string{fmt.Sprintf("%s is moving to %s", g.Name, strings.Join(g.Members, ", "))}
+	}
+	return nil
+}
+
+// memberProblems says why the group cannot count on the member.
+func (c *cluster) memberProblems(g *apiv1.GroupHealth, member string) []string {
+	var problem string
+	switch r := replicaOn(g, member); {
+	case c.nodes[member] == nil:
+		problem = "does not answer"
+	case r == nil:
+		problem = "has not started"
+	case len(r.WaitingFor) > 0:
+		problem = "waits to hear from " + strings.Join(r.WaitingFor, ", ")
+	case !r.Ready:
+		problem = "has not caught up"
+	case r.Lag > maxLag:
+		problem = fmt.Sprintf("is %d entries behind", r.Lag)
+	default:
+		return nil
+	}
+	return []string{fmt.Sprintf("%s on %s %s", g.Name, member, problem)}
+}
+
+func setGauges(g *apiv1.GroupHealth, from *pb.Gauges) {
+	if from == nil {
+		return
+	}
+	g.Measured, g.ViewCurrent, g.ViewAgeMs, g.LedgerRows = true, from.ViewCurrent, from.ViewAgeMs, from.LedgerRows
+	g.OpenPermits, g.OverduePermits, g.OldestPermitMs = from.OpenPermits, from.OverduePermits, from.OldestPermitMs
+	g.LiveRoots, g.PendingRevokes, g.OldestPendingMs = from.LiveRoots, from.PendingRevokes, from.OldestPendingMs
+}
+
+func gaugeProblems(g *apiv1.GroupHealth) (problems []string) {
+	if !g.Measured && g.Leader != "" && g.Kind != topology.KindControl {
+		problems = append(problems, fmt.Sprintf("%s is led by %s, which does not serve it yet", g.Name, g.Leader))
+	}
+	if g.Measured && g.Kind == topology.KindSink && !g.ViewCurrent {
+		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects", g.Name))
+	}
+	if g.OverduePermits > 0 {
+		problems = append(problems, fmt.Sprintf("%s has %d overdue permits, which would hold up a revoke", g.Name, g.OverduePermits))
+	}
+	if oldest := time.Duration(g.OldestPendingMs) * time.Millisecond; oldest > slowRevoke {
+		problems = append(problems, fmt.Sprintf("%s has %d pending revokes, the oldest for %s", g.Name, g.PendingRevokes, oldest.Round(time.Second)))
+	}
+	return problems
+}

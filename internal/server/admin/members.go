@@ -1,0 +1,169 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// checkPatience is how long a change waits for its groups to be fit for it.
+const checkPatience = 2 * time.Second
+
+// AddNode implements apiv1.ClusterServer.
+func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddNode{AddNode: request}}, nil)
+}
+
+// AddService implements apiv1.ClusterServer.
+func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}, func(c *cluster) error {
+		return c.checkHosts(request)
+	})
+}
+
+// MoveReplica implements apiv1.ClusterServer.
+func (s *Server) MoveReplica(ctx context.Context, request *apiv1.MoveReplicaRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_MoveReplica{MoveReplica: request}}, func(c *cluster) error {
+		return c.checkMove(request.From, request.To, false, func(g *apiv1.GroupHealth) bool { return g.Name == request.Group })
+	})
+}
+
+// ReplaceNode implements apiv1.ClusterServer.
+func (s *Server) ReplaceNode(ctx context.Context, request *apiv1.ReplaceNodeRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: request}}, func(c *cluster) error {
+		return c.checkMove(request.From, request.To, request.Dead, func(g *apiv1.GroupHealth) bool { return slices.Contains(g.Members, request.From) })
+	})
+}
+
+// RemoveNode implements apiv1.ClusterServer.
+func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_RemoveNode{RemoveNode: request}}, func(c *cluster) error {
+		return c.checkRemove(request.Node)
+	})
+}
+
+// changeMap commits a change. The check, which may be nil, is skipped for a retry,
+// when the cluster is already busy following the change.
+func (s *Server) changeMap(ctx context.Context, change *pb.ChangeControl, check func(*cluster) error) (*apiv1.MapChange, error) {
+	if err := s.require(ctx, access.Operator); err != nil {
+		return nil, err
+	}
+	if check != nil {
+		// The map is read first, so that the version sent is no newer than anything checked.
+		m := s.config.Cache.Map()
+		change.Secret, change.MapVersion = rpc.Key(ctx), m.Proto.Version
+		_, event, err := control.Decide(s.config.Cache.State(), change, time.Time{})
+		if err == nil && event != nil {
+			err = s.checkPatiently(ctx, m, check)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	state, _, err := s.commit(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.MapChange{Map: state.Map}, nil
+}
+
+// checkPatiently waits out an election. An obstacle that outlasts one needs the
+// operator, so it becomes INVALID, which clients show instead of retrying.
+func (s *Server) checkPatiently(ctx context.Context, m *topology.Map, check func(*cluster) error) error {
+	for began, failures := time.Now(), 1; ; failures++ {
+		err := check(s.inspect(ctx, m))
+		obstacle, ok := errors.AsType[*reason.Error](err)
+		if !ok || !obstacle.Reason.Temporary() {
+			return err
+		}
+		if time.Since(began) > checkPatience || !backoff.Wait(ctx, failures) {
+			return reason.Invalid.Errorf("%s", obstacle.Message)
+		}
+	}
+}
+
+// checkMove refuses a move that could not finish. A new replica must hear from every
+// member that has not been removed, so a silent one can only be replaced as dead.
+func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupHealth) bool) error {
+	switch {
+	case c.nodes[to] == nil:
+		return reason.Unavailable.Errorf("node %s does not answer; start it, and try again", to)
+	case dead && c.nodes[from] != nil:
+		return reason.Invalid.Errorf("node %s answers, so it is not dead; replace it without saying so, or stop it first", from)
+	case !dead && c.nodes[from] == nil:
+		return reason.Unavailable.Errorf("node %s does not answer; bring it back or, if it is gone for good, use `rootfence node replace --dead`", from)
+	}
+	var obstacles []string
+	for _, g := range c.groups {
+		if !moves(g) {
+			continue
+		}
+		if !canHold(c.nodes[to], g) {
+			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; add a node like %s, and move to that", to, g.Name, from)
+		}
+		// A move that is stuck on a dead node must not stand in the way of replacing it.
+		if !dead || g.Leader == "" {
+			obstacles = append(obstacles, unsettled(g)...)
+		}
+		for _, member := range g.Members {
+			if member != from && !dead {
+				obstacles = append(obstacles, c.memberProblems(g, member)...)
+			}
+		}
+	}
+	return notYet(obstacles)
+}
+
+func canHold(n *apiv1.NodeStatus, g *apiv1.GroupHealth) bool {
+	if g.Kind == topology.KindSink {
+		return slices.Contains(n.Services, g.Service)
+	}
+	return n.Authority
+}
+
+// checkHosts refuses a node that might be unable to open the service's partitions. It would
+// stop at every start, with all its other groups, and a service cannot be removed.
+func (c *cluster) checkHosts(add *apiv1.AddServiceRequest) error {
+	service := add.Service.Name
+	for _, name := range add.Nodes {
+		n := c.nodes[name]
+		isNew := add.NewNodes && !slices.ContainsFunc(c.groups, func(g *apiv1.GroupHealth) bool { return involves(g, name) })
+		switch {
+		case n == nil && !isNew:
+			return reason.Unavailable.Errorf("node %s does not answer, so it may lack the configuration and keys for %s; start it and try again, or have `rootfence service add` make new nodes", name, service)
+		case n != nil && !slices.Contains(n.Services, service):
+			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; `rootfence service add` makes nodes that have them", name, service)
+		}
+	}
+	return nil
+}
+
+// checkRemove keeps a node until its groups have let it go, since they may still need its copy.
+func (c *cluster) checkRemove(node string) error {
+	var obstacles []string
+	for _, g := range c.groups {
+		if involves(g, node) {
+			obstacles = append(obstacles, fmt.Sprintf("%s has not finished moving off %s", g.Name, node))
+		}
+	}
+	return notYet(obstacles)
+}
+
+func notYet(obstacles []string) error {
+	if len(obstacles) == 0 {
+		return nil
+	}
+	return reason.Unavailable.Errorf("%s; try again when `rootfence status` no longer shows this", strings.Join(obstacles, "; "))
+}

@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// A frame is frameTag, frameVersion and a pb.Probe. No frame of package replica starts with the tag.
+	frameTag     = 0xAD
+	frameVersion = 1
+
+	maxQuestions = 256
+	// resendInterval covers a frame that was dropped while a connection was being made.
+	resendInterval = lookTimeout / 4
+	gossipFanout   = 3
+)
+
+type question struct {
+	from  topology.NodeID
+	probe *pb.Probe
+}
+
+// Receive takes a frame from another node, and reports whether it was meant for this package. It never blocks.
+func (s *Server) Receive(from topology.NodeID, frame []byte) bool {
+	if len(frame) < 2 || frame[0] != frameTag {
+		return false
+	}
+	probe := &pb.Probe{}
+	if frame[1] != frameVersion || proto.Unmarshal(frame[2:], probe) != nil {
+		return true
+	}
+	if probe.State != nil {
+		if err := s.config.Cache.Adopt(probe.State); err != nil {
+			s.config.Log.Warn("ignoring another node's cluster map", "node", from, "error", err)
+		}
+	}
+	queue := s.questions
+	if probe.Status != nil {
+		answers, running := s.surveys.Load(probe.Nonce)
+		if !running {
+			return true
+		}
+		queue = answers.(chan question)
+	}
+	select {
+	case queue <- question{from, probe}:
+	default:
+	}
+	return true
+}
+
+func (s *Server) send(to topology.NodeID, probe *pb.Probe) {
+	frame, err := proto.MarshalOptions{}.MarshalAppend([]byte{frameTag, frameVersion}, probe)
+	if err != nil {
+		s.config.Log.Error("cannot encode a probe", "error", err)
+		return
+	}
+	s.config.Network.Send(to, replica.LaneUrgent, frame)
+}
+
+func (s *Server) answerQuestions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case q := <-s.questions:
+			s.send(q.from, s.answer(q.probe))
+		}
+	}
+}
+
+func (s *Server) answer(asked *pb.Probe) *pb.Probe {
+	state := s.config.Cache.State()
+	answer := &pb.Probe{Nonce: asked.Nonce, Version: state.Version, Status: s.status()}
+	if asked.Version < state.Version {
+		answer.State = state
+	}
+	return answer
+}
+
+// survey asks every node about itself, and offers it news, which may be nil. It
+// returns the answers that came in time, this node's among them.
+func (s *Server) survey(ctx context.Context, news *pb.ControlState) map[topology.NodeID]*pb.Probe {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	others := s.others()
+	probe := &pb.Probe{Nonce: rand.Uint64(), Version: s.config.Cache.State().Version, State: news}
+	arrivals := make(chan question, 2*len(others))
+	s.surveys.Store(probe.Nonce, arrivals)
+	defer s.surveys.Delete(probe.Nonce)
+
+	answers := map[topology.NodeID]*pb.Probe{s.config.Self: s.answer(probe)}
+	resend := time.NewTimer(0)
+	defer resend.Stop()
+	for len(answers) <= len(others) {
+		select {
+		case <-ctx.Done():
+			return answers
+		case a := <-arrivals:
+			answers[a.from] = a.probe
+		case <-resend.C:
+			resend.Reset(resendInterval)
+			for _, id := range others {
+				if answers[id] == nil {
+					s.send(id, probe)
+				}
+			}
+		}
+	}
+	return answers
+}
+
+// gossip asks a few nodes for a newer state. A node whose map is old may not
+// know where the control group is now, or that a member it waits for was removed.
+func (s *Server) gossip() {
+	others := s.others()
+	for _, i := range rand.Perm(len(others))[:min(gossipFanout, len(others))] {
+		s.send(others[i], &pb.Probe{Version: s.config.Cache.State().Version})
+	}
+}
+
+func (s *Server) others() []topology.NodeID {
+	var ids []topology.NodeID
+	for _, n := range s.config.Cache.Map().Proto.Nodes {
+		if id := topology.NodeID(n.Id); !n.Removed && id != s.config.Self {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,172 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// Replicas is the number of members of every group.
+const Replicas = 3
+
+// The defaults of a Description.
+const (
+	DefaultShards          = 4
+	defaultFirstPort       = 7400
+	defaultLeaseMs         = 3000
+	defaultLedgerMemoryMiB = 256
+)
+
+// The limits of a Description.
+const (
+	lastPort    = 65535
+	maxNodes    = 2000
+	maxShards   = 1024
+	maxCores    = 4096
+	maxMiB      = 1 << 20
+	maxManifest = 100_000
+)
+
+// Description is the short account of a cluster from which everything else is generated.
+type Description struct {
+	Version  int       `json:"version"`
+	Machines []Machine `json:"machines"`
+	// DataDir gets a directory for each node. A relative one starts at the output directory.
+	DataDir string `json:"dataDir"`
+	// FirstPort starts the run of ports that each host's nodes take.
+	FirstPort int `json:"firstPort,omitzero"`
+	// TLS protects client ports on loopback too. Others always have it.
+	TLS       bool   `json:"tls,omitzero"`
+	PeerProxy string `json:"peerProxy,omitempty"`
+
+	AuthorityNodes int                  `json:"authorityNodes,omitzero"`
+	Shards         int                  `json:"shards,omitzero"`
+	Services       []ServiceDescription `json:"services"`
+	// Colocate puts every partition on the authority's nodes.
+	Colocate bool `json:"colocate,omitzero"`
+
+	LeaseMs         int `json:"leaseMs,omitzero"`
+	ManifestLimit   int `json:"manifestLimit,omitzero"`
+	LedgerMemoryMiB int `json:"ledgerMemoryMiB,omitzero"`
+}
+
+// Machine is a computer that runs nodes.
+type Machine struct {
+	// Host is the name or address at which clients and other nodes reach it.
+	Host string `json:"host"`
+	// Zone is what fails together. The default is the machine alone.
+	Zone string `json:"zone,omitempty"`
+	// Cores weighs the machine's share of the nodes, and theirs of its cores.
+	Cores int `json:"cores,omitzero"`
+	// Runs limits it to the nodes of these services, or of "authority".
+	Runs []string `json:"runs,omitempty"`
+}
+
+// ServiceDescription is a protected service.
+type ServiceDescription struct {
+	Name     string `json:"name"`
+	External bool   `json:"external,omitzero"`
+	Handler  string `json:"handler,omitempty"`
+	Upstream string `json:"upstream,omitempty"`
+	// CredentialFile is a path on the service's machines. It is not read or copied here.
+	CredentialFile string `json:"credentialFile,omitempty"`
+	Resolver       string `json:"resolver,omitempty"`
+	// Listener gives the service a port of its own on each of its nodes.
+	Listener   bool `json:"listener,omitzero"`
+	Nodes      int  `json:"nodes,omitzero"`
+	Partitions int  `json:"partitions,omitzero"`
+}
+
+// hosted returns the service as its nodes list it, without a port.
+func (s ServiceDescription) hosted() Service {
+	return Service{Name: s.Name, External: s.External, Handler: s.Handler, Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver}
+}
+
+// withDefaults returns a copy in which nothing is left to a default.
+func (d Description) withDefaults() Description {
+	d.Version = Version
+	d.FirstPort = cmp.Or(d.FirstPort, defaultFirstPort)
+	d.AuthorityNodes = cmp.Or(d.AuthorityNodes, Replicas)
+	d.Shards = cmp.Or(d.Shards, max(DefaultShards, d.AuthorityNodes))
+	d.LeaseMs = cmp.Or(d.LeaseMs, defaultLeaseMs)
+	d.ManifestLimit = cmp.Or(d.ManifestLimit, limits.Manifest)
+	d.LedgerMemoryMiB = cmp.Or(d.LedgerMemoryMiB, defaultLedgerMemoryMiB)
+	d.Machines, d.Services = slices.Clone(d.Machines), slices.Clone(d.Services)
+	for i := range d.Machines {
+		m := &d.Machines[i]
+		m.Zone = cmp.Or(m.Zone, m.Host)
+	}
+	for i := range d.Services {
+		s := &d.Services[i]
+		if d.Colocate {
+			s.Nodes = cmp.Or(s.Nodes, d.AuthorityNodes)
+		}
+		s.Nodes = cmp.Or(s.Nodes, Replicas)
+		// The fewest that give every node a replica.
+		s.Partitions = cmp.Or(s.Partitions, max(1, (s.Nodes+Replicas-1)/Replicas))
+	}
+	return d
+}
+
+func (d *Description) check() error {
+	if d.DataDir == "" || len(d.Machines) == 0 || len(d.Services) == 0 {
+		return errors.New("dataDir, machines or services is missing; set all three")
+	}
+	problems := []error{
+		checkRange("firstPort", d.FirstPort, 1, lastPort),
+		checkRange("authorityNodes", d.AuthorityNodes, Replicas, maxNodes),
+		checkRange("shards", d.Shards, 1, maxShards),
+		checkRange("leaseMs", d.LeaseMs, 200, 60_000),
+		checkRange("manifestLimit", d.ManifestLimit, 1, maxManifest),
+		checkRange("the number of machines", len(d.Machines), 1, maxNodes),
+		checkRange("the number of services", len(d.Services), 1, maxNodes/Replicas),
+	}
+	var names []string
+	nodes := d.AuthorityNodes
+	for _, s := range d.Services {
+		names = append(names, s.Name)
+		problems = append(problems,
+			checkRange(fmt.Sprintf("nodes of %q", s.Name), s.Nodes, Replicas, maxNodes),
+			checkRange(fmt.Sprintf("partitions of %q", s.Name), s.Partitions, 1, limits.PartitionsPerService))
+		if !d.Colocate {
+			nodes += s.Nodes
+		} else if s.Nodes != d.AuthorityNodes {
+			problems = append(problems, fmt.Errorf("%q sets nodes, but colocate puts it on the authority's; set authorityNodes instead", s.Name))
+		}
+	}
+	if err := errors.Join(append(problems, checkServiceNames(names))...); err != nil {
+		return err
+	}
+	return errors.Join(checkRange("the number of nodes", nodes, 1, maxNodes), d.checkMachines(names))
+}
+
+var hostName = regexp.MustCompile(`^[a-zA-Z0-9]([a-zA-Z0-9.-]{0,251}[a-zA-Z0-9])?$`)
+
+func (d *Description) checkMachines(services []string) error {
+	for i, m := range d.Machines {
+		if ip := net.ParseIP(m.Host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(m.Host) {
+			return fmt.Errorf("the host %q is not one that others can reach; write a name or an address, with no port", m.Host)
+		}
+		if slices.ContainsFunc(d.Machines[:i], func(other Machine) bool { return other.Host == m.Host }) {
+			return fmt.Errorf("the host %q is listed twice; list each machine once", m.Host)
+		}
+		if first := d.Machines[0].Host; IsLoopback(m.Host) != IsLoopback(first) {
+			return fmt.Errorf("%q and %q cannot reach each other, since only one is on loopback; use each machine's network address", first, m.Host)
+		}
+		if err := errors.Join(limits.Text("the zone of "+m.Host, m.Zone, limits.Label), checkRange("cores of "+m.Host, m.Cores, 0, maxCores)); err != nil {
+			return err
+		}
+		for _, name := range m.Runs {
+			if name != topology.KindAuthority && !slices.Contains(services, name) {
+				return fmt.Errorf(`%s runs %q, which is neither "authority" nor a listed service; check the spelling`, m.Host, name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// EditPlan reads a plan, and keeps other editors out until done is called. Two at once could lose a key.
+func EditPlan(dir string) (plan *Plan, done func() error, err error) {
+	lock, err := os.Open(filepath.Join(dir, SecretsDir))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		err = fmt.Errorf("another command is changing %s (%w); wait for it to finish", dir, err)
+	} else if plan, err = ReadPlan(dir); err == nil {
+		return plan, lock.Close, nil
+	}
+	return nil, nil, errors.Join(err, lock.Close())
+}
+
+// Newcomer is a node that is planned, and that the cluster has yet to give an id.
+type Newcomer struct {
+	*Placement
+	// Entry is what the cluster map needs to know of it.
+	Entry *apiv1.Node
+}
+
+// Site is where a newcomer runs. With no Port it takes the ports after the host's last.
+type Site struct {
+	Host, Zone string
+	Port       int
+}
+
+// Node returns the node with that name, or nil.
+func (p *Plan) Node(name string) *Placement {
+	if at := slices.IndexFunc(p.Nodes, func(n *Placement) bool { return n.Name == name }); at >= 0 {
+		return p.Nodes[at]
+	}
+	return nil
+}
+
+// AddLike plans a node that can hold whatever another can. Its site defaults to that node's.
+func (p *Plan) AddLike(name, like string, site Site) (Newcomer, error) {
+	model := p.Node(like)
+	if model == nil {
+		return Newcomer{}, fmt.Errorf("no node is named %q; `rootfence status` shows the names", like)
+	}
+	site.Host = cmp.Or(site.Host, model.Host)
+	return p.addNewcomer(name, site, model.Settings)
+}
+
+// AddService plans the nodes of a new service, one on each host, with ports from firstPort if that is set.
+func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) ([]Newcomer, error) {
+	if err := errors.Join(limits.NewService(s.Name), checkRange("partitions", s.Partitions, 1, limits.PartitionsPerService)); err != nil {
+		return nil, err
+	}
+	if len(hosts) == 0 {
+		hosts = p.authorityHosts()
+	}
+	s.Nodes = len(hosts)
+	if at := slices.IndexFunc(p.Description.Services, func(old ServiceDescription) bool { return old.Name == s.Name }); at < 0 {
+		p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
+		p.Description.Services = append(p.Description.Services, s)
+	} else if p.Description.Services[at] != s || p.Node(s.Name+"-0") == nil {
+		return nil, fmt.Errorf("the service %q exists; choose another name", s.Name)
+	}
+
+	model := Settings{Services: []Service{s.hosted()}}
+	model.Runtime = runtimeFor(&nodeLoad{machine: &machineLoad{}})
+	portsEach := 2
+	if s.Listener {
+		model.Services[0].Listen, portsEach = "assigned with the node's other ports", 3
+	}
+	var nodes []Newcomer
+	onHost, zones := map[string]int{}, map[string]bool{}
+	for i, host := range hosts {
+		site := Site{Host: host}
+		if firstPort != 0 {
+			site.Port = firstPort + onHost[host]*portsEach
+		}
+		node, err := p.addNewcomer(fmt.Sprintf("%s-%d", s.Name, i), site, model)
+		if err != nil {
+			return nil, err
+		}
+		onHost[host]++
+		nodes, zones[node.Entry.Zone] = append(nodes, node), true
+	}
+	if len(nodes) < Replicas || len(p.Description.Machines) > 1 && len(zones) < Replicas {
+		return nil, fmt.Errorf("a service needs %[1]d nodes, in %[1]d zones unless the cluster has one machine, and these hosts give %[2]d in %[3]d; name a host for each node", Replicas, len(nodes), len(zones))
+	}
+	return nodes, nil
+}
+
+// authorityHosts returns the hosts of the first authority nodes, which are in different zones if any are.
+func (p *Plan) authorityHosts() []string {
+	var hosts []string
+	for _, n := range p.Nodes {
+		if n.Authority && len(hosts) < Replicas {
+			hosts = append(hosts, n.Host)
+		}
+	}
+	return hosts
+}
+
+// addNewcomer gives the same node each time, so a command that was interrupted can be run again.
+func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, error) {
+	if old := p.Node(name); old != nil {
+		entry, err := control.FindNode(p.Map, name)
+		if err != nil || old.Host != site.Host || old.Authority != model.Authority || !slices.EqualFunc(old.Services, model.Services, sameService) {
+			return Newcomer{}, fmt.Errorf("a node named %q exists, on another host or with other services; choose another name", name)
+		}
+		return Newcomer{old, entry}, nil
+	}
+	machine, err := p.machineAt(site)
+	if err := errors.Join(err, limits.Name("the node's name", name)); err != nil {
+		return Newcomer{}, err
+	}
+	// The placer adds to a map, and this one must only ever be the cluster's.
+	scratch := &placer{Plan: &Plan{Description: p.Description, Map: &apiv1.ClusterMap{}}}
+	node := scratch.addNode(name, machine).Placement
+	node.Authority, node.Runtime, node.Services = model.Authority, model.Runtime, slices.Clone(model.Services)
+	for i, s := range node.Services {
+		if s.Listen != "" {
+			node.Services[i].Listen = scratch.nextAddress(machine)
+		}
+	}
+	if err := node.check(); err != nil {
+		return Newcomer{}, fmt.Errorf("node %s: %w", name, err)
+	}
+	p.Nodes = append(p.Nodes, node)
+	return Newcomer{node, scratch.Map.Nodes[0]}, nil
+}
+
+func sameService(a, b Service) bool {
+	a.Listen = b.Listen
+	return a == b
+}
+
+// machineAt returns the site's machine, ready to hand out its next port. It adds a new one to the description.
+func (p *Plan) machineAt(site Site) (*machineLoad, error) {
+	d := &p.Description
+	at := slices.IndexFunc(d.Machines, func(m Machine) bool { return m.Host == site.Host })
+	if at < 0 {
+		at, d.Machines = len(d.Machines), append(d.Machines, Machine{Host: site.Host, Zone: cmp.Or(site.Zone, site.Host)})
+	}
+	m := &machineLoad{Machine: d.Machines[at]}
+	if site.Zone != "" && site.Zone != m.Zone {
+		return nil, fmt.Errorf("%s is in the zone %q; leave the zone out", m.Host, m.Zone)
+	}
+	m.ports = cmp.Or(site.Port, p.nextPort(site.Host)) - d.FirstPort
+	var services []string
+	for _, s := range d.Services {
+		services = append(services, s.Name)
+	}
+	return m, d.checkMachines(services)
+}
+
+func (p *Plan) nextPort(host string) int {
+	next := p.Description.FirstPort
+	for _, n := range p.Nodes {
+		if n.Host != host {
+			continue
+		}
+		addresses := []string{n.Listen, n.PeerListen}
+		for _, s := range n.Services {
+			addresses = append(addresses, s.Listen)
+		}
+		for _, address := range addresses {
+			_, text, _ := net.SplitHostPort(address)
+			port, _ := strconv.Atoi(text)
+			next = max(next, port+1)
+		}
+	}
+	return next
+}
+
+// Follow brings dir up to date with the cluster's map: it writes the newcomers'
+// directories, and forgets the nodes that were removed.
+func (p *Plan) Follow(dir string, m *apiv1.ClusterMap, newcomers ...Newcomer) error {
+	p.Map = m
+	p.Nodes = slices.DeleteFunc(p.Nodes, func(n *Placement) bool {
+		entry, _ := control.FindNode(m, n.Name)
+		n.ID = topology.NodeID(entry.GetId())
+		return entry == nil || entry.Removed
+	})
+	if err := p.Save(dir); err != nil {
+		return err
+	}
+	for _, n := range newcomers {
+		// The keys are written last. A directory that has them is whole, and may have been edited since.
+		if _, err := os.Stat(filepath.Join(dir, nodesDir, n.Name, keysFile)); err == nil {
+			continue
+		}
+		if err := p.WriteNode(dir, n.Placement, control.JoiningState(m)); err != nil {
+			return err
+		}
+	}
+	return p.relist(dir)
+}
+
+// relist updates the nodes in cluster.json, and keeps all else that it says, such as a newer operator key.
+func (p *Plan) relist(dir string) error {
+	file, err := client.ReadClusterFile(ClusterFilePath(dir))
+	if err != nil {
+		return err
+	}
+	planned := p.ClusterFile(dir)
+	for i, n := range planned.Nodes {
+		if at := slices.IndexFunc(file.Nodes, func(old client.ClusterNode) bool { return old.Name == n.Name }); at >= 0 {
+			planned.Nodes[i] = file.Nodes[at]
+		}
+	}
+	file.Nodes = planned.Nodes
+	return WriteClusterFile(dir, file)
+}

@@ -1,0 +1,217 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// assumedCores stands in for a machine's cores when its description omits them.
+const assumedCores = 8
+
+// placer puts nodes on machines and replicas on nodes. Its choices depend on the description alone.
+type placer struct {
+	*Plan
+	machines    []*machineLoad
+	zoneLeaders map[string]int
+}
+
+type machineLoad struct {
+	Machine
+	nodes, leaders, ports int
+}
+
+type nodeLoad struct {
+	*Placement
+	machine           *machineLoad
+	replicas, leaders int
+}
+
+func (p *Plan) place() error {
+	d := &p.Description
+	placer := &placer{Plan: p, zoneLeaders: map[string]int{}}
+	for _, m := range d.Machines {
+		m.Cores = cmp.Or(m.Cores, assumedCores)
+		placer.machines = append(placer.machines, &machineLoad{Machine: m})
+	}
+	authority, err := placer.addNodes(topology.KindAuthority, d.AuthorityNodes)
+	if err != nil {
+		return err
+	}
+	// The control group is nearly idle, so it counts towards no load, and the node that leads the fewest shards leads it.
+	control := slices.Clone(authority[:Replicas])
+	slices.Reverse(control)
+	placer.addGroup(&apiv1.Group{Name: topology.KindControl, Kind: topology.KindControl}, control)
+	placer.addGroups(topology.KindAuthority, "", d.Shards, authority)
+
+	all := slices.Clone(authority)
+	for _, s := range d.Services {
+		pool := authority
+		if !d.Colocate {
+			if pool, err = placer.addNodes(s.Name, s.Nodes); err != nil {
+				return err
+			}
+			all = append(all, pool...)
+		}
+		placer.addService(s, pool)
+	}
+	for _, node := range all {
+		node.Runtime = runtimeFor(node)
+		node.Runtime.HugePages = len(node.Services) >= hugeHeapServices
+		if err := node.check(); err != nil {
+			return fmt.Errorf("node %s: %w", node.Name, err)
+		}
+	}
+	return nil
+}
+
+// addNodes makes the nodes of the authority or of one service, spread over zones, and then over machines.
+func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
+	allowed := slices.DeleteFunc(slices.Clone(p.machines), func(m *machineLoad) bool {
+		return len(m.Runs) > 0 && !slices.Contains(m.Runs, owner)
+	})
+	if len(allowed) == 0 {
+		return nil, fmt.Errorf("no machine runs %s; add it to some machines' runs", owner)
+	}
+	var pool []*nodeLoad
+	inZone, onMachine := map[string]int{}, map[*machineLoad]int{}
+	for i := range count {
+		m := slices.MinFunc(allowed, func(a, b *machineLoad) int {
+			return cmp.Or(inZone[a.Zone]-inZone[b.Zone], onMachine[a]-onMachine[b], (a.nodes+1)*b.Cores-(b.nodes+1)*a.Cores)
+		})
+		inZone[m.Zone]++
+		onMachine[m]++
+		node := p.addNode(fmt.Sprintf("%s-%d", owner, i), m)
+		node.Authority = owner == topology.KindAuthority
+		pool = append(pool, node)
+	}
+	// One machine is plainly for trying things out. More than one looks like redundancy, so it has to be.
+	if len(p.machines) > 1 && len(inZone) < Replicas {
+		return nil, fmt.Errorf("the machines that run %s are in only %d of the %d zones that it takes to outlive one; add machines, or leave out the zones so that each machine is its own",
+			owner, len(inZone), Replicas)
+	}
+	return pool, nil
+}
+
+func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
+	d := &p.Description
+	m.nodes++
+	node := &Placement{Host: m.Host, Settings: Settings{
+		Version:         Version,
+		ID:              topology.NodeID(len(p.Nodes) + 1),
+		Name:            name,
+		DataDir:         filepath.Join(d.DataDir, name),
+		Listen:          p.nextAddress(m),
+		PeerListen:      p.nextAddress(m),
+		PeerProxy:       d.PeerProxy,
+		LedgerMemoryMiB: d.LedgerMemoryMiB,
+	}}
+	if !filepath.IsAbs(node.DataDir) {
+		node.DataDir = filepath.Join("..", "..", node.DataDir)
+	}
+	if d.TLS || !IsLoopback(m.Host) {
+		node.TLS = &ClientTLS{}
+	}
+	p.Nodes = append(p.Nodes, node)
+	p.Map.Nodes = append(p.Map.Nodes, &apiv1.Node{
+		Id: uint64(node.ID), Name: name, Zone: m.Zone, Url: node.url(node.Listen), PeerAddress: node.address(node.PeerListen),
+	})
+	return &nodeLoad{Placement: node, machine: m}
+}
+
+// nextAddress returns a free address to listen on. A name may not resolve to the
+// machine's own interface on the machine itself, so a named host listens on all of them.
+func (p *placer) nextAddress(m *machineLoad) string {
+	host := m.Host
+	if net.ParseIP(host) == nil && !IsLoopback(host) {
+		host = ""
+	}
+	m.ports++
+	return net.JoinHostPort(host, strconv.Itoa(p.Description.FirstPort+m.ports-1))
+}
+
+func (p *placer) addService(s ServiceDescription, pool []*nodeLoad) {
+	p.Map.Services = append(p.Map.Services, &apiv1.Service{Name: s.Name, External: s.External})
+	p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
+	for _, node := range pool {
+		hosted := s.hosted()
+		if s.Listener {
+			hosted.Listen = p.nextAddress(node.machine)
+		}
+		node.Services = append(node.Services, hosted)
+	}
+	p.addGroups(topology.KindSink, s.Name, s.Partitions, pool)
+}
+
+// addGroups splits the slots among the shards, or among one service's partitions.
+func (p *placer) addGroups(kind, service string, count int, pool []*nodeLoad) {
+	// All leaders come first. Chosen among each group's members, they can miss a node altogether.
+	leaders := make([]*nodeLoad, count)
+	for i := range leaders {
+		leaders[i] = p.chooseLeader(pool)
+	}
+	for i, leader := range leaders {
+		first, last := topology.Range(i, count)
+		p.addGroup(&apiv1.Group{
+			Name: fmt.Sprintf("%s.%d", cmp.Or(service, kind), i), Kind: kind, Service: service,
+			FirstSlot: uint32(first), LastSlot: uint32(last),
+		}, chooseMembers(leader, pool))
+	}
+}
+
+func (p *placer) chooseLeader(pool []*nodeLoad) *nodeLoad {
+	leader := slices.MinFunc(pool, func(a, b *nodeLoad) int {
+		return cmp.Or(a.leaders-b.leaders, p.zoneLeaders[a.machine.Zone]-p.zoneLeaders[b.machine.Zone], a.machine.leaders-b.machine.leaders)
+	})
+	leader.leaders++
+	leader.replicas++
+	leader.machine.leaders++
+	p.zoneLeaders[leader.machine.Zone]++
+	return leader
+}
+
+// chooseMembers returns the leader, and then the least busy nodes of other zones.
+func chooseMembers(leader *nodeLoad, pool []*nodeLoad) []*nodeLoad {
+	members, rest, inZone := []*nodeLoad{leader}, slices.Clone(pool), map[string]int{}
+	for len(members) < Replicas {
+		newest := members[len(members)-1]
+		inZone[newest.machine.Zone]++
+		rest = slices.DeleteFunc(rest, func(n *nodeLoad) bool { return n == newest })
+		next := slices.MinFunc(rest, func(a, b *nodeLoad) int {
+			return cmp.Or(inZone[a.machine.Zone]-inZone[b.machine.Zone], a.replicas-b.replicas)
+		})
+		next.replicas++
+		members = append(members, next)
+	}
+	return members
+}
+
+func (p *placer) addGroup(group *apiv1.Group, members []*nodeLoad) {
+	group.Id = uint32(len(p.Map.Groups) + 1)
+	for _, node := range members {
+		group.Members = append(group.Members, uint64(node.ID))
+	}
+	p.Map.Groups = append(p.Map.Groups, group)
+}
+
+// hugeHeapServices in one process make a heap so large that huge pages save more than their slow faults cost.
+const hugeHeapServices = 4
+
+// runtimeFor keeps processes that share a machine from each spinning a thread on every core.
+func runtimeFor(node *nodeLoad) Runtime {
+	tuning := Runtime{TimerSlackMicros: 500}
+	if m := node.machine; m.nodes > 1 {
+		tuning.MaxProcs = max(2, min(4, m.Cores/4), m.Cores/(m.nodes+1))
+		if node.Authority {
+			// Several shards share the process, and it signs the certificates.
+			tuning.MaxProcs = max(tuning.MaxProcs, min(8, m.Cores/4))
+		}
+	}
+	return tuning
+}

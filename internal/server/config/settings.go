@@ -1,0 +1,265 @@
+// Package config is what a node starts from, and the one generator that makes
+// it for a whole cluster.
+//
+// A node's directory has three files, none of them in its data directory:
+// node.json (settings, which an operator may edit), keys.json (only the secrets
+// that this node needs) and state.json (the cluster map and API key hashes that
+// it knows until it hears newer ones). Each is versioned and parsed strictly.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/rootfence/rootfence/internal/base/textfile"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// The files in a node's directory.
+const (
+	settingsFile = "node.json"
+	keysFile     = "keys.json"
+	stateFile    = "state.json"
+)
+
+// Settings is node.json. A relative path in it starts at the file's directory.
+type Settings struct {
+	Version int             `json:"version"`
+	ID      topology.NodeID `json:"id"`
+	Name    string          `json:"name"`
+	DataDir string          `json:"dataDir"`
+	// Listen is the client port, and PeerListen the port for other nodes.
+	Listen     string `json:"listen"`
+	PeerListen string `json:"peerListen"`
+	// PeerProxy is the address of an HTTP CONNECT proxy for every connection to another node.
+	PeerProxy string `json:"peerProxy,omitempty"`
+	// TLS protects the client port and the services' own. Without it they must be on loopback.
+	TLS *ClientTLS `json:"tls,omitzero"`
+	// Authority says that the node serves Authority calls and may hold shards.
+	Authority bool      `json:"authority,omitzero"`
+	Services  []Service `json:"services,omitempty"`
+	// LedgerMemoryMiB bounds what each partition's ledger keeps in memory.
+	LedgerMemoryMiB int     `json:"ledgerMemoryMiB"`
+	Runtime         Runtime `json:"runtime"`
+}
+
+// ClientTLS names the PEM files that clients are served with. With neither, the node uses its own certificate.
+type ClientTLS struct {
+	CertificateFile string `json:"certificateFile,omitempty"`
+	KeyFile         string `json:"keyFile,omitempty"`
+}
+
+// Service is one service that a node hosts.
+type Service struct {
+	Name     string `json:"name"`
+	External bool   `json:"external,omitzero"`
+	// Handler and Upstream tell the program what implements the service, and where it acts.
+	Handler  string `json:"handler,omitempty"`
+	Upstream string `json:"upstream,omitempty"`
+	// CredentialFile and Resolver tell it how to prove itself there, and where to ask about a lost answer.
+	CredentialFile string `json:"credentialFile,omitempty"`
+	Resolver       string `json:"resolver,omitempty"`
+	// Listen is a port of the service's own, for a handler that serves HTTP.
+	Listen string `json:"listen,omitempty"`
+}
+
+// Runtime tunes the process. Zero leaves the Go runtime's or the system's default.
+type Runtime struct {
+	MaxProcs  int `json:"maxProcs,omitzero"`
+	GCPercent int `json:"gcPercent,omitzero"`
+	// TimerSlackMicros lets Linux wake sleeping threads this much late, and so together.
+	TimerSlackMicros int `json:"timerSlackMicros,omitzero"`
+	// HugePages backs the heap with Linux's transparent huge pages.
+	HugePages bool `json:"hugePages,omitzero"`
+}
+
+// Node is a node's whole configuration, checked. Its paths are absolute.
+type Node struct {
+	Settings
+	Keys *Keys
+	// State and its Map are as they were when the configuration was generated.
+	State *pb.ControlState
+	Map   *topology.Map
+}
+
+// Load reads a node.json, and the files beside it.
+func Load(path string) (*Node, error) {
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	n := new(Node)
+	if err := ReadJSON(path, &n.Settings); err != nil {
+		return nil, err
+	}
+	if err := n.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := n.resolvePaths(dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := n.readState(filepath.Join(dir, stateFile)); err != nil {
+		return nil, err
+	}
+	if n.Keys, err = readKeys(filepath.Join(dir, keysFile)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(n.checkAgainstMap(), n.Keys.checkFor(n)); err != nil {
+		return nil, fmt.Errorf("the files in %s do not belong together: %w; copy this node's whole directory from the output of rootfence init", dir, err)
+	}
+	return n, nil
+}
+
+func (n *Node) readState(path string) error {
+	text, err := textfile.Read(path, maxFileSize)
+	if err != nil {
+		return err
+	}
+	n.State = new(pb.ControlState)
+	if err = protojson.Unmarshal(text, n.State); err == nil {
+		n.Map, err = topology.New(n.State.GetMap())
+	}
+	if err != nil {
+		return fmt.Errorf("%s is damaged: %w; copy it again from the output of rootfence init", path, err)
+	}
+	return nil
+}
+
+func (n *Node) checkAgainstMap() error {
+	if listed := n.Map.Node(n.ID); listed.GetName() != n.Name {
+		return fmt.Errorf("the cluster map has no node %q with the id %d", n.Name, n.ID)
+	}
+	for _, s := range n.Services {
+		partitions := n.Map.Partitions(s.Name)
+		if len(partitions) == 0 || partitions[0].External != s.External {
+			return fmt.Errorf("the cluster map has no service %q with external set to %t", s.Name, s.External)
+		}
+	}
+	for _, g := range n.Groups(n.Map) {
+		if !n.CanHold(g) {
+			return fmt.Errorf("the cluster map puts %s on this node, whose settings do not host it", g.Name)
+		}
+	}
+	return nil
+}
+
+// Groups returns the groups that a map puts on this node.
+func (s *Settings) Groups(m *topology.Map) []*topology.Group {
+	return slices.DeleteFunc(slices.Clone(m.Groups), func(g *topology.Group) bool { return !slices.Contains(g.Members, s.ID) })
+}
+
+// CanHold reports whether the node is set up for a replica of the group.
+func (s *Settings) CanHold(g *topology.Group) bool {
+	if g.Kind != topology.KindSink {
+		return s.Authority
+	}
+	return slices.Contains(s.ServiceNames(), g.Service)
+}
+
+// ServiceNames returns the names of the services that the node hosts.
+func (s *Settings) ServiceNames() []string {
+	var names []string
+	for _, service := range s.Services {
+		names = append(names, service.Name)
+	}
+	return names
+}
+
+func (s *Settings) check() error {
+	if s.ID == 0 || s.Name == "" || s.DataDir == "" {
+		return errors.New("id, name or dataDir is missing; set all three")
+	}
+	if s.TLS != nil && (s.TLS.CertificateFile == "") != (s.TLS.KeyFile == "") {
+		return errors.New("tls has only one of certificateFile and keyFile; set both, or neither")
+	}
+	problems := []error{
+		s.checkClientAddress("listen", s.Listen),
+		checkAddress("peerListen", s.PeerListen),
+		checkRange("ledgerMemoryMiB", s.LedgerMemoryMiB, 1, maxMiB),
+		checkRange("runtime.maxProcs", s.Runtime.MaxProcs, 0, maxCores),
+		checkRange("runtime.gcPercent", s.Runtime.GCPercent, 0, 10_000),
+		checkRange("runtime.timerSlackMicros", s.Runtime.TimerSlackMicros, 0, 10_000),
+	}
+	if s.PeerProxy != "" {
+		problems = append(problems, checkAddress("peerProxy", s.PeerProxy))
+	}
+	for _, service := range s.Services {
+		if service.Listen != "" {
+			problems = append(problems, s.checkClientAddress("listen of "+service.Name, service.Listen))
+		}
+	}
+	return errors.Join(append(problems, checkServiceNames(s.ServiceNames()))...)
+}
+
+func (s *Settings) checkClientAddress(field, address string) error {
+	if err := checkAddress(field, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); s.TLS == nil && !IsLoopback(host) {
+		return fmt.Errorf(`%s is %q, so keys and tokens would cross the network in plain text; add "tls": {}, or listen on 127.0.0.1`, field, address)
+	}
+	return nil
+}
+
+func (s *Settings) resolvePaths(dir string) error {
+	paths := []*string{&s.DataDir}
+	if s.TLS != nil && s.TLS.KeyFile != "" {
+		paths = append(paths, &s.TLS.CertificateFile, &s.TLS.KeyFile)
+	}
+	for i := range s.Services {
+		if path := &s.Services[i].CredentialFile; *path != "" {
+			paths = append(paths, path)
+		}
+	}
+	for _, path := range paths {
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	if inside, err := filepath.Rel(s.DataDir, dir); err == nil && filepath.IsLocal(inside) {
+		return fmt.Errorf("dataDir %s holds the node's keys, which must outlive its data; choose another directory", s.DataDir)
+	}
+	return nil
+}
+
+func checkServiceNames(names []string) error {
+	for i, name := range names {
+		if err := limits.NewService(name); err != nil {
+			return err
+		}
+		if slices.Contains(names[:i], name) {
+			return fmt.Errorf("the service %q is listed twice; remove one", name)
+		}
+	}
+	return nil
+}
+
+func checkAddress(field, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.Atoi(port); err != nil || number < 1 || number > lastPort {
+		return fmt.Errorf("%s is %q; write HOST:PORT, with a port from 1 to %d", field, address, lastPort)
+	}
+	return nil
+}
+
+func checkRange(field string, value, least, most int) error {
+	if value < least || value > most {
+		return fmt.Errorf("%s is %d; use a number from %d to %d", field, value, least, most)
+	}
+	return nil
+}
+
+// IsLoopback reports whether only this machine can reach the host. It trusts no name but localhost, since a name may resolve to anything.
+func IsLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}

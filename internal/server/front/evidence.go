@@ -1,0 +1,82 @@
+package front
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func (a *authorityServer) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Revocation, error) {
+	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(r.Root)); err != nil {
+		return nil, err
+	}
+	states, err := a.await(ctx, a.shardOf(r.Root), []*apiv1.RootEpoch{r}, 0)
+	if err != nil {
+		return nil, err
+	}
+	return states[0], nil
+}
+
+func (a *authorityServer) GetCertificate(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.GetCertificateResponse, error) {
+	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true, Evidence: true})
+	if err != nil {
+		return nil, err
+	}
+	return a.certify(dossier)
+}
+
+func (a *authorityServer) certify(dossier *pb.Dossier) (*apiv1.GetCertificateResponse, error) {
+	return authority.Certify(a.cluster, dossier, a.config.Signers, a.config.ActiveSigner)
+}
+
+// ListAcceptances fails when a partition does not answer, since a list with a hole would look complete.
+func (a *authorityServer) ListAcceptances(ctx context.Context, r *apiv1.ListAcceptancesRequest) (*apiv1.ListAcceptancesResponse, error) {
+	dossier, err := a.inspect(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}})
+	if err != nil {
+		return nil, err
+	}
+	partitions, err := a.groups(dossier.Partitions)
+	if err != nil {
+		return nil, err
+	}
+	list := listingOf(&apiv1.RootEpoch{Root: r.Root, Epoch: dossier.Root.GetEpoch()})
+	partitions, at, err := list.resume(r.PageToken, partitions)
+	if err != nil {
+		return nil, err
+	}
+	root, out := ident.NewRoot(r.Root, dossier.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
+	for len(partitions) > 0 && len(out.Acceptances) < fullPage && proto.Size(out) < fullPageBytes {
+		// Pages double, so that a glance costs a partition little, and a long list few round trips.
+		request := &pb.ListAcceptances{Root: []byte(root), After: at.number, Rows: max(fullPage, at.listed)}
+		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, &question{to: partitions[0], request: request})
+		if err != nil {
+			return nil, err
+		}
+		receipts, err := sink.Names{Cluster: a.cluster, Group: partitions[0]}.Unpack(root, page)
+		if err != nil {
+			return nil, err
+		}
+		at = cursor{number: page.Next, listed: at.listed + uint64(len(receipts))}
+		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.advance(&partitions, at)
+	}
+	return out, nil
+}
+
+func (f *Front) groups(ids []uint32) ([]*topology.Group, error) {
+	m, groups := f.config.Caller.Map(), make([]*topology.Group, len(ids))
+	for i, id := range ids {
+		if groups[i] = m.Group(topology.GroupID(id)); groups[i] == nil {
+			return nil, reason.Unavailable.Errorf("this node's map does not have group %d yet; try again", id)
+		}
+	}
+	return groups, nil
+}

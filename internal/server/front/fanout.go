@@ -1,0 +1,70 @@
+package front
+
+import (
+	"sync"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// chunk is some items of one shard, with the place of each in the whole list.
+type chunk[T any] struct {
+	shard  *topology.Group
+	items  []T
+	places []int
+}
+
+// eachChunk splits the items by shard, at most size to a chunk, and does all chunks at once.
+// One failure stops no other. It returns the least settled error.
+func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, size int, do func(chunk[T]) error) error {
+	var chunks []*chunk[T]
+	filling := map[*topology.Group]*chunk[T]{}
+	for place, item := range items {
+		shard := m.Shard(slotOf(item))
+		c := filling[shard]
+		if c == nil || len(c.items) == size {
+			c = &chunk[T]{shard: shard}
+			filling[shard], chunks = c, append(chunks, c)
+		}
+		c.items, c.places = append(c.items, item), append(c.places, place)
+	}
+	return leastSettled(concurrently(len(chunks), func(i int) error { return do(*chunks[i]) }))
+}
+
+// concurrently does n things at once, the last on the caller's goroutine, and returns the error of each.
+func concurrently(n int, do func(i int) error) []error {
+	failures := make([]error, n)
+	var others sync.WaitGroup
+	for i := range n {
+		if i == n-1 {
+			failures[i] = do(i)
+		} else {
+			others.Go(func() { failures[i] = do(i) })
+		}
+	}
+	others.Wait()
+	return failures
+}
+
+// leastSettled returns the first error that may have had an effect, or else
+// the first that is worth a retry, or else the first.
+func leastSettled(failures []error) error {
+	var worst error
+	for _, err := range failures {
+		switch r := reason.Of(err); {
+		case r.Uncertain():
+			return err
+		case worst == nil, r.Temporary() && !reason.Of(worst).Temporary():
+			worst = err
+		}
+	}
+	return worst
+}
+
+func checkAnswers(group *topology.Group, got, want int) error {
+	if got != want {
+		return reason.OutcomeUnknown.Errorf("%s gave %d answers to %d requests; check that all nodes run the same version", group.Name, got, want)
+	}
+	return nil
+}

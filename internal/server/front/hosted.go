@@ -1,0 +1,187 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+// hosted is a service that this node serves. It checks calls and makes
+// operations of them, and it is the guard.Sink for callers that need no key.
+type hosted struct {
+	front *Front
+	name  string
+	// external is set if this node carries out the service's Commit itself.
+	external *external
+	// verified is set for the guard of an embedded upstream, whose every token has passed prepare as a Commit.
+	verified bool
+}
+
+func (f *Front) host(name string) *hosted {
+	h := &hosted{front: f, name: name}
+	if upstream := f.config.Upstreams[name]; upstream != nil {
+		h.external = newExternal(h, upstream)
+	}
+	return h
+}
+
+// prepare checks a call, which has exactly one request, and returns its partition. The operation points into the call.
+func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*topology.Group, error) {
+	var err error
+	switch {
+	case call.Commit != nil:
+		err = h.prepareCommit(call.Commit, op)
+	case call.Admit != nil:
+		err = h.prepareAdmit(call.Admit, op)
+	case call.Check != nil:
+		err = h.preparePermit(sink.Check, call.Check.Permit, op)
+	default:
+		err = h.prepareSettle(call.Settle, op)
+	}
+	// Calling the wrong kind of service is the deeper mistake, so it is reported first.
+	partitions := m.Partitions(h.name)
+	switch commits := call.Commit != nil; {
+	case partitions == nil:
+		return nil, reason.Unavailable.Errorf("this node's map does not have the service %q yet; try again", h.name)
+	case commits && partitions[0].External && h.external == nil:
+		return nil, reason.Invalid.Errorf("the service %q commits outside the sink; call the service itself or its proxy, which uses Admit and Settle", h.name)
+	case !commits && !partitions[0].External:
+		return nil, errAtomic(h.name)
+	case err != nil:
+		return nil, err
+	}
+	return m.Partition(h.name, op.Carrier.Home()), nil
+}
+
+func errAtomic(service string) error {
+	return reason.Invalid.Errorf("the service %q commits atomically and has no permits; use Commit", service)
+}
+
+// identify starts an operation for the token's carrier.
+func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error {
+	t, err := token.Parse(text)
+	if err != nil {
+		return err
+	}
+	if !h.verified {
+		if err := h.front.config.Keyring.Verify(t, h.name); err != nil {
+			return err
+		}
+	}
+	*op = sink.Op{Kind: kind, Carrier: t.Carrier, Key: codec.BytesOf(key)}
+	return limits.Text("key", key, limits.Key)
+}
+
+func (h *hosted) prepareCommit(r *apiv1.CommitRequest, op *sink.Op) error {
+	if err := h.identify(sink.Commit, r.Token, r.Key, op); err != nil {
+		return err
+	}
+	op.Payload = r.Payload
+	return limits.Count("bytes of payload", len(r.Payload), limits.Payload)
+}
+
+func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
+	kind := sink.Admit
+	if r.GiveUp {
+		kind = sink.GiveUp
+	}
+	if err := h.identify(kind, r.Token, r.Key, op); err != nil {
+		return err
+	}
+	if len(r.PayloadDigest) != sha256.Size {
+		return reason.Invalid.Errorf("payloadDigest has %d bytes; send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
+	}
+	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
+	return cmp.Or(limits.Text("holder", r.Holder, limits.Holder), limits.OptionalText("operation", r.Operation, limits.Operation))
+}
+
+func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error {
+	permit, err := permitid.Parse(text, h.front.cluster)
+	if err != nil {
+		return err
+	}
+	if permit.Service != h.name {
+		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; send it to its own service", permit.Service, h.name)
+	}
+	*op = opOn(permit, kind)
+	return nil
+}
+
+func opOn(permit permitid.ID, kind sink.OpKind) sink.Op {
+	return sink.Op{Kind: kind, Carrier: permit.Carrier, Key: permit.Key, Attempt: permit.Attempt}
+}
+
+func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
+	if err := h.preparePermit(sink.Settle, r.Permit, op); err != nil {
+		return err
+	}
+	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
+	if op.Outcome != ident.Committed && op.Outcome != ident.Failed && op.Outcome != ident.Unknown {
+		return reason.Invalid.Errorf("the outcome %.40q cannot settle a permit; use committed, failed or unknown", r.Outcome)
+	}
+	if op.Outcome == ident.Unknown && !r.UpstreamFinished {
+		return reason.Invalid.Errorf("the outcome \"unknown\" needs upstreamFinished; while the call may still land, leave the permit open")
+	}
+	return cmp.Or(limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef), limits.Count("bytes of result", len(r.Result), limits.Result))
+}
+
+// do carries out one call and waits for it.
+func (h *hosted) do(call *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
+	var op sink.Op
+	partition, err := h.prepare(h.front.config.Caller.Map(), call, &op)
+	if err != nil {
+		return nil, err
+	}
+	if op.Kind != sink.Commit || !partition.External {
+		return h.front.send(partition, &op, h.verified)
+	}
+	if err := h.external.places.Enter(op.Carrier); err != nil {
+		return nil, err
+	}
+	return h.external.commit(op.Carrier, effectOf(call.Commit))
+}
+
+func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
+	answer, err := h.do(&apiv1.SinkCall{Admit: r})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.AdmitResponse{Permit: answer.Permit, AttemptId: answer.AttemptId, Receipt: answer.Receipt, Replayed: answer.Replayed}, nil
+}
+
+func (h *hosted) CheckPermit(_ context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
+	answer, err := h.do(&apiv1.SinkCall{Check: r})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.CheckPermitResponse{Proceed: answer.Proceed}, nil
+}
+
+func (h *hosted) Settle(_ context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
+	answer, err := h.do(&apiv1.SinkCall{Settle: r})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.SettleResponse{Receipt: answer.Receipt}, nil
+}
+
+// ListPermits leaves each partition's due permits to its leader, so that three nodes do not resolve the same ones.
+func (h *hosted) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+	config := &h.front.config
+	partitions := config.Caller.Map().Partitions(h.name)
+	if r.DueOnly {
+		partitions = slices.DeleteFunc(slices.Clone(partitions), func(g *topology.Group) bool { return config.Caller.LeaderOf(g.ID) != config.Self })
+	}
+	return h.front.listPermits(ctx, r, partitions)
+}

@@ -1,0 +1,102 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// listPatience is how long a list of permits waits for a partition before it calls it unreachable.
+const listPatience = 1500 * time.Millisecond
+
+func (a *authorityServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+	if err := a.authorizeRead(ctx); err != nil {
+		return nil, err
+	}
+	partitions, err := externalPartitions(a.config.Caller.Map(), r.Service)
+	if err != nil {
+		return nil, err
+	}
+	return a.listPermits(ctx, r, partitions)
+}
+
+func (s *sinkServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+	g, services := s.gate(rpc.Key(ctx), cmp.Or(r.Service, rpc.Header(ctx, rpc.ServiceHeader))), s.config.Services
+	if g.err != nil {
+		return nil, g.err
+	}
+	m, only := s.config.Caller.Map(), ""
+	if g.fixed != nil {
+		only, services = g.fixed.name, []string{g.fixed.name}
+	}
+	partitions, err := externalPartitions(m, only)
+	partitions = slices.DeleteFunc(partitions, func(p *topology.Group) bool { return s.hosted[p.Service] == nil })
+	for _, service := range services {
+		// With nothing to list, the key must still be good for what was asked.
+		if len(partitions) == 0 || slices.ContainsFunc(partitions, func(p *topology.Group) bool { return p.Service == service }) {
+			if _, err := s.config.Access.Authorize(g.key, access.Service(service)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.listPermits(ctx, r, partitions)
+}
+
+// externalPartitions returns a new list of one external service's partitions, or with "" of every one's.
+func externalPartitions(m *topology.Map, service string) ([]*topology.Group, error) {
+	switch partitions := m.Partitions(service); {
+	case service == "":
+		return slices.DeleteFunc(slices.Clone(m.Groups), func(g *topology.Group) bool { return !g.External }), nil
+	case partitions == nil:
+		return nil, errUnknownService(service)
+	case !partitions[0].External:
+		return nil, errAtomic(service)
+	default:
+		return slices.Clone(partitions), nil
+	}
+}
+
+// listPermits asks all partitions at once, so that the unreachable ones cost one wait between them.
+func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group) (*apiv1.ListPermitsResponse, error) {
+	if err := limits.OptionalText("root", r.Root, limits.RootName); err != nil {
+		return nil, err
+	}
+	list := listingOf(&apiv1.ListPermitsRequest{Service: r.Service, Root: r.Root, DueOnly: r.DueOnly})
+	partitions, at, err := list.resume(r.PageToken, partitions)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	pages := make([]*pb.PermitPage, len(partitions))
+	failures := concurrently(len(partitions), func(i int) (err error) {
+		request := &pb.ListPermits{Root: r.Root, DueOnly: r.DueOnly}
+		if i == 0 {
+			request.After = at.number
+		}
+		pages[i], err = ask[*pb.PermitPage](ctx, f.config.Caller, &question{to: partitions[i], request: request, urgent: r.DueOnly})
+		return err
+	})
+	out := &apiv1.ListPermitsResponse{}
+	for i, page := range pages {
+		if failures[i] != nil {
+			out.Unreachable = append(out.Unreachable, partitions[0].Name)
+		}
+		out.Permits, out.NextPageToken = append(out.Permits, page.GetPermits()...), list.advance(&partitions, cursor{number: page.GetNext()})
+		if page.GetNext() != 0 || len(out.Permits) >= fullPage {
+			break
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,206 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	rootsPerChunk = 256
+	defaultWait   = 10 * time.Second
+	maxWait       = 5 * time.Minute
+	// waitSlice is the longest that a leader keeps a request. It is short, so
+	// that a leader that has paused or died costs little more than the election.
+	waitSlice = 250 * time.Millisecond
+	// replyMargin is kept back from a caller's own deadline, so that it gets PENDING and not a timeout.
+	replyMargin = 100 * time.Millisecond
+	// maxDetails is the size past which an error's revocations are shortened.
+	maxDetails = 1 << 20
+)
+
+func (a *authorityServer) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
+	actor, err := a.authorize(ctx, access.Revoker)
+	if err := cmp.Or(err, checkRevoke(r)); err != nil {
+		return nil, err
+	}
+	until := time.Now().Add(waitOf(ctx, r))
+	roots, err := a.targets(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if r.DryRun {
+		states, err := a.look(ctx, roots)
+		return &apiv1.RevokeResponse{Revocations: states}, err
+	}
+	states := make([]*apiv1.Revocation, len(roots))
+	err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+		cut, err := a.cut(c, actor, r.Reason, until)
+		if err == nil {
+			for i, place := range c.places {
+				states[place] = cut[i]
+			}
+			a.follow(ctx, c, states, until)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, explainCut(roots, states, err)
+	}
+	return concludeRevoke(states, time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
+}
+
+func waitOf(ctx context.Context, r *apiv1.RevokeRequest) time.Duration {
+	wait := defaultWait
+	if r.WaitMs != nil {
+		wait = min(time.Duration(*r.WaitMs)*time.Millisecond, maxWait)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)-replyMargin)
+	}
+	return wait
+}
+
+// slice returns how long the next request should wait, in whole milliseconds.
+func slice(until time.Time) time.Duration {
+	return min(max(time.Until(until), 0), waitSlice).Round(time.Millisecond)
+}
+
+// cut ignores the caller's context: a revoke that has begun must not stop halfway because its caller hung up.
+func (a *authorityServer) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
+	wait := slice(until)
+	request := &pb.Cut{Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds())}
+	return a.revocations(context.Background(), &question{to: c.shard, request: request, writes: true, holds: wait}, len(c.items))
+}
+
+func (a *authorityServer) await(ctx context.Context, shard *topology.Group, roots []*apiv1.RootEpoch, wait time.Duration) ([]*apiv1.Revocation, error) {
+	request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds())}
+	return a.revocations(ctx, &question{to: shard, request: request, holds: wait}, len(roots))
+}
+
+func (a *authorityServer) revocations(ctx context.Context, q *question, want int) ([]*apiv1.Revocation, error) {
+	q.urgent = true
+	reply, err := ask[*pb.Revocations](ctx, a.config.Caller, q)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Revocations, checkAnswers(q.to, len(reply.Revocations), want)
+}
+
+// follow keeps the chunk's states up to date until all are final or the time is up.
+// When the shard does not answer, the last states stand: they are true, only old.
+func (a *authorityServer) follow(ctx context.Context, c chunk[ident.Root], states []*apiv1.Revocation, until time.Time) {
+	for places := slices.Clone(c.places); ; {
+		places = slices.DeleteFunc(places, func(place int) bool { return isFinal(states[place]) })
+		wait := slice(until)
+		if len(places) == 0 || wait == 0 || ctx.Err() != nil || a.life.Err() != nil {
+			return
+		}
+		roots := make([]*apiv1.RootEpoch, len(places))
+		for i, place := range places {
+			roots[i] = &apiv1.RootEpoch{Root: states[place].Root, Epoch: states[place].Epoch}
+		}
+		bounded, cancel := context.WithDeadline(ctx, until.Add(replyMargin/2))
+		fresh, err := a.await(bounded, c.shard, roots, wait)
+		cancel()
+		if err != nil && !reason.Of(err).Temporary() {
+			return
+		}
+		for i, state := range fresh {
+			states[places[i]] = state
+		}
+	}
+}
+
+func isFinal(state *apiv1.Revocation) bool { return state.Acknowledged || state.Forced }
+
+func keysOf(roots []ident.Root) [][]byte {
+	keys := make([][]byte, len(roots))
+	for i, root := range roots {
+		keys[i] = []byte(root)
+	}
+	return keys
+}
+
+// explainCut is the error of a revoke in which some cut was not confirmed.
+func explainCut(roots []ident.Root, states []*apiv1.Revocation, cause error) error {
+	var unconfirmed []ident.Root
+	for i, root := range roots {
+		if states[i] == nil {
+			unconfirmed = append(unconfirmed, root)
+		}
+	}
+	if r := reason.Of(cause); len(unconfirmed) == len(roots) && !r.Temporary() && !r.Uncertain() {
+		return cause
+	}
+	return reason.OutcomeUnknown.Errorf("the cut of %d of %d epochs is not confirmed, so they may still be live (%s): %s; repeat this revoke, with the same requestId if it has one",
+		len(unconfirmed), len(roots), phrase.SomeOf(unconfirmed, ident.Root.String), reason.ToProto(cause).Message)
+}
+
+func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeResponse, error) {
+	var pending, forced []*apiv1.Revocation
+	for _, state := range states {
+		switch {
+		case state.Forced:
+			forced = append(forced, state)
+		case !state.Acknowledged:
+			pending = append(pending, state)
+		}
+	}
+	var failure *reason.Error
+	switch {
+	case len(pending) > 0:
+		failure = reason.Pending.Errorf("%d of %d epochs are cut and not yet acknowledged: %s; the revoke goes on, so repeat this call, or follow it with GetRevocation",
+			len(pending), len(states), phrase.SomeOf(pending, spellWaits))
+		if waitCapped {
+			failure.Message += fmt.Sprintf(" (waitMs was lowered to its limit, %d)", maxWait.Milliseconds())
+		}
+	case len(forced) > 0:
+		failure = reason.Forced.Errorf("%d of %d epochs are fenced and certified but not acknowledged, because an operator abandoned a permit: %s; see the indeterminate carriers in their certificates",
+			len(forced), len(states), phrase.SomeOf(forced, spellEpoch))
+	default:
+		return &apiv1.RevokeResponse{Revocations: states}, nil
+	}
+	failure.Revocations = shorten(states)
+	return nil, failure
+}
+
+func spellEpoch(state *apiv1.Revocation) string { return fmt.Sprintf("%s/%d", state.Root, state.Epoch) }
+
+func spellWaits(state *apiv1.Revocation) string {
+	if len(state.WaitingOn) == 0 {
+		return spellEpoch(state) + " (waiting for its evidence to be committed)"
+	}
+	return spellEpoch(state) + " (waiting for " + phrase.SomeOf(state.WaitingOn, func(w *apiv1.Wait) string {
+		return strings.Join(strings.Fields(fmt.Sprintf("%s %s at %s", w.Step, cmp.Or(w.AttemptId, w.Carrier), cmp.Or(w.Service, w.Group))), " ")
+	}) + ")"
+}
+
+// shorten keeps every epoch of a large revoke, but only its state and its first waits: over gRPC, details travel in a header.
+func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
+	const waits = 4
+	if proto.Size(&apiv1.RevokeResponse{Revocations: states}) <= maxDetails {
+		return states
+	}
+	short := make([]*apiv1.Revocation, len(states))
+	for i, s := range states {
+		short[i] = &apiv1.Revocation{
+			Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
+			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), waits)],
+		}
+	}
+	return short
+}

@@ -1,0 +1,148 @@
+package front_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/front"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/token"
+)
+
+// script plays every group's leader. It may keep a reply, to answer later or never.
+type script func(to *topology.Group, request proto.Message, reply replica.Reply)
+
+// rig is a real front before scripted leaders, for what a real cluster cannot be made to do on cue.
+// It has two shards, and two partitions each of the atomic "tickets" and the external "mail".
+type rig struct {
+	*front.Front
+	conn      wire
+	authority apiv1.AuthorityClient
+	sink      apiv1.SinkClient
+	keyring   *token.Keyring
+	stop      func()
+
+	routes *topology.Map
+	script script
+}
+
+const (
+	rigNode   = 1
+	otherNode = 2
+)
+
+func (r *rig) Map() *topology.Map { return r.routes }
+
+// LeaderOf has the rig's node lead the first of each two groups.
+func (r *rig) LeaderOf(group topology.GroupID) topology.NodeID {
+	if r.routes.Group(group).First == 0 {
+		return rigNode
+	}
+	return otherNode
+}
+
+func (r *rig) Call(to topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
+	r.script(r.routes.Group(to), request, done)
+}
+
+func (*rig) Authorize(string, ...access.Role) (string, error) { return "tester", nil }
+
+func rigMap(t testing.TB) *topology.Map {
+	m := &apiv1.ClusterMap{
+		ClusterId: "0000000000000000", Nodes: []*apiv1.Node{{Id: rigNode}, {Id: otherNode}},
+		Services: []*apiv1.Service{{Name: "tickets"}, {Name: "mail", External: true}},
+	}
+	for _, owner := range []string{topology.KindAuthority, "tickets", "mail"} {
+		for i := range 2 {
+			first, last := topology.Range(i, 2)
+			g := &apiv1.Group{
+				Id: uint32(len(m.Groups) + 2), Name: fmt.Sprint(owner, ".", i), Kind: topology.KindAuthority,
+				FirstSlot: uint32(first), LastSlot: uint32(last), Members: []uint64{rigNode, otherNode},
+			}
+			if owner != topology.KindAuthority {
+				g.Kind, g.Service = topology.KindSink, owner
+			}
+			m.Groups = append(m.Groups, g)
+		}
+	}
+	return got(topology.New(m)).ok(t)
+}
+
+func newRig(t testing.TB, mail guard.Upstream, leaders script) *rig {
+	t.Helper()
+	r := &rig{routes: rigMap(t), script: leaders, keyring: &token.Keyring{Active: 1, Masters: map[uint16][]byte{1: []byte("master")}}}
+	r.Front = front.New(front.Config{
+		Caller: r, Self: rigNode, Keyring: r.keyring, Access: r, Authority: true,
+		Services: []string{"tickets", "mail"}, Upstreams: map[string]guard.Upstream{"mail": mail},
+	})
+	listener := got(net.Listen("tcp", "127.0.0.1:0")).ok(t)
+	life, stop := context.WithCancel(context.Background())
+	var running, serving sync.WaitGroup
+	running.Go(func() { r.Run(life) })
+	serving.Go(func() { _ = r.GRPCServer().Serve(listener) })
+	r.stop = func() { stop(); running.Wait() }
+	t.Cleanup(func() { r.stop(); r.GRPCServer().Stop(); serving.Wait() })
+	r.conn = dial(t, listener.Addr().String(), false)
+	r.authority, r.sink = apiv1.NewAuthorityClient(r.conn), apiv1.NewSinkClient(r.conn)
+	return r
+}
+
+func (r *rig) token(root string, services ...string) string {
+	return r.keyring.Mint(ident.Carrier{Birth: ident.NewRoot(root, 1), Ordinal: 1}, services)
+}
+
+// results answers every operation: it permits Admit and Check, and commits the rest with their payload as the result.
+func results(ops *pb.Ops) (reply *pb.Results, kinds []sink.OpKind) {
+	out := make([]byte, 0, 2*len(ops.Data))
+	var digest [32]byte
+	for in := (codec.Reader{Rest: ops.Data}); len(in.Rest) > 0; {
+		kind, root, _, _, payload := sink.OpKind(in.Byte()), in.Bytes(), in.Uvarint(), in.Bytes(), in.Bytes()
+		if kinds = append(kinds, kind); kind != sink.Commit {
+			_, _, _, _, _, _ = in.Bytes(), in.Bytes(), in.Bytes(), in.Uvarint(), in.Byte(), in.Bytes()
+		}
+		if kind == sink.Admit || kind == sink.Check {
+			out = append(out, byte(sink.Permitted), 1)
+			continue
+		}
+		out = binary.AppendUvarint(codec.AppendBytes(append(out, byte(sink.Recorded), 0), root), uint64(len(kinds)))
+		out = append(codec.AppendBytes(append(append(out, byte(ident.Committed), 0), digest[:]...), payload), 0, 0)
+	}
+	return &pb.Results{Data: out}, kinds
+}
+
+func answerOps(_ *topology.Group, request proto.Message, reply replica.Reply) {
+	answer, _ := results(request.(*pb.Ops))
+	reply(answer, nil)
+}
+
+// revocations answers a Cut or an Await with every epoch in one state.
+func revocations(request proto.Message, state string) *pb.Revocations {
+	var roots []*apiv1.RootEpoch
+	switch request := request.(type) {
+	case *pb.Await:
+		roots = request.Roots
+	case *pb.Cut:
+		for _, key := range request.Roots {
+			roots = append(roots, epochs(ident.Root(key).Epoch(), ident.Root(key).Name())...)
+		}
+	}
+	out := &pb.Revocations{}
+	for _, root := range roots {
+		out.Revocations = append(out.Revocations, &apiv1.Revocation{Root: root.Root, Epoch: root.Epoch, State: state, Acknowledged: state == "acknowledged"})
+	}
+	return out
+}

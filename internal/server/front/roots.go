@@ -1,0 +1,124 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	defaultRootsPerPage = 100
+	// maxScans bounds the work for one page, when a filter matches few roots.
+	maxScans = 64
+)
+
+const stateLive = "live"
+
+var stateNames = []string{stateLive, "cut", "fenced", "acknowledged", "forced"}
+
+func (a *authorityServer) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
+	actor, err := a.authorize(ctx, access.Issuer)
+	if err != nil {
+		return nil, err
+	}
+	services, err := scope(a.config.Caller.Map(), r.Services)
+	if err := cmp.Or(checkRoot(r.Root), checkLabels(r.Labels), err); err != nil {
+		return nil, err
+	}
+	return a.grant(ctx, &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor})
+}
+
+func (a *authorityServer) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (*apiv1.RootGrant, error) {
+	actor, err := a.authorize(ctx, access.Issuer)
+	if err := cmp.Or(err, checkRoot(r.Root)); err != nil {
+		return nil, err
+	}
+	if r.AfterEpoch == 0 || r.AfterEpoch == math.MaxUint32 {
+		return nil, reason.Invalid.Errorf("afterEpoch is %d; name the epoch that was revoked", r.AfterEpoch)
+	}
+	return a.grant(ctx, &pb.Authorize{Root: r.Root, AfterEpoch: r.AfterEpoch, Actor: actor})
+}
+
+func (a *authorityServer) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
+	live, err := ask[*apiv1.RootEpoch](ctx, a.config.Caller, &question{to: a.shardOf(request.Root), request: request, writes: true})
+	if err != nil {
+		return nil, err
+	}
+	itself := ident.Carrier{Birth: ident.NewRoot(request.Root, live.Epoch)}
+	return &apiv1.RootGrant{Root: request.Root, Epoch: live.Epoch, Token: a.config.Keyring.Mint(itself, nil)}, nil
+}
+
+func (f *Front) shardOf(name string) *topology.Group {
+	return f.config.Caller.Map().Shard(ident.SlotOf(name))
+}
+
+// inspect reads one epoch for a caller who may read.
+func (a *authorityServer) inspect(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
+	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(request.Root.Root)); err != nil {
+		return nil, err
+	}
+	return a.read(ctx, request)
+}
+
+func (a *authorityServer) read(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
+	return ask[*pb.Dossier](ctx, a.config.Caller, &question{to: a.shardOf(request.Root.Root), request: request})
+}
+
+func (a *authorityServer) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
+	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r})
+	return dossier.GetRoot(), err
+}
+
+func (a *authorityServer) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.ListCarriersResponse, error) {
+	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.ListCarriersResponse{Carriers: authority.Carriers(dossier)}, nil
+}
+
+func (a *authorityServer) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
+	if err := cmp.Or(a.authorizeRead(ctx), checkFilter(r)); err != nil {
+		return nil, err
+	}
+	filter := func(size int) *apiv1.ListRootsRequest {
+		return &apiv1.ListRootsRequest{Labels: r.Labels, Issuer: r.Issuer, Contains: r.Contains, States: r.States, PageSize: uint32(size)}
+	}
+	list := listingOf(filter(0))
+	shards, at, err := list.resume(r.PageToken, a.config.Caller.Map().Shards)
+	if err != nil {
+		return nil, err
+	}
+	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), fullPage)), &apiv1.ListRootsResponse{}
+	for scans := 0; len(shards) > 0 && len(out.Roots) < size && scans < maxScans; scans++ {
+		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.key}
+		page, err := ask[*pb.RootPage](ctx, a.config.Caller, &question{to: shards[0], request: request})
+		if err != nil {
+			return nil, err
+		}
+		at = cursor{key: page.Next}
+		out.Roots, out.NextPageToken = append(out.Roots, page.Roots...), list.advance(&shards, at)
+	}
+	return out, nil
+}
+
+func checkFilter(r *apiv1.ListRootsRequest) error {
+	for _, state := range r.States {
+		if !slices.Contains(stateNames, state) {
+			return reason.Invalid.Errorf("the state %.40q is unknown; use %s", state, strings.Join(stateNames, ", "))
+		}
+	}
+	return cmp.Or(limits.Count("states", len(r.States), len(stateNames)),
+		checkSelector(r.Labels, r.Issuer), limits.OptionalText("contains", r.Contains, limits.RootName))
+}

@@ -1,0 +1,153 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+type sinkServer struct {
+	apiv1.UnimplementedSinkServer
+	*Front
+}
+
+func (s *sinkServer) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
+	call := &apiv1.SinkCall{Commit: r}
+	h, err := s.serviceFor(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := h.do(call)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.CommitResponse{Receipt: answer.Receipt, Replayed: answer.Replayed}, nil
+}
+
+func (s *sinkServer) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
+	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Admit: r})
+	if err != nil {
+		return nil, err
+	}
+	return h.Admit(ctx, r)
+}
+
+func (s *sinkServer) CheckPermit(ctx context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
+	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Check: r})
+	if err != nil {
+		return nil, err
+	}
+	return h.CheckPermit(ctx, r)
+}
+
+func (s *sinkServer) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
+	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Settle: r})
+	if err != nil {
+		return nil, err
+	}
+	return h.Settle(ctx, r)
+}
+
+func (s *sinkServer) serviceFor(ctx context.Context, call *apiv1.SinkCall) (*hosted, error) {
+	g := s.gate(rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader))
+	return g.pass(call)
+}
+
+// gate finds the service of each call in one request or batch, and checks the key for it.
+type gate struct {
+	front *Front
+	key   string
+	// fixed is the service of every call, if that is known. err fails every call.
+	fixed *hosted
+	err   error
+	// allowed is the last service for which the key was good.
+	allowed *hosted
+}
+
+func (f *Front) gate(key, service string) gate {
+	if service == "" && len(f.config.Services) == 1 {
+		service = f.config.Services[0]
+	}
+	g := gate{front: f, key: key}
+	if service != "" || len(f.hosted) == 0 {
+		g.fixed, g.err = f.hostedService(service)
+	}
+	return g
+}
+
+func (f *Front) hostedService(name string) (*hosted, error) {
+	switch h := f.hosted[name]; {
+	case h != nil:
+		return h, nil
+	case len(f.hosted) == 0:
+		return nil, reason.Invalid.Errorf("this node is no sink; send Sink calls to a node of the service")
+	case f.config.Caller.Map().Partitions(name) == nil:
+		return nil, errUnknownService(name)
+	}
+	return nil, reason.Invalid.Errorf("this node hosts %s, and not %q; send the call to a node of that service", strings.Join(f.config.Services, ", "), name)
+}
+
+func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
+	h, err := g.fixed, g.err
+	if err == nil && count(call.Commit != nil, call.Admit != nil, call.Check != nil, call.Settle != nil) != 1 {
+		err = reason.Invalid.Errorf("a call has no request, or several; set exactly one of commit, admit, check and settle")
+	}
+	if err == nil && h == nil {
+		h, err = g.front.inferService(call)
+	}
+	if err != nil || call.Commit != nil || g.allowed == h {
+		return h, err
+	}
+	if _, err := g.front.config.Access.Authorize(g.key, access.Service(h.name)); err != nil {
+		// The key's check may be slow when it cannot tell, so it is not repeated for each call.
+		if reason.Of(err).Temporary() {
+			g.err = err
+		}
+		return nil, err
+	}
+	g.allowed = h
+	return h, nil
+}
+
+func count(conditions ...bool) (n int) {
+	for _, c := range conditions {
+		if c {
+			n++
+		}
+	}
+	return n
+}
+
+// inferService never guesses between two services: an effect at the wrong one could not be taken back.
+func (f *Front) inferService(call *apiv1.SinkCall) (*hosted, error) {
+	if call.Commit == nil && call.Admit == nil {
+		permit, err := permitid.Parse(cmp.Or(call.Check.GetPermit(), call.Settle.GetPermit()), f.cluster)
+		if err != nil {
+			return nil, err
+		}
+		return f.hostedService(permit.Service)
+	}
+	t, err := token.Parse(cmp.Or(call.Commit.GetToken(), call.Admit.GetToken()))
+	if err != nil {
+		return nil, err
+	}
+	var only *hosted
+	for audience := range t.Audiences() {
+		if h := f.hosted[audience]; h != nil && only != nil {
+			return nil, reason.Invalid.Errorf("this node hosts several of the token's services; name one in the %s header, or narrow the token to it", rpc.ServiceHeader)
+		} else if h != nil {
+			only = h
+		}
+	}
+	if only == nil {
+		return nil, reason.Forbidden.Errorf("the token covers none of this node's services (%s); use the token of a carrier that has one", strings.Join(f.config.Services, ", "))
+	}
+	return only, nil
+}

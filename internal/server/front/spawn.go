@@ -1,0 +1,211 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+// childrenPerRequest is the number at which a request to a shard is full, so that no revoke waits long behind one.
+const childrenPerRequest = 1024
+
+// spawnsPerCheck is how many of a batch's spawns one goroutine checks: about a millisecond of work.
+const spawnsPerCheck = 256
+
+// brood is checked spawns, on their way to one shard.
+type brood struct {
+	shard    *topology.Group
+	ids      []uint64
+	spawns   []*pb.Spawn
+	children int
+}
+
+func (b *brood) add(id uint64, parent ident.Carrier, children []*apiv1.CarrierSpec) {
+	b.ids, b.spawns = append(b.ids, id), append(b.spawns, &pb.Spawn{Parent: parent.Key(), Children: children})
+	b.children += len(children)
+}
+
+func (a *authorityServer) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
+	if !a.config.Authority {
+		return nil, errNoAuthority
+	}
+	m := a.config.Caller.Map()
+	parent, err := a.checkSpawn(m, r)
+	if err != nil {
+		return nil, err
+	}
+	b := &brood{shard: m.Shard(parent.Home())}
+	b.add(0, parent, r.Carriers)
+	answer := a.spawn(ctx, b)[0]
+	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
+}
+
+func (a *authorityServer) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
+	if !a.config.Authority {
+		return errNoAuthority
+	}
+	return stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
+		receive: s.Recv,
+		calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
+		take:    func(batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) { a.takeSpawns(s.Context(), batch, out) },
+		size: func(answer *apiv1.SpawnAnswer) int {
+			size := 16 + len(answer.Error.GetMessage())
+			for _, c := range answer.Carriers {
+				size += 8 + len(c.Id) + len(c.Token)
+			}
+			return size
+		},
+		send: func(answers []*apiv1.SpawnAnswer, leaders map[uint32]uint64) error {
+			return s.Send(&apiv1.SpawnAnswers{Answers: answers, Leaders: leaders})
+		},
+	}.serve(a.Front)
+}
+
+// takeSpawns leaves the stream's reader free: checking a parent's token for a dozen services costs more than all else that it does.
+func (a *authorityServer) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) {
+	for calls := range slices.Chunk(batch.Calls, spawnsPerCheck) {
+		weight := 0
+		for _, call := range calls {
+			weight += 1 + len(call.Request.GetCarriers())
+		}
+		out.owe(weight)
+		go func() {
+			a.startSpawns(ctx, calls, out)
+			out.post(parcel[*apiv1.SpawnAnswer]{weight: weight, unpack: func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return all }})
+		}()
+	}
+}
+
+func (a *authorityServer) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out *outbox[*apiv1.SpawnAnswer]) {
+	launch := func(b *brood) {
+		out.owe(b.children)
+		go func() {
+			answers := a.spawn(ctx, b)
+			out.post(parcel[*apiv1.SpawnAnswer]{weight: b.children, via: b.shard.ID, unpack: func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer {
+				return append(all, answers...)
+			}})
+		}()
+	}
+	m, filling := a.config.Caller.Map(), map[*topology.Group]*brood{}
+	var refused []*apiv1.SpawnAnswer
+	for _, call := range calls {
+		parent, err := a.checkSpawn(m, call.Request)
+		if err != nil {
+			refused = append(refused, &apiv1.SpawnAnswer{Id: call.Id, Error: rpc.Detail(err)})
+			continue
+		}
+		shard := m.Shard(parent.Home())
+		b := filling[shard]
+		if b == nil {
+			b = &brood{shard: shard}
+			filling[shard] = b
+		}
+		if b.add(call.Id, parent, call.Request.Carriers); b.children >= childrenPerRequest {
+			launch(b)
+			delete(filling, shard)
+		}
+	}
+	for _, b := range filling {
+		launch(b)
+	}
+	out.give(refused)
+}
+
+// checkSpawn returns the parent, and leaves each child's services sorted and distinct.
+func (a *authorityServer) checkSpawn(m *topology.Map, r *apiv1.SpawnRequest) (ident.Carrier, error) {
+	parent, err := token.Parse(r.GetToken())
+	if err != nil {
+		return ident.Carrier{}, err
+	}
+	if err := cmp.Or(a.config.Keyring.Verify(parent, token.Authority), checkChildren(m, r.Carriers)); err != nil {
+		return ident.Carrier{}, err
+	}
+	if parent.Carrier.Ordinal == 0 {
+		return parent.Carrier, nil
+	}
+	// The shard knows the parent's services, but not that this token was narrowed to fewer.
+	wanted := slices.Clip(r.Carriers[0].Services)
+	for _, child := range r.Carriers[1:] {
+		for _, service := range child.Services {
+			if !slices.Contains(wanted, service) {
+				wanted = append(wanted, service)
+			}
+		}
+	}
+	return parent.Carrier, a.config.Keyring.Verify(parent, wanted...)
+}
+
+func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
+	if len(children) == 0 {
+		return reason.Invalid.Errorf("carriers is empty; describe at least one")
+	}
+	if err := limits.Count("carriers", len(children), limits.CarriersPerSpawn); err != nil {
+		return err
+	}
+	names := make(map[string]bool, len(children))
+	for _, child := range children {
+		services, err := scope(m, child.Services)
+		if err := cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err); err != nil {
+			return err
+		}
+		if names[child.Name] {
+			return reason.Invalid.Errorf("two carriers are named %q; give each child of a parent its own name", child.Name)
+		}
+		// Fields that this version does not know must not reach the log unchecked.
+		child.ProtoReflect().SetUnknown(nil)
+		names[child.Name], child.Services = true, services
+	}
+	return nil
+}
+
+// spawn asks the shard, and mints tokens only for the carriers that it has durably entered.
+func (a *authorityServer) spawn(ctx context.Context, b *brood) []*apiv1.SpawnAnswer {
+	q := &question{to: b.shard, request: &pb.Spawns{Spawns: b.spawns}, writes: true}
+	reply, err := ask[*pb.SpawnReplies](ctx, a.config.Caller, q)
+	if err == nil {
+		err = checkAnswers(b.shard, len(reply.Replies), len(b.spawns))
+	}
+	answers, carriers := slab[apiv1.SpawnAnswer](len(b.spawns)), slab[apiv1.SpawnedCarrier](b.children)
+	spawned := 0
+	for i, answer := range answers {
+		answer.Id = b.ids[i]
+		if err != nil {
+			answer.Error = rpc.Detail(err)
+			continue
+		}
+		keys, children := reply.Replies[i].Carriers, b.spawns[i].Children
+		refusal := reason.FromProto(reply.Replies[i].Error)
+		if refusal == nil {
+			refusal = checkAnswers(b.shard, len(keys), len(children))
+		}
+		if refusal != nil {
+			answer.Error = rpc.Detail(q.qualify(refusal))
+			continue
+		}
+		answer.Carriers, spawned = carriers[spawned:spawned+len(keys)], spawned+len(keys)
+		for j, out := range answer.Carriers {
+			carrier := ident.CarrierFromKey(keys[j])
+			out.Id, out.Token = carrier.String(), a.config.Keyring.Mint(carrier, children[j].Services)
+		}
+	}
+	a.spawned.Add(float64(spawned))
+	return answers
+}
+
+// slab returns n new values for the price of two allocations.
+func slab[T any](n int) []*T {
+	values, pointers := make([]T, n), make([]*T, n)
+	for i := range values {
+		pointers[i] = &values[i]
+	}
+	return pointers
+}

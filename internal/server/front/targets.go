@@ -1,0 +1,184 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func checkRevoke(r *apiv1.RevokeRequest) error {
+	switch selects := len(r.Labels) > 0 || r.Issuer != ""; {
+	case selects && len(r.Roots) > 0:
+		return reason.Invalid.Errorf("the revoke has both roots and a selector, so nothing was revoked; send either roots, or labels and issuer")
+	case !selects && len(r.Roots) == 0:
+		return reason.Invalid.Errorf("the revoke names nothing, so nothing was revoked; send roots, or at least one label or an issuer")
+	}
+	err := cmp.Or(checkEpochs(r.Roots), checkSelector(r.Labels, r.Issuer),
+		limits.OptionalText("requestId", r.RequestId, limits.RequestID), limits.OptionalText("reason", r.Reason, limits.Reason))
+	if err == nil && r.RequestId == "" && !r.DryRun && !allHaveEpochs(r.Roots) {
+		return reason.Invalid.Errorf("a revoke by selector, or without an epoch, needs a requestId, so that a retry cannot hit a newer epoch; add a unique one")
+	}
+	return err
+}
+
+func checkEpochs(roots []*apiv1.RootEpoch) error {
+	err := limits.Count("roots", len(roots), limits.RootsPerRevoke)
+	for i := 0; err == nil && i < len(roots); i++ {
+		err = checkRoot(roots[i].Root)
+	}
+	return err
+}
+
+func epochOf(root ident.Root) *apiv1.RootEpoch {
+	return &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()}
+}
+
+func allHaveEpochs(roots []*apiv1.RootEpoch) bool {
+	return len(roots) > 0 && !slices.ContainsFunc(roots, func(root *apiv1.RootEpoch) bool { return root.Epoch == 0 })
+}
+
+// targets returns the epochs that a revoke means, distinct. They all exist,
+// unless one Cut takes them all, which then refuses them together.
+func (a *authorityServer) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
+	named := distinct(rootsOf(r.Roots))
+	if allHaveEpochs(r.Roots) {
+		if r.DryRun || a.fitOneCut(named) {
+			return named, nil
+		}
+		return a.resolve(ctx, named)
+	}
+	selector := digestSelector(r, named)
+	// The pin comes first: by now the selector may match newer epochs, or none.
+	if pinned, err := a.pin(ctx, r.RequestId, selector, nil); err != nil || len(pinned) > 0 {
+		return pinned, err
+	}
+	var roots []ident.Root
+	var err error
+	if len(named) > 0 {
+		roots, err = a.resolve(ctx, named)
+	} else {
+		roots, err = a.match(ctx, r.Labels, r.Issuer)
+	}
+	if err == nil && !r.DryRun {
+		// A concurrent call with the same id may have pinned first, and then its set wins.
+		roots, err = a.pin(ctx, r.RequestId, selector, roots)
+	}
+	if err == nil && len(roots) == 0 {
+		return nil, reason.NotFound.Errorf("the selector matches no root that is still to be revoked, so nothing was revoked; check it with ListRoots")
+	}
+	return roots, err
+}
+
+func rootsOf[Epoch interface {
+	GetRoot() string
+	GetEpoch() uint32
+}](epochs []Epoch) []ident.Root {
+	roots := make([]ident.Root, len(epochs))
+	for i, e := range epochs {
+		roots[i] = ident.NewRoot(e.GetRoot(), e.GetEpoch())
+	}
+	return roots
+}
+
+func (a *authorityServer) fitOneCut(roots []ident.Root) bool {
+	shard := a.config.Caller.Map().Shard(roots[0].Slot())
+	return len(roots) <= rootsPerChunk && !slices.ContainsFunc(roots, func(root ident.Root) bool { return !shard.Owns(root.Slot()) })
+}
+
+// digestSelector identifies what a revoke asks for, whatever its order. The digest is stored: never change it.
+func digestSelector(r *apiv1.RevokeRequest, named []ident.Root) []byte {
+	b := codec.AppendBytes([]byte("rootfence selector v1\x00"), r.Issuer)
+	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
+		b = codec.AppendBytes(codec.AppendBytes(append(b, 'L'), name), r.Labels[name])
+	}
+	for _, root := range slices.Sorted(slices.Values(named)) {
+		b = codec.AppendBytes(append(b, 'R'), root)
+	}
+	digest := sha256.Sum256(b)
+	return digest[:]
+}
+
+// pin returns the set that the request id means, which is roots if it meant none yet.
+func (a *authorityServer) pin(ctx context.Context, requestID string, selector []byte, roots []ident.Root) ([]ident.Root, error) {
+	if requestID == "" {
+		return roots, nil
+	}
+	request := &pb.Pin{RequestId: requestID, Selector: selector, Roots: keysOf(roots)}
+	stored, err := ask[*pb.Pin](ctx, a.config.Caller, &question{to: a.shardOf(requestID), request: request, writes: len(roots) > 0, urgent: true})
+	if err != nil {
+		return nil, err
+	}
+	pinned := make([]ident.Root, len(stored.Roots))
+	for i, key := range stored.Roots {
+		pinned[i] = ident.Root(key)
+	}
+	return pinned, nil
+}
+
+// resolve checks that the epochs exist, and replaces epoch 0 with the newest.
+func (a *authorityServer) resolve(ctx context.Context, roots []ident.Root) ([]ident.Root, error) {
+	states, err := a.look(ctx, roots)
+	if err != nil {
+		return nil, err
+	}
+	return distinct(rootsOf(states)), nil
+}
+
+// look returns the state of each epoch, without waiting.
+func (a *authorityServer) look(ctx context.Context, roots []ident.Root) ([]*apiv1.Revocation, error) {
+	states := make([]*apiv1.Revocation, len(roots))
+	return states, eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+		epochs := make([]*apiv1.RootEpoch, len(c.items))
+		for i, root := range c.items {
+			epochs[i] = epochOf(root)
+		}
+		found, err := a.await(ctx, c.shard, epochs, 0)
+		if err != nil {
+			return err
+		}
+		for i, place := range c.places {
+			states[place] = found[i]
+		}
+		return nil
+	})
+}
+
+// match returns every epoch that the selector matches and that is not yet acknowledged.
+func (a *authorityServer) match(ctx context.Context, labels map[string]string, issuer string) ([]ident.Root, error) {
+	shards := a.config.Caller.Map().Shards
+	found := make([][]ident.Root, len(shards))
+	err := leastSettled(concurrently(len(shards), func(i int) (err error) {
+		found[i], err = a.matchIn(ctx, shards[i], labels, issuer)
+		return err
+	}))
+	roots := slices.Concat(found...)
+	if len(roots) > limits.RootsPerRevoke {
+		return nil, reason.TooLarge.Errorf("the selector matches more than %d epochs, so nothing was revoked; narrow it, and revoke in parts", limits.RootsPerRevoke)
+	}
+	return roots, err
+}
+
+func (a *authorityServer) matchIn(ctx context.Context, shard *topology.Group, labels map[string]string, issuer string) ([]ident.Root, error) {
+	var roots []ident.Root
+	for after := []byte(nil); ; {
+		request := &pb.SelectRoots{Labels: labels, Issuer: issuer, After: after}
+		page, err := ask[*pb.RootPage](ctx, a.config.Caller, &question{to: shard, request: request, urgent: true})
+		if err != nil {
+			return nil, err
+		}
+		roots, after = append(roots, rootsOf(page.Roots)...), page.Next
+		if len(after) == 0 || len(roots) > limits.RootsPerRevoke {
+			return roots, nil
+		}
+	}
+}

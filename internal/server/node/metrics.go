@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// collector reads a node's state at each scrape.
+type collector struct{ *node }
+
+// Describe describes nothing, which makes the collector unchecked: its series come and go with leaderships.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	led := c.collectReplicas(out)
+	for _, r := range c.readGauges(context.Background(), led) {
+		if r.err == nil {
+			collectGauges(out, r)
+		}
+	}
+	c.collectNode(series{out: out})
+}
+
+// series sends samples that share their labels.
+type series struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func groupSeries(out chan<- prometheus.Metric, g *topology.Group) series {
+	return series{out, prometheus.Labels{"group": g.Name, "service": g.Service}}
+}
+
+func (s series) send(kind prometheus.ValueType, name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("rootfence_"+name, help, nil, s.labels), kind, value)
+}
+
+func (s series) counter(name, help string, value uint64) {
+	s.send(prometheus.CounterValue, name, help, float64(value))
+}
+
+func (s series) gauge(name, help string, value uint64) {
+	s.send(prometheus.GaugeValue, name, help, float64(value))
+}
+
+func (s series) seconds(name, help string, milliseconds uint64) {
+	s.send(prometheus.GaugeValue, name, help, float64(milliseconds)/1000)
+}
+
+func (s series) flag(name, help string, set bool) {
+	var value uint64
+	if set {
+		value = 1
+	}
+	s.gauge(name, help, value)
+}
+
+// collectReplicas returns the groups that this node leads.
+func (c collector) collectReplicas(out chan<- prometheus.Metric) (led []*topology.Group) {
+	m := c.cache.Map()
+	for _, status := range c.host.Status() {
+		g := m.Group(status.Group)
+		if g == nil {
+			continue
+		}
+		s, leads := groupSeries(out, g), status.Leader == c.config.ID
+		s.flag("replica_leader", "Whether this replica leads its group.", leads)
+		s.flag("replica_has_leader", "Whether this replica knows a leader.", status.Leader != 0)
+		s.flag("replica_ready", "Whether this replica has caught up.", status.Ready)
+		s.gauge("replica_waiting_for_nodes", "Nodes that this replica must hear from before it takes part.", uint64(len(status.WaitingFor)))
+		s.gauge("replica_term", "The Raft term, which rises with each election.", status.Term)
+		s.gauge("replica_commit_index", "The last entry known to be committed.", status.Commit)
+		s.gauge("replica_applied_index", "The last entry applied.", status.Applied)
+		s.flag("replica_low_on_disk", "Whether this replica's node is so short of space that its group refuses new work.", status.LowOnDisk)
+		if leads {
+			led = append(led, g)
+		}
+	}
+	return led
+}
+
+func collectGauges(out chan<- prometheus.Metric, r *reading) {
+	s := groupSeries(out, r.group)
+	if r.group.Kind == topology.KindAuthority {
+		s.gauge("live_roots", "Roots that are not revoked.", r.LiveRoots)
+		s.gauge("pending_revokes", "Roots that are cut and not yet acknowledged.", r.PendingRevokes)
+		s.seconds("oldest_pending_revoke_seconds", "The age of the oldest pending revoke.", r.OldestPendingMs)
+		return
+	}
+	s.flag("view_current", "Whether the partition's view of every shard is within its lease.", r.ViewCurrent)
+	s.seconds("view_age_seconds", "The age of the partition's oldest view of a shard.", r.ViewAgeMs)
+	s.gauge("open_permits", "Permits that are not settled.", r.OpenPermits)
+	s.gauge("overdue_permits", "Open permits that are overdue.", r.OverduePermits)
+	s.seconds("oldest_permit_seconds", "The age of the oldest open permit.", r.OldestPermitMs)
+	s.gauge("ledger_rows", "Rows in the partition's ledger.", r.LedgerRows)
+}
+
+func (c collector) collectNode(s series) {
+	s.gauge("map_version", "The version of this node's cluster map.", c.cache.Map().Proto.Version)
+	s.flag("keys_current", "Whether this node's API keys are confirmed recently enough to be used.", c.cache.Current())
+	if identity, _, err := c.config.Keys.TLS(); err == nil {
+		s.gauge("certificate_expiry_timestamp_seconds", "When this node's TLS certificate expires.", uint64(identity.Leaf.NotAfter.Unix()))
+	}
+	peers := c.peers.Stats()
+	s.counter("peer_sent_bytes_total", "Bytes of frames sent to other nodes.", peers.SentBytes)
+	s.counter("peer_received_bytes_total", "Bytes of frames received from other nodes.", peers.ReceivedBytes)
+	s.counter("peer_dropped_frames_total", "Frames dropped because a node was unreachable or too slow.", peers.DroppedFrames)
+	s.counter("peer_dials_total", "Connections to other nodes that were tried.", peers.Dials)
+	var disk syscall.Statfs_t
+	if syscall.Statfs(c.config.DataDir, &disk) == nil {
+		s.gauge("disk_available_bytes", "Space left on the data directory's file system.", disk.Bavail*uint64(disk.Bsize))
+		s.gauge("disk_size_bytes", "The size of the data directory's file system.", disk.Blocks*uint64(disk.Bsize))
+	}
+}

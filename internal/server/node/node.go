@@ -1,0 +1,226 @@
+// Package node wires one process together: its replicas, its peers and its client port.
+//
+// A node never creates a group; only Bootstrap does. It takes its ports before
+// it touches its data, and stops from the outside in: first its clients' calls,
+// then its replicas, whose leaderships are handed over, and last its peers.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/host"
+	"github.com/rootfence/rootfence/internal/replica/peer"
+	"github.com/rootfence/rootfence/internal/server/admin"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/front"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/service"
+)
+
+// Services has what implements the hosted services, by name.
+type Services struct {
+	Atomic    map[string]service.Atomic
+	Upstreams map[string]guard.Upstream
+	// Handlers make what a service serves on its own port.
+	Handlers map[string]func(*guard.Guard) http.Handler
+	// Resolvers decide the attempts that those leave open.
+	Resolvers map[string]guard.Resolver
+}
+
+type node struct {
+	config *config.Node
+	log    *slog.Logger
+	cache  *control.Cache
+	peers  *peer.Transport
+	host   *host.Host
+	admin  *admin.Server
+	front  *front.Front
+
+	stopping atomic.Bool
+}
+
+// Run runs a node until ctx ends, which is no error, or its disk fails.
+func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logger) error {
+	tune(c.Runtime, log)
+	ports, err := listen(c)
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+
+	n := &node{config: c, log: log}
+	if err := n.startPeers(); err != nil {
+		return err
+	}
+	defer n.peers.Close()
+	if err := n.startHost(services); err != nil {
+		return err
+	}
+	err = n.serve(ctx, ports, services)
+	if closeErr := n.host.Close(); err == nil {
+		err = closeErr
+	}
+	return err
+}
+
+func (n *node) startPeers() (err error) {
+	c := n.config
+	if n.cache, err = control.NewCache(c.State, c.DataDir); err != nil {
+		return err
+	}
+	identity, authorities, err := c.Keys.TLS()
+	if err != nil {
+		return err
+	}
+	n.peers = peer.New(peer.Config{Self: c.ID, Map: n.cache.Map(), Certificate: identity, Authorities: authorities, Proxy: c.PeerProxy, Log: n.log})
+	return nil
+}
+
+func (n *node) startHost(services Services) (err error) {
+	c := n.config
+	leafSigners := map[string]certificate.Signer{}
+	for _, name := range c.ServiceNames() {
+		signers, active := c.Keys.Signers(name)
+		leafSigners[name] = signers[active]
+	}
+	_, activeSigner := c.Keys.Signers(certificate.Authority)
+	n.host, err = host.Start(host.Config{
+		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
+		Open: map[string]replica.Open{
+			topology.KindControl:   control.Open(c.State),
+			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner}),
+			topology.KindSink: sink.Open(sink.Config{
+				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic, LedgerMemory: int64(c.LedgerMemoryMiB) << 20,
+			}),
+		},
+	})
+	return err
+}
+
+func (n *node) startFront(services Services) error {
+	c := n.config
+	keyring, err := c.Keyring()
+	if err != nil {
+		return err
+	}
+	n.admin = admin.New(admin.Config{
+		Self: c.ID, DataDir: c.DataDir, Cache: n.cache, Host: n.host, Network: n.peers,
+		Authority: c.Authority, Services: c.ServiceNames(), SecretsRevision: c.Keys.Revision, Log: n.log,
+	})
+	signers, active := c.Keys.Signers(certificate.Authority)
+	n.front = front.New(front.Config{
+		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache,
+		Authority: c.Authority, Signers: signers, ActiveSigner: active,
+		Services: c.ServiceNames(), Upstreams: services.Upstreams, Cluster: n.admin, Log: n.log,
+	})
+	return nil
+}
+
+// serve returns once no client's call needs the replicas any more, or as soon as they have failed.
+func (n *node) serve(ctx context.Context, ports *ports, services Services) error {
+	if err := n.startFront(services); err != nil {
+		return err
+	}
+	n.peers.Serve(ports.peers, n.receive)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Draining can take many seconds, and clients keep going to a leader that refuses them.
+	defer context.AfterFunc(ctx, n.host.Resign)()
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		n.serveClients(ctx, ports, services)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case err := <-n.host.Failed():
+		// Calls under way will never be answered, so they are not waited for.
+		return fmt.Errorf("the node cannot go on: %w; repair the disk of %s, and start the node again", err, n.config.DataDir)
+	}
+}
+
+func (n *node) serveClients(ctx context.Context, ports *ports, services Services) {
+	// Each of these needs the ones above it, and so stops before them.
+	defer start(
+		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
+		n.admin.Run,
+	)()
+	defer start(func(ctx context.Context) { ports.clients.serve(ctx, n.routes(), n.front.GRPCServer()) })()
+	defer start(n.front.Run)()
+	var ownPorts []func(context.Context)
+	for name, port := range ports.services {
+		ownPorts = append(ownPorts, func(ctx context.Context) { n.serveService(ctx, port, name, services) })
+	}
+	defer start(ownPorts...)()
+
+	n.log.Info("serving", "listen", n.config.Listen, "cluster", n.config.Map.Proto.ClusterId)
+	<-ctx.Done()
+	n.stopping.Store(true)
+	n.log.Info("stopping")
+}
+
+// start runs the tasks until stop is called, which waits for them.
+func start(tasks ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() { task(ctx) })
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (n *node) serveService(ctx context.Context, port *port, name string, services Services) {
+	effects := guard.New(n.front.Sink(name), n.log)
+	if resolver := services.Resolvers[name]; resolver != nil {
+		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
+	}
+	port.drain = effectDrainTimeout
+	port.serve(ctx, services.Handlers[name](effects), nil)
+	settling, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if err := effects.Close(settling); err != nil {
+		n.log.Warn("permits may stay open", "service", name, "error", err)
+	}
+}
+
+func (n *node) receive(from topology.NodeID, frame []byte) {
+	if !n.admin.Receive(from, frame) {
+		n.host.Receive(from, frame)
+	}
+}
+
+// setMap tells the peers first, so that a new member can be reached when the replicas turn to it.
+func (n *node) setMap(m *topology.Map) {
+	n.peers.SetMap(m)
+	n.host.SetMap(m)
+}
+
+// Bootstrap creates the first state of the groups that the node's configuration
+// puts on it, or only of one service's, and returns their names.
+func Bootstrap(c *config.Node, onlyService string) (names []string, err error) {
+	var groups []topology.GroupID
+	for _, g := range c.Groups(c.Map) {
+		if onlyService == "" || g.Service == onlyService {
+			groups, names = append(groups, g.ID), append(names, g.Name)
+		}
+	}
+	if len(groups) == 0 && onlyService != "" {
+		return nil, fmt.Errorf("the configuration of %s gives it no partition of %q; check the name, and that the node's directory is current", c.Name, onlyService)
+	}
+	return names, host.Bootstrap(c.DataDir, c.ID, c.Map, groups)
+}

@@ -1,0 +1,143 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startTickets(t *testing.T) *local.Cluster {
+	return localtest.Start(t, local.Spec{Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("tickets")}})
+}
+
+// expect returns an error unless a GET has the status and each of the texts.
+func expect(url, key string, status int, texts ...string) error {
+	request, err := http.NewRequest(http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+key)
+	reply, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	for _, text := range append(texts, "") {
+		if reply.StatusCode != status || !strings.Contains(string(body), text) {
+			return fmt.Errorf("%s gave %d, want %d with %q: %s", url, reply.StatusCode, status, text, body)
+		}
+	}
+	return err
+}
+
+func TestReadinessSaysWhatTheNodeWaitsFor(t *testing.T) {
+	cluster := startTickets(t)
+	readyz := cluster.File.Nodes[0].URL + "/readyz"
+	check(t, expect(readyz, "", http.StatusOK, "ready"), cluster.Kill("authority-2"), cluster.Restart("authority-0"))
+	localtest.Eventually(t, func() error {
+		return expect(readyz, "", http.StatusServiceUnavailable, "tickets.0: waiting to hear from authority-2\n", "API keys: not confirmed")
+	})
+	check(t, cluster.Restart("authority-2"))
+	localtest.Eventually(t, func() error { return expect(readyz, "", http.StatusOK) })
+}
+
+func TestServeNeverBootstraps(t *testing.T) {
+	cluster := startTickets(t)
+	for _, node := range cluster.File.Nodes {
+		check(t, cluster.Kill(node.Name), os.RemoveAll(node.DataDir))
+	}
+	for _, node := range cluster.File.Nodes {
+		check(t, cluster.Restart(node.Name))
+	}
+	for _, node := range cluster.File.Nodes {
+		localtest.Eventually(t, func() error {
+			return expect(node.URL+"/readyz", "", http.StatusServiceUnavailable, "tickets.0: no leader is known, and the replica is empty")
+		})
+	}
+}
+
+func TestMetrics(t *testing.T) {
+	cluster := startTickets(t)
+	operator := localtest.Connect(t, cluster.File)
+	_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{Token: localtest.Carrier(t, operator, "r", "tickets"), Key: "k"})
+	check(t, err)
+	for _, sample := range []string{
+		`rootfence_ledger_rows{group="tickets.0",service="tickets"} 1`,
+		`rootfence_view_current{group="tickets.0",service="tickets"} 1`,
+		`rootfence_live_roots{group="authority.0",service=""} 1`,
+		`rootfence_replica_leader{group="control",service=""} 1`,
+		`rootfence_sink_operations_total{result="committed",service="tickets"} 1`,
+	} {
+		localtest.Eventually(t, func() (err error) {
+			for _, node := range cluster.File.Nodes {
+				if err = expect(node.URL+"/metrics", "", http.StatusOK, sample+"\n"); err == nil {
+					break
+				}
+			}
+			return err
+		})
+	}
+	check(t, expect(cluster.File.Nodes[0].URL+"/metrics", "", http.StatusOK,
+		"\nrootfence_disk_available_bytes ", "\nrootfence_peer_sent_bytes_total ", "\nprocess_cpu_seconds_total ", "\ngo_goroutines "))
+}
+
+func TestProfilesNeedTheOperatorsKey(t *testing.T) {
+	cluster := startTickets(t)
+	auditor, err := localtest.Connect(t, cluster.File).Cluster(client.Options{}).CreateKey(t.Context(), &apiv1.CreateKeyRequest{
+		Name: "auditor", Roles: []string{string(access.Auditor)},
+	})
+	check(t, err)
+	base := cluster.File.Nodes[0].URL + "/debug/pprof/"
+	for _, profile := range []string{"", "heap", "profile?seconds=1", "trace?seconds=0.01"} {
+		check(t,
+			expect(base+profile, "", http.StatusUnauthorized),
+			expect(base+profile, auditor.Secret, http.StatusForbidden),
+			expect(base+profile, cluster.File.OperatorKey, http.StatusOK))
+	}
+}
+
+func TestARollingRestartFailsNoEffect(t *testing.T) {
+	cluster := startTickets(t)
+	operator := localtest.Connect(t, cluster.File)
+	token := localtest.Carrier(t, operator, "r", "tickets")
+	rolled := make(chan error, 1)
+	go func() {
+		var err error
+		for _, node := range cluster.File.Nodes {
+			err = errors.Join(err, cluster.Terminate(node.Name), cluster.Restart(node.Name), cluster.WaitReady(t.Context()))
+		}
+		rolled <- err
+	}()
+	confirmed := 0
+	for ; len(rolled) == 0; confirmed++ {
+		_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{Token: token, Key: fmt.Sprint(confirmed)})
+		check(t, err)
+	}
+	check(t, <-rolled)
+	inLedger := 0
+	for _, err := range operator.Acceptances(t.Context(), &apiv1.RootEpoch{Root: "r", Epoch: 1}) {
+		check(t, err)
+		inLedger++
+	}
+	if inLedger != confirmed || confirmed == 0 {
+		t.Errorf("%d effects were confirmed, and the ledger has %d", confirmed, inLedger)
+	}
+}

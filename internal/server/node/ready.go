@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// gaugeTimeout is how long a leader has to describe its group.
+const gaugeTimeout = time.Second
+
+// serveReadiness answers 200, or 503 with a line for each thing that the node waits for.
+// With ?leaders, the leader of each of its groups must also answer, and have a current view.
+func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
+	m := n.cache.Map()
+	waits := n.awaitedReplicas(m)
+	if !n.cache.Current() {
+		waits = append(waits, "API keys: not confirmed by the control group")
+	}
+	if n.stopping.Load() {
+		waits = append(waits, "the node is stopping")
+	}
+	if len(waits) == 0 && r.URL.Query().Has("leaders") {
+		waits = n.awaitedLeaders(r.Context(), n.config.Groups(m))
+	}
+	if len(waits) > 0 {
+		http.Error(w, strings.Join(waits, "\n"), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+// awaitedReplicas goes by the map, so that a replica that is missing counts as one that is not ready.
+func (n *node) awaitedReplicas(m *topology.Map) (waits []string) {
+	if m.Node(n.config.ID).GetRemoved() {
+		return []string{"the node was removed from the cluster"}
+	}
+	statuses := n.host.Status()
+	for _, g := range n.config.Groups(m) {
+		at := slices.IndexFunc(statuses, func(s replica.Status) bool { return s.Group == g.ID })
+		switch {
+		case at < 0:
+			waits = append(waits, g.Name+": the replica has not started")
+		case len(statuses[at].WaitingFor) > 0:
+			waits = append(waits, g.Name+": waiting to hear from "+nodeNames(m, statuses[at].WaitingFor))
+		case statuses[at].Leader == 0:
+			waits = append(waits, g.Name+": no leader is known"+bootstrapHint(statuses[at]))
+		case !statuses[at].Ready:
+			waits = append(waits, fmt.Sprintf("%s: catching up, at entry %d", g.Name, statuses[at].Applied))
+		}
+	}
+	return waits
+}
+
+func bootstrapHint(s replica.Status) string {
+	if !s.Incomplete || s.Term > 0 {
+		return ""
+	}
+	return ", and the replica is empty; a new group needs rootfence bootstrap on each of its nodes"
+}
+
+func nodeNames(m *topology.Map, ids []topology.NodeID) string {
+	var names []string
+	for _, id := range ids {
+		name := m.Node(id).GetName()
+		if name == "" {
+			name = fmt.Sprintf("node %d", id)
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (n *node) awaitedLeaders(ctx context.Context, groups []*topology.Group) (waits []string) {
+	for _, r := range n.readGauges(ctx, groups) {
+		if r.err != nil {
+			waits = append(waits, fmt.Sprintf("%s: no answer from a leader: %v", r.group.Name, r.err))
+		} else if r.group.Kind == topology.KindSink && !r.ViewCurrent {
+			waits = append(waits, r.group.Name+": the leader's view of the authority is not current")
+		}
+	}
+	return waits
+}
+
+// reading is what one group's leader said.
+type reading struct {
+	group *topology.Group
+	*pb.Gauges
+	err error
+}
+
+// readGauges asks the leaders of the shards and partitions among the groups, all at once.
+func (n *node) readGauges(ctx context.Context, groups []*topology.Group) []*reading {
+	var readings []*reading
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, g := range groups {
+		if g.Kind == topology.KindControl {
+			continue
+		}
+		r := &reading{group: g}
+		readings = append(readings, r)
+		asking.Go(func() {
+			r.Gauges, r.err = control.Ask[*pb.Gauges](ctx, n.host, g.ID, &pb.GetGauges{}, replica.CallOptions{Timeout: gaugeTimeout})
+		})
+	}
+	return readings
+}

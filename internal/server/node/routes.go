@@ -1,0 +1,47 @@
+package node
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/server/console"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// maxScrapes bounds the readers of /metrics at one time, since it needs no key.
+const maxScrapes = 8
+
+func (n *node) routes() http.Handler {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collector{n}, n.front, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	mux := http.NewServeMux()
+	mux.Handle("/", n.front.Handler())
+	if n.config.Authority {
+		mux.Handle("GET "+console.Path, console.Handler())
+	}
+	mux.HandleFunc("GET /readyz", n.serveReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.Handle("GET /debug/pprof/", n.forOperators(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", n.forOperators(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", n.forOperators(pprof.Trace))
+	return mux
+}
+
+// forOperators goes by the last keys known, since a profile is needed most when the node is cut off.
+func (n *node) forOperators(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if _, err := n.cache.AuthorizeLastKnown(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)), access.Operator); err != nil {
+			w.Header().Set(reason.Header, string(reason.Of(err)))
+			http.Error(w, err.Error(), rpc.HTTPStatus(reason.Of(err)))
+			return
+		}
+		handler(w, r)
+	}
+}

@@ -1,0 +1,28 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/server/config"
+)
+
+func TestTheRuntimeSettingsComeFromTheConfigurationAlone(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	t.Setenv("GOGC", "")
+	cluster := startTickets(t)
+	node := cluster.File.Nodes[0]
+	var settings config.Settings
+	check(t, config.ReadJSON(node.Config, &settings))
+	settings.Runtime = config.Runtime{MaxProcs: 3, GCPercent: 170, TimerSlackMicros: 321}
+	check(t, config.WriteJSON(node.Config, settings), cluster.Restart(node.Name), cluster.WaitReady(t.Context()))
+	check(t, expect(node.URL+"/metrics", "", http.StatusOK, "\ngo_sched_gomaxprocs_threads 3\n", "\ngo_gc_gogc_percent 170\n"))
+
+	// Only a privileged process may read another's slack.
+	slack, err := os.ReadFile(fmt.Sprintf("/proc/%d/timerslack_ns", cluster.PID(node.Name)))
+	if !os.IsPermission(err) && string(slack) != "321000\n" {
+		t.Errorf("the timer slack is %q: %v", slack, err)
+	}
+}

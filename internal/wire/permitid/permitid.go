@@ -1,0 +1,52 @@
+// Package permitid spells permits. It imports nothing of the server, because clients route by it too.
+package permitid
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"strings"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	permitPrefix = "rfp1_"
+	maxPermitLen = 1024
+)
+
+// ID is what a permit's string says: enough to route to its partition
+// and to find its row after it has been settled.
+type ID struct {
+	Cluster string
+	Service string
+	Carrier ident.Carrier
+	Key     []byte
+	Attempt uint64
+}
+
+// String returns the permit as the API spells it.
+func (p ID) String() string {
+	var buf [256]byte
+	b := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buf[:0], p.Attempt), p.Cluster), p.Service)
+	b = p.Carrier.AppendKey(codec.AppendBytes(b, p.Key))
+	var text [384]byte
+	return string(base64.RawURLEncoding.AppendEncode(append(text[:0], permitPrefix...), b))
+}
+
+// Parse reads a permit of the given cluster.
+func Parse(text, cluster string) (ID, error) {
+	var p ID
+	if encoded, ok := strings.CutPrefix(text, permitPrefix); ok && len(text) <= maxPermitLen {
+		if raw, err := base64.RawURLEncoding.DecodeString(encoded); err == nil {
+			r := codec.Reader{Rest: raw}
+			p = ID{Attempt: r.Uvarint(), Cluster: codec.View(r.Bytes()), Service: codec.View(r.Bytes()), Key: r.Bytes()}
+			p.Carrier = ident.CarrierFromKey(codec.View(r.Rest))
+		}
+	}
+	if p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
+		return ID{}, reason.Invalid.Errorf("%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
+	}
+	return p, nil
+}

@@ -1,0 +1,68 @@
+// Package rpc says how errors and headers travel, over gRPC and over Connect.
+//
+// A failure carries its reason twice: in the Rootfence-Reason header, and in an
+// apiv1.Error detail. The status code is only for software that knows neither.
+// A failure without a reason concludes nothing, unless the request provably
+// never left the client.
+package rpc
+
+import (
+	"context"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/rootfence/rootfence/internal/wire/limits"
+)
+
+const (
+	// ServiceHeader names the service that a Sink call is for, on a node that hosts several.
+	ServiceHeader = "Rootfence-Service"
+	// KeyHeader carries "Bearer KEY".
+	KeyHeader = "Authorization"
+
+	// maxReply bounds what a client accepts, as a message or as an error's
+	// details: the state of every epoch in the largest revoke fits.
+	maxReply = 256 << 20
+	// Fixed windows turn off gRPC's bandwidth probes, which cost a ping for nearly every batch.
+	streamWindow     = 4 << 20
+	connectionWindow = 16 << 20
+	bufferSize       = 128 << 10
+)
+
+// Header returns a header of the request that is being served, under gRPC or Connect.
+func Header(ctx context.Context, name string) string {
+	if call, ok := connect.CallInfoForServerContext(ctx); ok {
+		return call.RequestHeader().Get(name)
+	}
+	if values := metadata.ValueFromIncomingContext(ctx, strings.ToLower(name)); len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// Key returns the bearer key of the request that is being served, or "".
+func Key(ctx context.Context) string { return BearerKey(Header(ctx, KeyHeader)) }
+
+// BearerKey returns the key in the value of an Authorization header, or "".
+func BearerKey(authorization string) string {
+	scheme, key, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(key)
+}
+
+// DialOptions returns the sizes that a gRPC client of a node needs. It sets no credentials.
+func DialOptions() []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReply), grpc.MaxCallSendMsgSize(limits.Message)),
+		grpc.WithMaxHeaderListSize(maxReply),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(connectionWindow),
+		grpc.WithReadBufferSize(bufferSize),
+		grpc.WithWriteBufferSize(bufferSize),
+	}
+}

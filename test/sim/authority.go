@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+// This file has the clients' calls to the authority. Each is recorded in the history.
+
+func (w *world) shard(root ident.Root) topology.GroupID { return w.layout.Shard(root.Slot()).ID }
+
+func reference(root *history.Root) *apiv1.RootEpoch {
+	return &apiv1.RootEpoch{Root: root.ID.Name(), Epoch: root.ID.Epoch()}
+}
+
+// createRoot returns nil if that epoch has been revoked already.
+func (w *world) createRoot(name string, afterEpoch uint32, services []string) (root *history.Root) {
+	id := ident.NewRoot(name, afterEpoch+1)
+	request := &pb.Authorize{Root: name, AfterEpoch: afterEpoch, Services: services, Actor: "issuer"}
+	w.persist(request, func() bool {
+		answered := w.history.Authorize(id, services)
+		_, err := call[*apiv1.RootEpoch](w, w.shard(id), request)
+		expect(err, request, reason.Revoked)
+		root = answered(err)
+		return !retryable(err)
+	})
+	return root
+}
+
+// spawnChildren gives "child0" only the parent's first service, and any other name them all.
+func (w *world) spawnChildren(parent *history.Carrier, names ...string) ([]*history.Carrier, error) {
+	spawn := &pb.Spawn{Parent: parent.ID.Key()}
+	for _, name := range names {
+		spec := &apiv1.CarrierSpec{Name: name, Kind: "task", Services: parent.Services}
+		if name == "child0" {
+			spec.Services = parent.Services[:1]
+		}
+		spawn.Children = append(spawn.Children, spec)
+	}
+	answered := w.history.Spawn(parent, spawn.Children)
+	replies, err := call[*pb.SpawnReplies](w, w.shard(parent.ID.Birth), &pb.Spawns{Spawns: []*pb.Spawn{spawn}})
+	var ids []ident.Carrier
+	if err == nil {
+		err = reason.FromProto(replies.Replies[0].Error)
+		for _, key := range replies.Replies[0].Carriers {
+			ids = append(ids, ident.CarrierFromKey(key))
+			if ids[len(ids)-1].Birth != parent.ID.Birth {
+				w.note("spawned under another root")
+			}
+		}
+	}
+	expect(err, spawn, reason.Revoked, reason.TooLarge)
+	w.note("spawn: " + verdict(err))
+	return answered(ids, err), err
+}
+
+func (w *world) child(parent *history.Carrier, name string) *history.Carrier {
+	var children []*history.Carrier
+	w.persist("a spawn", func() bool {
+		children, _ = w.spawnChildren(parent, name)
+		return children != nil
+	})
+	return children[0]
+}
+
+// rebind sends those of the carriers that share the first one's home shard, and returns their errors.
+func (w *world) rebind(to *history.Root, carriers ...*history.Carrier) (errs []error) {
+	home, request := w.shard(carriers[0].ID.Birth), &pb.Rebind{To: []byte(to.ID), Actor: "issuer"}
+	var answers []func(error)
+	for _, c := range carriers {
+		if w.shard(c.ID.Birth) == home {
+			request.Carriers, answers = append(request.Carriers, c.ID.Key()), append(answers, w.history.Rebind(c, to))
+		}
+	}
+	results, callErr := call[*pb.CarrierResults](w, home, request)
+	for i, answered := range answers {
+		err := callErr
+		if err == nil {
+			err = reason.FromProto(results.Errors[i])
+		}
+		expect(err, request, reason.Revoked, reason.Forbidden, reason.TooLarge)
+		w.note("rebind: " + verdict(err))
+		answered(err)
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+// cut asks for a revoke, and reports whether the shard answered.
+func (w *world) cut(root *history.Root, waitMs uint32) bool {
+	answered := w.history.Revoke(root)
+	request := &pb.Cut{Roots: [][]byte{[]byte(root.ID)}, Actor: "operator", Reason: "simulated", WaitMs: waitMs}
+	reply, err := call[*pb.Revocations](w, w.shard(root.ID), request)
+	if expect(err, request); err == nil {
+		w.note("revoke: " + reply.Revocations[0].State)
+		answered(reply.Revocations[0])
+	}
+	return err == nil
+}
+
+// watch asks how a revoke stands, and reports whether it has ended.
+func (w *world) watch(root *history.Root) bool {
+	answered := w.history.Status(root)
+	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}, WaitMs: 300}
+	reply, err := call[*pb.Revocations](w, w.shard(root.ID), request)
+	if expect(err, request); err == nil {
+		answered(reply.Revocations[0])
+	}
+	return root.Ended()
+}
+
+func inspection(root *history.Root) *pb.Inspect {
+	return &pb.Inspect{Root: reference(root), Manifest: true, Evidence: true}
+}
+
+// certify fetches a certificate, and reports whether there was one.
+func (w *world) certify(root *history.Root) bool {
+	status, answered := w.history.Status(root), w.history.Certificate(root)
+	dossier, err := call[*pb.Dossier](w, w.shard(root.ID), inspection(root))
+	if expect(err, inspection(root)); err != nil {
+		return false
+	}
+	status(dossier.Root.Revocation)
+	issued, err := authority.Certify(clusterID, dossier, w.signers, certificate.Authority)
+	if errors.Is(err, reason.Invalid) && dossier.Cut == nil {
+		return false
+	}
+	if err != nil {
+		history.Violate(history.P4, "the certificate of %s cannot be issued: %v", root.ID, err)
+	}
+	w.note("certificate: " + string(answered(issued.Envelope).Verdict))
+	return true
+}
+
+func verdict(err error) string {
+	if err == nil {
+		return "ok"
+	}
+	return string(reason.Of(err))
+}

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/service"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+// till is the atomic service. Its result counts its effects, so that replicas whose state differs give themselves away.
+type till struct{ w *world }
+
+func (t till) Apply(state service.State, effect service.Effect) ([]byte, error) {
+	count, _ := binary.Uvarint(state.Get("count"))
+	result := binary.AppendUvarint(nil, count+1)
+	state.Set("count", result)
+	w := t.w
+	renewedAt := w.groups[w.shard(effect.Root)].renewedAt[w.layout.Partition(payments, effect.Carrier.Home()).ID]
+	w.history.Applied(payments, effect, result, renewedAt)
+	if string(effect.Payload) == history.Overdraft {
+		return nil, errors.New("declined")
+	}
+	return result, nil
+}
+
+func (w *world) partitionOf(e *history.Effect) topology.GroupID {
+	return w.layout.Partition(e.Service, e.Carrier.ID.Home()).ID
+}
+
+// operate sends one operation on an effect.
+func (w *world) operate(e *history.Effect, op sink.Op) (*sink.Result, error) {
+	op.Carrier, op.Key = e.Carrier.ID, []byte(e.Key)
+	sent := w.now
+	result, err := w.sendInBatch(w.partitionOf(e), op)
+	if err == nil {
+		err = result.Err()
+		// A deposed leader may not have the newest grant, and its refusal is only temporary.
+		if errors.Is(err, reason.Unavailable) && w.groups[w.partitionOf(e)].staleRequestAt < sent {
+			w.history.NoRoot(e, sent)
+		}
+	}
+	expect(err, op, reason.Revoked, reason.KeyReused)
+	w.note(e.Service+": "+verdict(err), e, op.Kind, string(op.Holder), result.Status, result.Row.Attempt, result.Row.Outcome)
+	return result, err
+}
+
+// batch is the operations that share one request, as a stream's do.
+type batch struct {
+	ops     []byte
+	results []*sink.Result
+	err     error
+	waiting []func()
+}
+
+func (w *world) sendInBatch(to topology.GroupID, op sink.Op) (*sink.Result, error) {
+	result := &sink.Result{}
+	if b := w.gathering[to]; b != nil {
+		b.ops, b.results = op.Append(b.ops), append(b.results, result)
+		w.suspend(func(wake func()) { b.waiting = append(b.waiting, wake) })
+		w.note("shared a request")
+		return result, b.err
+	}
+	b := &batch{ops: op.Append(nil), results: []*sink.Result{result}}
+	if w.plan.linger > 0 {
+		w.gathering[to] = b
+		w.sleep(w.plan.linger)
+		delete(w.gathering, to)
+	}
+	var reply *pb.Results
+	reply, b.err = call[*pb.Results](w, to, &pb.Ops{Data: b.ops})
+	in := &codec.Reader{Rest: reply.GetData()}
+	for _, each := range b.results {
+		each.Decode(in)
+	}
+	for _, wake := range b.waiting {
+		w.after(0, wake)
+	}
+	return result, b.err
+}
+
+func answerOf(result *sink.Result, err error) history.Answer {
+	answer := history.Answer{Err: err, First: result.Status == sink.Recorded}
+	switch row := &result.Row; result.Status {
+	case sink.Permitted:
+		answer.Permit = row.Attempt
+	case sink.Recorded, sink.Replayed:
+		answer.Receipt = &history.Receipt{
+			Root: result.Root, Sequence: row.Sequence, Attempt: row.Attempt, Outcome: row.Outcome,
+			PayloadDigest: row.PayloadDigest, TimeMs: row.TimeMs, Result: string(row.Result),
+		}
+	}
+	return answer
+}
+
+// attempt tries an effect once, and reports whether another try is pointless.
+func (w *world) attempt(e *history.Effect, payload string, h habits) bool {
+	var err error
+	if e.Service == payments {
+		answered := w.history.Commit(e, payload)
+		var result *sink.Result
+		result, err = w.operate(e, sink.Op{Kind: sink.Commit, Payload: []byte(payload)})
+		answered(answerOf(result, err))
+	} else {
+		holder := w.history.Holder(e, w.name("holder"), payload)
+		if err = w.hold(holder, h); h.echoes && holder.Closed() {
+			w.backOff()
+			w.askAs(holder, sink.Admit, w.history.Admit(holder))
+		}
+	}
+	return e.Receipt != nil || err != nil && !retryable(err)
+}
+
+// useEveryService insists on a new effect at each of a live carrier's services.
+func (w *world) useEveryService(carrier *history.Carrier) {
+	for _, name := range carrier.Services {
+		e := w.history.Effect(carrier, name, w.name("key"))
+		w.persist(e, func() bool {
+			if e.Receipt != nil { // An operator abandoned its permit.
+				e = w.history.Effect(carrier, name, w.name("key"))
+			}
+			w.attempt(e, "pay", habits{})
+			return e.Receipt != nil && e.Receipt.Outcome == ident.Committed
+		})
+	}
+}
+
+// habits is how the holder of a permit behaves. The zero value is prompt and reliable.
+type habits struct {
+	// dawdle is how long it pauses between its last check and the upstream.
+	dawdle time.Duration
+	// givesUp: it does not ask again after a lost answer. dies: it never settles.
+	givesUp, dies bool
+	// echoes: a copy of its Admit arrives after it has finished.
+	echoes bool
+	// upstream is Failed or Unknown if the upstream refuses, or loses its result.
+	upstream ident.Outcome
+}
+
+func (w *world) someHabits() habits {
+	h := habits{givesUp: w.chance(0.5), dies: w.chance(0.05), echoes: w.chance(0.3)}
+	if w.chance(0.3) {
+		h.dawdle = w.between(time.Millisecond, 4*time.Second)
+	}
+	if w.chance(0.15) {
+		h.upstream = oneOf(w.random, ident.Failed, ident.Failed, ident.Unknown)
+	}
+	return h
+}
+
+// hold does what package guard does: admit, check, act and settle.
+func (w *world) hold(holder *history.Holder, h habits) error {
+	permit, err := w.admit(holder, h)
+	if permit == 0 {
+		return err
+	}
+	e, outcome := holder.Effect, ident.Failed
+	if checked, _ := w.operate(e, sink.Op{Kind: sink.Check, Attempt: permit}); checked.Status == sink.Permitted {
+		w.sleep(h.dawdle + w.plan.latency)
+		if h.upstream != ident.Failed && w.history.Act(holder) {
+			outcome = max(ident.Committed, h.upstream)
+		}
+		w.sleep(w.plan.latency)
+	}
+	if !h.dies {
+		w.persist(e, func() bool { return w.settle(holder, permit, outcome) })
+	}
+	return nil
+}
+
+func (w *world) askAs(holder *history.Holder, kind sink.OpKind, answered func(history.Answer)) history.Answer {
+	digest := sha256.Sum256([]byte(holder.Payload))
+	answer := answerOf(w.operate(holder.Effect, sink.Op{Kind: kind, Holder: []byte(holder.Name), PayloadDigest: digest[:]}))
+	answered(answer)
+	return answer
+}
+
+// admit returns the holder's permit, or 0.
+func (w *world) admit(holder *history.Holder, h habits) (uint64, error) {
+	answer := w.askAs(holder, sink.Admit, w.history.Admit(holder))
+	if reason.Of(answer.Err) != reason.OutcomeUnknown {
+		return answer.Permit, answer.Err
+	}
+	if !h.givesUp {
+		if answer = w.askAs(holder, sink.Admit, w.history.Admit(holder)); answer.Err == nil {
+			return answer.Permit, nil
+		}
+	}
+	if !h.dies {
+		w.note("giving up")
+		w.persist(holder.Effect, func() bool {
+			err := w.askAs(holder, sink.GiveUp, w.history.GiveUp(holder)).Err
+			return !retryable(err) || errors.Is(err, reason.InProgress)
+		})
+	}
+	return 0, answer.Err
+}
+
+func (w *world) settle(holder *history.Holder, permit uint64, outcome ident.Outcome) bool {
+	answered := w.history.Settle(holder, outcome)
+	answer := answerOf(w.operate(holder.Effect, sink.Op{Kind: sink.Settle, Attempt: permit, Outcome: outcome, Holder: []byte("operator"), Payload: []byte(holder.Name)}))
+	answered(answer)
+	if answer.First {
+		w.note("settled: " + outcome.String())
+	}
+	return answer.Err == nil
+}
+
+// startResolvers starts a resolver for each partition of mail, and for each of jobs an operator who abandons.
+func (w *world) startResolvers() {
+	if w.resolving {
+		return
+	}
+	w.resolving = true
+	for _, g := range w.layout.Groups {
+		if g.External {
+			w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.resolve(g) })
+		}
+	}
+}
+
+func (w *world) resolve(g *topology.Group) {
+	sent := w.now
+	page, err := call[*pb.PermitPage](w, g.ID, &pb.ListPermits{})
+	expect(err, "a list of permits")
+	for _, open := range page.GetPermits() {
+		holder, permit := w.history.Listed(open, sent)
+		switch {
+		case !open.Fenced && !open.Overdue:
+		case g.Service == jobs:
+			w.launch(func() { w.settle(holder, permit, ident.Abandoned) })
+		default:
+			w.launch(func() { w.settle(holder, permit, holder.FindOrVoid()) })
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package main
+
+const (
+	shard   = "internal/core/authority/"
+	sink    = "internal/core/sink/"
+	restart = "internal/replica/restart.go"
+)
+
+var mutants = []mutant{
+	// The rules of model/fence.pml, under the names that it gives their removal.
+	{"NO_DRAIN", []edit{
+		{sink + "reads.go", "range m.permits.ofRoot(root) {", "range m.permits.ofRoot(root)[:0] {"},
+	}},
+	{"RELEASE_AT_CUT", []edit{
+		{shard + "evidence.go", "			return false, false\n", "			continue\n"},
+	}},
+	{"NO_TOMBSTONE", []edit{
+		{shard + "holdings.go", "birth.Cut != nil, releaseBy(h, root) != nil:", "birth.Cut != nil:"},
+	}},
+	{"EARLY_REBIND_ACK", []edit{
+		{shard + "rebind.go", "		r.awaitGrants(b)\n", "		b.finish()\n"},
+	}},
+	{"NO_ADOPT", []edit{
+		{shard + "holdings.go", "record.Adopted = slices.Insert(record.Adopted, at, a)", "_ = at"},
+	}},
+	{"EARLY_REVOKED", []edit{
+		{sink + "decide.go", "grants.Roots, grants.Ended", "grants.Roots, !slices.ContainsFunc(grants.Roots, func(r []byte) bool { return !m.fenced(viewRoot(r)) }) && s.birthFenced"},
+	}},
+	{"UNORDERED_FEED", []edit{
+		{sink + "machine.go", "	for i, item := range d.Items {\n", `
+			if last := d.Items[len(d.Items)-1].Fence; d.Items[0].Grant != nil && last != nil && !m.fenced(ident.Root(last.Root)) {
+				root := m.editRoot(ident.Root(last.Root))
+				root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, last.ManifestDigest
+				return
+			}
+			for i, item := range d.Items {
+		`},
+	}},
+	{"REBIND_AFTER_CUT", []edit{
+		{shard + "holdings.go", "	case ended(birth, h):", "	case false:"},
+	}},
+
+	// The parts of the restart rule.
+	{"adopt", []edit{
+		{restart, "r.term, r.vote = max(r.term, heard), uint64(r.node.self)", "r.vote = uint64(r.node.self)"},
+	}},
+	{"bump", []edit{
+		{restart, "		r.term++\n", ""},
+	}},
+	{"dropOld", []edit{
+		{restart, "		p.stranger = true\n		return false\n", "		p.stranger = true\n"},
+	}},
+	{"repoll", []edit{
+		{restart, "if !r.polled || floor.less(r.floor) {", "if !r.polled {"},
+	}},
+	{"pollAll", []edit{
+		{restart, "	return slices.DeleteFunc(sortedSet(named), ", `
+			heard := 0
+			for _, p := range r.peers {
+				heard += int(number(p.report != nil))
+			}
+			if named = sortedSet(named); heard > len(named)/2 {
+				return nil
+			}
+			return slices.DeleteFunc(named, `},
+	}},
+	{"follow", []edit{
+		{restart, "named = append(named, p.report.members...)", ""},
+	}},
+
+	// Rules that no model covers, to show that the other checks bite too.
+	{"floor", []edit{
+		{restart, "last.less(later(r.floor, r.committed))", "last.less(r.committed)"},
+	}},
+	{"no-sync", []edit{
+		{"internal/replica/wal/wal.go", "return current.number, l.file.Sync()", "return current.number, nil"},
+	}},
+	{"no-fence", []edit{
+		{sink + "decide.go", "case !s.birthFenced && view.contain(s.carrier.Home()):", "case view.contain(s.carrier.Home()):"},
+	}},
+	{"no-lease", []edit{
+		{sink + "view.go", "now < s.asOf+lease", "lease > 0"},
+	}},
+	{"no-replay", []edit{
+		{sink + "decide.go", "recalled := m.recallKey(op, s)", "recalled := op.Kind != Commit && m.recallKey(op, s)"},
+	}},
+	{"spent-holder", []edit{
+		{sink + "past.go", "found || !m.past.sawFailure {", "true {"},
+	}},
+	{"forgotten-rebind", []edit{
+		{shard + "holdings.go", "holds(h, root) || names(h.GetReboundTo(), root)", "holds(h, root)"},
+	}},
+	{"repeat-grants", []edit{
+		{shard + "holdings.go", "|| wasRebound(holdingOf(", "|| holds(holdingOf("},
+	}},
+	{"twins", []edit{
+		{shard + "births.go", "if !parentIsShared {", "if true {"},
+	}},
+}
