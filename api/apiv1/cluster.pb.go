@@ -134,8 +134,10 @@ type ClusterMap struct {
 	LeaseMs  uint32     `protobuf:"varint,7,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The most carriers in one manifest.
 	ManifestLimit uint32 `protobuf:"varint,8,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The rules that the cluster follows. It rises once every node runs a program that knows them. 0 means 2.
+	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -220,6 +222,13 @@ func (x *ClusterMap) GetLeaseMs() uint32 {
 func (x *ClusterMap) GetManifestLimit() uint32 {
 	if x != nil {
 		return x.ManifestLimit
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -2181,7 +2190,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2194,7 +2203,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\v2\x15.rootfence.v1.ServiceR\bservices\x12+\n" +
 	"\x06groups\x18\x06 \x03(\v2\x13.rootfence.v1.GroupR\x06groups\x12\x19\n" +
 	"\blease_ms\x18\a \x01(\rR\aleaseMs\x12%\n" +
-	"\x0emanifest_limit\x18\b \x01(\rR\rmanifestLimit\"\x8d\x01\n" +
+	"\x0emanifest_limit\x18\b \x01(\rR\rmanifestLimit\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\x8d\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	checkpointVersion = 1
+	// checkpointFormat 1 lacks the group's version.
+	checkpointFormat = 2
 	// maxUnsavedBytes of entries may be applied during one checkpoint, before the replica pushes back.
 	maxUnsavedBytes = 256 << 20
 	// snapshotHoldFactor raises Tuning.CatchUpBytes for a member that is catching up.
@@ -25,27 +26,35 @@ const (
 
 var checkpointKey = []byte{0, 'c'}
 
-// checkpoint says which entry a store's content belongs to. It is zero for an empty store.
+// checkpoint says which entry a store's content belongs to. An empty store has the position zero.
 type checkpoint struct {
 	position
 	members membership
+	version topology.Version
 }
 
 func (c checkpoint) writeTo(w store.Writer) {
-	b := codec.AppendNumbers(nil, checkpointVersion, c.term, c.index, c.members.mapVersion)
+	b := codec.AppendNumbers(nil, checkpointFormat, uint64(c.version), c.term, c.index, c.members.mapVersion)
 	w.Set(checkpointKey, appendNodes(appendNodes(b, c.members.voters), c.members.learners))
 }
 
 func readCheckpoint(state store.Reader) (checkpoint, error) {
 	value, found := state.Get(checkpointKey)
 	if !found {
-		return checkpoint{}, nil
+		return checkpoint{version: topology.FirstVersion}, nil
 	}
 	r := &codec.Reader{Rest: value}
-	if v := r.Uvarint(); v != checkpointVersion {
-		return checkpoint{}, fmt.Errorf("it has format %d and this program reads %d; run the version that wrote it", v, checkpointVersion)
+	c := checkpoint{version: topology.FirstVersion}
+	switch format := r.Uvarint(); format {
+	case 1:
+	case checkpointFormat:
+		c.version = topology.Version(r.Uvarint())
+	default:
+		return checkpoint{}, fmt.Errorf("it has format %d and this program reads up to %d; run the program that wrote it",
+			format, checkpointFormat)
 	}
-	c := checkpoint{readPosition(r), membership{mapVersion: r.Uvarint(), voters: readNodes(r), learners: readNodes(r)}}
+	c.position = readPosition(r)
+	c.members = membership{mapVersion: r.Uvarint(), voters: readNodes(r), learners: readNodes(r)}
 	if r.Failed {
 		return checkpoint{}, &store.ReadError{Err: errors.New("the checkpoint's description is cut short")}
 	}
@@ -85,7 +94,7 @@ func (r *replica) checkpointIfDue() {
 	if !due || r.saving || r.applied == r.saved.position {
 		return
 	}
-	next, changes, db := checkpoint{r.applied, r.members}, r.machine.Checkpoint(), r.stores.main
+	next, changes, db := checkpoint{r.applied, r.members, r.version}, r.machine.Checkpoint(), r.stores.main
 	r.saving, r.membersChanged, r.unsavedBytes = true, false, 0
 	r.planCheckpoint()
 	r.background(func() error {

@@ -135,11 +135,15 @@ func (l *leadership) step() (wake Instant) {
 		return min(wake, l.handOverBy)
 	}
 	l.r.endLeadership()
+	if l.successor == l.r.node.self {
+		return l.r.now
+	}
 	l.r.raft.TransferLeader(uint64(l.successor))
 	return Never
 }
 
 // handOver takes no more requests, and has step end the Role when those under way are done.
+// A leader hands over to itself to raise the group's version.
 func (l *leadership) handOver(successor topology.NodeID) {
 	l.r.logger.Info("handing the leadership over", "to", successor)
 	l.successor, l.handOverBy = successor, l.r.now+quiesceTime
@@ -191,6 +195,8 @@ func (l *leadership) finishReads(states []raft.ReadState) (progressed bool) {
 func (l *leadership) Now() Instant        { return l.r.node.shell.Now() }
 func (l *leadership) WallTime() time.Time { return l.r.node.shell.WallTime() }
 func (l *leadership) Map() *topology.Map  { return l.r.node.Map() }
+
+func (l *leadership) Version() topology.Version { return l.r.version }
 
 func (l *leadership) LowOnDisk() bool {
 	return l.r.node.writer.lowOnDisk.Load() || slices.ContainsFunc(l.r.peers, func(p *peer) bool {

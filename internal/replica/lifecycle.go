@@ -53,6 +53,10 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 		r.logger.Error("this node is not configured for the group's kind; configure it, or move the group", "kind", group.Kind)
 		return false
 	}
+	if err := r.checkVersion(saved.version); err != nil {
+		r.halt(err)
+		return false
+	}
 	past := replayRecords(saved.position, r.recovered)
 	r.recovered = nil
 	for _, e := range past.entries {
@@ -60,7 +64,7 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 	}
 	r.log = newRaftLog(saved, past.entries, r.describeSnapshot)
 	r.term, r.commit, r.committed = max(r.term, past.term), past.commit, later(r.committed, past.committed)
-	r.applied, r.members = saved.position, saved.members
+	r.applied, r.members, r.version = saved.position, saved.members, saved.version
 	r.checkpointing = checkpointing{saved: saved}
 	r.planCheckpoint()
 	r.node.writer.release(r.id, saved.index)

@@ -30,7 +30,9 @@ type Machine interface {
 // Entry is a committed proposal. Data never changes, so parts of it may be kept.
 type Entry struct {
 	Index, Term uint64
-	Data        []byte
+	// Version is the group's version at this entry. Apply follows the rules of that version for good.
+	Version topology.Version
+	Data    []byte
 	// Awaited reports that Apply's result has a reader, so a follower can skip building it.
 	Awaited bool
 }
@@ -64,6 +66,8 @@ type Leader interface {
 	WallTime() time.Time
 	// Map returns the node's newest cluster map.
 	Map() *topology.Map
+	// Version is the Entry.Version of all that this Role proposes. It is at least topology.LowestVersion.
+	Version() topology.Version
 	// LowOnDisk reports that a member is short of space, so new work should be
 	// refused to keep room for fences and evidence.
 	LowOnDisk() bool

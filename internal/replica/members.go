@@ -133,6 +133,8 @@ func (r *replica) tendLeadership() {
 	})
 	if successor := r.chooseSuccessor(); successor != 0 {
 		l.handOver(successor)
+	} else if r.version < r.wantedVersion() {
+		l.handOver(r.node.self)
 	} else if change := r.nextChange(); change != nil && r.applied.index >= l.changeIndex {
 		l.flush()
 		must(r.raft.ProposeConfChange(change))
@@ -203,7 +205,11 @@ func (r *replica) stepLeadership() (wake Instant) {
 	if r.leadership == nil && r.state == raft.StateLeader && r.applied == r.log.last() && r.applied.term == r.term {
 		// Raft drops proposals during a transfer, so a Role begins only when none is under way.
 		if status := r.raft.BasicStatus(); status.LeadTransferee == 0 && status.RaftState == raft.StateLeader {
-			r.beginLeadership()
+			if r.version < r.wantedVersion() {
+				r.proposeVersion()
+			} else {
+				r.beginLeadership()
+			}
 		}
 	}
 	if r.leadership == nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,6 +39,7 @@ type Node struct {
 
 // Start reads the log, and starts a replica of each group that the map or the disk gives this node.
 func Start(config Config) (*Node, error) {
+	config.HighestVersion = cmp.Or(config.HighestVersion, topology.HighestVersion)
 	n := &Node{config: config, self: config.Self, shell: config.Shell}
 	n.clusterMap.Store(config.Map)
 	n.replicas.Store(&map[topology.GroupID]*replica{})

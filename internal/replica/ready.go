@@ -220,17 +220,32 @@ func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing)
 
 func (r *replica) apply(entries []*raftpb.Entry) {
 	for _, e := range entries {
+		if r.halted {
+			return
+		}
+		if err := r.applyEntry(e); err != nil {
+			r.halt(err)
+			return
+		}
 		r.applied = positionOf(e)
 		r.unsavedBytes += weight(e)
-		entry := Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
-		switch {
-		case e.GetType() == raftpb.EntryConfChange:
-			r.applyChange(e)
-		case len(e.Data) == 0:
-		case r.leadership != nil:
-			r.leadership.apply(entry)
-		default:
-			r.machine.Apply(entry)
-		}
 	}
+}
+
+func (r *replica) applyEntry(e *raftpb.Entry) error {
+	entry := Entry{Index: e.GetIndex(), Term: e.GetTerm(), Version: r.version, Data: e.Data}
+	switch kind := e.GetType(); {
+	case kind == raftpb.EntryConfChange:
+		r.applyChange(e)
+	case kind == entryVersion:
+		return r.applyVersion(e)
+	case kind != raftpb.EntryNormal:
+		return r.unknownEntry(e)
+	case len(e.Data) == 0:
+	case r.leadership != nil:
+		r.leadership.apply(entry)
+	default:
+		r.machine.Apply(entry)
+	}
+	return nil
 }

@@ -50,6 +50,10 @@ type replica struct {
 	committed position
 	applied   position
 	members   membership
+	// version is the group's version as of applied.
+	version topology.Version
+	// halted is set once the replica has met an entry that it cannot apply.
+	halted bool
 	// earlierCommit is the commit index of two or three ticks ago, and recentCommits has those since.
 	earlierCommit uint64
 	recentCommits [2]uint64

@@ -21,7 +21,7 @@ type Shell interface {
 	Spawn(name string, step func() (wake Instant)) Mailbox
 	// Background runs a job that may block, later and beside the actors.
 	Background(job func())
-	// Fail reports that a write failed. The node must be stopped.
+	// Fail reports that a write failed, or that the data needs a newer program. The node must be stopped.
 	Fail(err error)
 }
 
@@ -60,6 +60,8 @@ type Config struct {
 	Open   map[string]Open
 	Log    *slog.Logger
 	Tuning Tuning
+	// HighestVersion is the newest version that the machines know. Zero means topology.HighestVersion.
+	HighestVersion topology.Version
 }
 
 // Tuning holds the sizes that a simulator shrinks, so that rare events become

@@ -30,6 +30,8 @@ type Status struct {
 	Term, Applied, Commit uint64
 	// Checkpoint is the index that the store has reached.
 	Checkpoint uint64
+	// Version is the group's version as of Applied.
+	Version topology.Version
 	// Ready reports that the replica has a leader, has caught up and may vote.
 	Ready bool
 	// Incomplete reports that it is empty, or knows that it has lost committed entries.
@@ -60,6 +62,7 @@ func (r *replica) publish() {
 	}
 	s := &Status{
 		Group: r.id, Role: r.role(), Leader: r.liveLeader(), Term: r.term, Applied: r.applied.index, Commit: r.commit,
+		Version:    r.version,
 		Checkpoint: r.saved.index, LowOnDisk: r.node.writer.lowOnDisk.Load(), Voters: r.members.voters, Learners: r.members.learners,
 	}
 	if r.log != nil {

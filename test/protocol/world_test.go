@@ -228,11 +228,13 @@ func (g *group) Map() *topology.Map   { return g.w.layout }
 func (g *group) LowOnDisk() bool      { return g.w.lowOnDisk }
 func (g *group) Read(ready func())    { g.later(ready) }
 
+func (g *group) Version() topology.Version { return topology.HighestVersion }
+
 func (g *group) Propose(data []byte, applied func(any)) {
 	g.w.largestEntry = max(g.w.largestEntry, len(data))
 	g.later(func() {
 		g.index++
-		applied(g.machine.Apply(replica.Entry{Index: g.index, Term: 1, Data: data, Awaited: true}))
+		applied(g.machine.Apply(replica.Entry{Index: g.index, Term: 1, Version: g.Version(), Data: data, Awaited: true}))
 	})
 }
 

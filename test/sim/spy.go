@@ -52,9 +52,10 @@ func (s *spy) Apply(entry replica.Entry) any {
 	f := s.facts
 	at, _ := slices.BinarySearchFunc(f.applied, entry.Index, func(e replica.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
 	if at == len(f.applied) {
-		f.applied = append(f.applied, replica.Entry{Index: entry.Index, Term: entry.Term, Data: bytes.Clone(entry.Data)})
+		f.applied = append(f.applied, replica.Entry{Index: entry.Index, Term: entry.Term, Version: entry.Version, Data: bytes.Clone(entry.Data)})
 	}
-	if first := f.applied[at]; first.Index != entry.Index || first.Term != entry.Term || !bytes.Equal(first.Data, entry.Data) || s.next != 0 && at != s.next {
+	if first := f.applied[at]; first.Index != entry.Index || first.Term != entry.Term || first.Version != entry.Version ||
+		!bytes.Equal(first.Data, entry.Data) || s.next != 0 && at != s.next {
 		history.Violate(history.OneLog, "node %d applies entry %d of term %d in %s, which is not what the other replicas applied next",
 			s.process.node.id, entry.Index, entry.Term, s.group.Name)
 	}
@@ -92,6 +93,7 @@ func (r *spyRole) Request(request proto.Message, reply replica.Reply) {
 // reader is a replica.Leader that lets a follower's machine answer reads, once the run is over.
 type reader struct{ *process }
 
+func (reader) Version() topology.Version                                                { return topology.HighestVersion }
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}
 func (reader) Read(ready func())                                                        { ready() }

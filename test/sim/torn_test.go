@@ -29,7 +29,8 @@ func TestTornTailTwoCrashes(t *testing.T) {
 			// The history objects to a second receipt for a key, and to any effect after the acknowledgement.
 			late := w.history.Effect(carrier, payments, "late")
 			for _, e := range []*history.Effect{accepted, late, torn} {
-				w.persist(e, func() bool { return w.attempt(e, "pay", habits{}) })
+				answers := e.Answers
+				w.persist(e, func() bool { return w.attempt(e, "pay", habits{}) && e.Answers > answers })
 			}
 			if accepted.Answers != 2 || late.Answers != 1 || late.Receipt != nil {
 				t.Errorf("cut at byte %d: the acceptance is %+v, and the late effect %+v", cut, *accepted, *late)

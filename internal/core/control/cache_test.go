@@ -58,13 +58,14 @@ func (g *soloGroup) run(event func()) {
 }
 
 func (g *soloGroup) Now() replica.Instant                      { return time.Since(g.started) }
+func (g *soloGroup) Version() topology.Version                 { return topology.HighestVersion }
 func (g *soloGroup) WallTime() time.Time                       { return time.Now() }
 func (g *soloGroup) Map() *topology.Map                        { return g.first }
 func (g *soloGroup) LeaderOf(topology.GroupID) topology.NodeID { return 1 }
 func (g *soloGroup) Read(ready func())                         { g.pending = append(g.pending, ready) }
 
 func (g *soloGroup) Propose(data []byte, applied func(any)) {
-	g.Read(func() { applied(g.machine.Apply(replica.Entry{Data: data})) })
+	g.Read(func() { applied(g.machine.Apply(replica.Entry{Version: g.Version(), Data: data})) })
 }
 
 func (g *soloGroup) Call(_ topology.GroupID, request proto.Message, options replica.CallOptions, done replica.Reply) {
