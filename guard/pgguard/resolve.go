@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 )
@@ -17,14 +15,15 @@ import (
 // the row is on disk and on the standbys, even if its first writer did not.
 // The timeout frees the connection for other attempts while a COMMIT is slow.
 const voidUnlessFound = `BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL lock_timeout = '500ms';` + durably + `
-INSERT INTO rootfence.attempts_v1 AS attempt (id, service, committed) VALUES ($1, $2, false)
+INSERT INTO rootfence.attempts_v1 AS attempt (id, service, committed) VALUES (%s, %s, false)
 	ON CONFLICT (id) DO UPDATE SET committed = attempt.committed;
 COMMIT`
 
 // Resolve finds the attempt's transaction, or makes sure that it can never commit.
 // Open has it called for the service's due permits.
 func (db *DB) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	if _, err := db.reserved.Exec(ctx, voidUnlessFound, pgx.QueryExecModeSimpleProtocol, attempt.ID, db.service); err != nil {
+	void := fmt.Sprintf(voidUnlessFound, textLiteral(attempt.ID), textLiteral(db.service))
+	if _, err := db.reserved.Exec(ctx, void); err != nil {
 		return guard.Resolution{}, fmt.Errorf("voiding attempt %s: %w", attempt.ID, err)
 	}
 	var committed bool

@@ -23,7 +23,7 @@ const durably = `SELECT set_config('synchronous_commit', 'on', true) WHERE curre
 // recordAndCommit must travel as one message. Deferred constraints go first,
 // because they can wait for the locks of another process that is stopped.
 const recordAndCommit = `SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
-INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES ($1, $2, true, $3, $4);
+INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES (%s, %s, true, %s, %s);
 COMMIT`
 
 // idle is the protocol's status of a session outside any transaction.
@@ -66,7 +66,8 @@ func (db *DB) transact(ctx context.Context, attempt guard.Attempt, options pgx.T
 		return result, nil, guard.NotDone(err)
 	}
 	return result, finish(ctx, func(ctx context.Context) error {
-		_, err := tx.Exec(ctx, recordAndCommit, pgx.QueryExecModeSimpleProtocol, attempt.ID, db.service, []byte(result.ExternalRef), result.Body)
+		_, err := tx.Exec(ctx, fmt.Sprintf(recordAndCommit, textLiteral(attempt.ID), textLiteral(db.service),
+			bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body)))
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,14 @@
+package pgguard
+
+import "fmt"
+
+// The statements that decide an attempt travel as one message of the simple protocol, which has no parameters.
+// Their values are written in hexadecimal, which reads the same under every encoding and quoting rule of a session.
+
+// bytesLiteral returns an SQL expression of type bytea.
+func bytesLiteral(value []byte) string { return fmt.Sprintf("pg_catalog.decode('%x', 'hex')", value) }
+
+// textLiteral returns an SQL expression of type text.
+func textLiteral(value string) string {
+	return "pg_catalog.convert_from(" + bytesLiteral([]byte(value)) + ", 'UTF8')"
+}
