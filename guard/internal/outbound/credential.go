@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -19,19 +20,48 @@ const (
 	minSecret = 12
 )
 
+// secrecy says whether agents may see a header's value.
+type secrecy int
+
+const (
+	// unmarked is a value that neither the owner nor its header's name has called secret or public.
+	unmarked secrecy = iota
+	secret
+	public
+)
+
+var (
+	marks = map[string]secrecy{"secret": secret, "public": public}
+
+	// publicEndings are the last words of headers that choose a format, or name an account.
+	publicEndings = strings.Fields(`accept type encoding language charset agent origin referer host prefer control
+		version beta format locale timezone region environment profile
+		account user username email from sudo role group team organization organisation org company customer
+		tenant workspace project shop store site client app application context`)
+	// secretParts are found in the names of headers that prove who is calling.
+	secretParts = strings.Fields("auth key token secret pass cookie credential signature session jwt bearer")
+)
+
 // Credential is the headers that an upstream trusts.
 type Credential struct {
-	header  http.Header
-	secrets [][]byte
+	header http.Header
+	public map[string]bool
+	// hidden has each spelling of each value that agents must not see.
+	hidden []hiddenValue
 }
 
-// readCredential reads a file of "Name: value" lines. Its errors never quote the file.
+type hiddenValue struct {
+	text []byte
+	// unmarkedHeader is the value's header, if nobody has said whether it is a secret.
+	unmarkedHeader string
+}
+
+// readCredential reads a file of "[secret|public] Name: value" lines. Its errors never quote the file.
 func readCredential(path string, user *url.Userinfo) (*Credential, error) {
-	c := &Credential{header: http.Header{}}
+	c := &Credential{header: http.Header{}, public: map[string]bool{}}
 	if user != nil {
 		password, _ := user.Password()
-		c.add("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
-		c.addSecret(password)
+		c.add("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)), secret)
 	}
 	if path == "" {
 		return c, nil
@@ -44,42 +74,98 @@ func readCredential(path string, user *url.Userinfo) (*Credential, error) {
 		return nil, fmt.Errorf("%s is empty; write a header in it, such as \"Authorization: Bearer SECRET\"", path)
 	}
 	for i, line := range strings.Split(string(text), "\n") {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
-		switch value = strings.TrimSpace(value); {
+		name, value, kind := parseLine(line)
+		switch {
 		case strings.TrimSpace(line) == "":
 		case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
 			return nil, fmt.Errorf("line %d of %s is not a header; write it like \"Authorization: Bearer SECRET\"", i+1, path)
 		case c.header.Get(name) != "":
-			return nil, fmt.Errorf("line %d of %s sets a header that an earlier line or the URL's user has set; keep one", i+1, path)
+			return nil, fmt.Errorf("line %d of %s sets a header that an earlier line or the URL's user has set; keep one",
+				i+1, path)
 		default:
-			c.add(name, value)
+			c.add(http.CanonicalHeaderKey(name), value, kind)
 		}
 	}
 	return c, nil
 }
 
-func (c *Credential) add(name, value string) {
-	c.header.Set(name, value)
-	// What comes before the last space is a scheme, such as "Bearer".
-	c.addSecret(value[strings.LastIndexByte(value, ' ')+1:])
-}
-
-func (c *Credential) addSecret(secret string) {
-	if len(secret) >= minSecret {
-		c.secrets = append(c.secrets, []byte(secret))
+func parseLine(line string) (name, value string, kind secrecy) {
+	name, value, _ = strings.Cut(strings.TrimSpace(line), ":")
+	value = strings.TrimSpace(value)
+	if words := strings.Fields(name); len(words) == 2 && marks[strings.ToLower(words[0])] != unmarked {
+		return words[1], value, marks[strings.ToLower(words[0])]
 	}
+	return name, value, secrecyOf(name)
 }
 
-// Mask overwrites each literal copy of the credential with asterisks, for an upstream that quotes its requests. It returns text.
-func (c *Credential) Mask(text []byte) []byte {
-	for _, secret := range c.secrets {
-		for rest := text; ; {
-			at := bytes.Index(rest, secret)
-			if at < 0 {
-				break
+// secrecyOf goes by the last word first, since X-Auth-Email names an account and X-Account-Key proves one.
+func secrecyOf(header string) secrecy {
+	name := strings.ReplaceAll(strings.ToLower(header), "_", "-")
+	for _, suffix := range []string{"-id", "-name", "-slug"} {
+		name = strings.TrimSuffix(name, suffix)
+	}
+	switch {
+	case slices.Contains(publicEndings, name[strings.LastIndexByte(name, '-')+1:]):
+		return public
+	case slices.ContainsFunc(secretParts, func(part string) bool { return strings.Contains(name, part) }):
+		return secret
+	}
+	return unmarked
+}
+
+func (c *Credential) add(name, value string, kind secrecy) {
+	c.header.Set(name, value)
+	if kind == public {
+		c.public[name] = true
+		return
+	}
+	hidden := hiddenValue{}
+	if kind == unmarked {
+		hidden.unmarkedHeader = name
+	}
+	for _, part := range secretsIn(name, value) {
+		// The last two are how a URL and some JSON encoders spell it.
+		spellings := []string{part, url.QueryEscape(part), strings.ReplaceAll(part, "/", `\/`)}
+		for i, spelling := range spellings {
+			if len(part) >= minSecret && !slices.Contains(spellings[:i], spelling) {
+				hidden.text = []byte(spelling)
+				c.hidden = append(c.hidden, hidden)
 			}
-			rest = rest[at+copy(rest[at:], bytes.Repeat([]byte("*"), len(secret))):]
 		}
 	}
-	return text
+}
+
+// secretsIn returns the parts of a header's value that an upstream might quote.
+func secretsIn(name, value string) []string {
+	var parts []string
+	// What comes before the last space is a scheme, such as "Bearer".
+	last := value[strings.LastIndexByte(value, ' ')+1:]
+	if len(last) >= minSecret {
+		parts = append(parts, last)
+	} else {
+		parts = append(parts, value)
+	}
+	if cookies, err := http.ParseCookie(value); err == nil && name == "Cookie" {
+		for _, cookie := range cookies {
+			parts = append(parts, cookie.Value)
+		}
+	}
+	request := http.Request{Header: http.Header{"Authorization": {value}}}
+	if user, password, ok := request.BasicAuth(); ok {
+		parts = append(parts, password)
+		// Some APIs take their key as the user, with no password or a placeholder.
+		if len(password) <= 1 {
+			parts = append(parts, user)
+		}
+	}
+	return parts
+}
+
+// Sets returns the value that the credential gives a header, or "", and whether agents may know it.
+// The name is in canonical form.
+func (c *Credential) Sets(name string) (value string, isPublic bool) {
+	if values := c.header[name]; len(values) > 0 {
+		return values[0], c.public[name]
+	}
+	return "", false
 }

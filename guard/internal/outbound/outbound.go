@@ -80,22 +80,35 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 		return nil, err
 	}
 	target.User = nil
-	dialer := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes}
+	dialer := &http.Transport{
+		Protocols: new(http.Protocols), DialContext: dial, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+	}
 	dialer.Protocols.SetHTTP1(true)
 	return &Upstream{
-		URL: target, Credential: credential, dialer: dialer,
-		address: net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), map[string]string{"http": "80", "https": "443"}[target.Scheme])),
-		log:     cmp.Or(log, slog.Default()), logging: rate.Sometimes{Interval: time.Second},
+		URL: target, Credential: credential, dialer: dialer, address: Address(target),
+		log: cmp.Or(log, slog.Default()), logging: rate.Sometimes{Interval: time.Second},
 	}, nil
+}
+
+// Address returns the host and the port of an http or https URL.
+func Address(u *url.URL) string {
+	defaultPort := "80"
+	if u.Scheme == "https" {
+		defaultPort = "443"
+	}
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPort))
 }
 
 // RoundTrip adds the credential to the request's headers, and sends it to the upstream whatever its URL's host is.
 func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
+	maps.Copy(request.Header, u.header)
+	if request.Method == http.MethodHead {
+		return u.head(request)
+	}
 	conn, err := u.connect(request.Context())
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
-	maps.Copy(request.Header, u.header)
 	response, err := conn.RoundTrip(request)
 	if err != nil {
 		conn.Close()

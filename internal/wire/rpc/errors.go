@@ -35,6 +35,9 @@ var statusOf = map[reason.Reason]statuses{
 	reason.NotFound:        {codes.NotFound, http.StatusNotFound},
 	reason.Unauthenticated: {codes.Unauthenticated, http.StatusUnauthorized},
 	reason.Forbidden:       {codes.PermissionDenied, http.StatusForbidden},
+
+	// Clients retry a 5xx or a 409, and take a 410 to mean that the resource is gone.
+	reason.AnswerUnavailable: {codes.FailedPrecondition, http.StatusFailedDependency},
 }
 
 func statusesOf(r reason.Reason) statuses {

@@ -1,0 +1,78 @@
+package outbound
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func credentialOf(t *testing.T, lines string) *Credential {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "headers")
+	must.Do(t, os.WriteFile(path, []byte(lines), 0o600))
+	credential, err := readCredential(path, nil)
+	must.Do(t, err)
+	return credential
+}
+
+func TestOnlySecretsAreMasked(t *testing.T) {
+	const kept, masked, refused = "kept", "masked", "refused"
+	for _, c := range [][3]string{
+		{"Accept: application/json", "application/json", kept},
+		{"Content-Type: application/json", "application/json", kept},
+		{"Stripe-Account: acct_1032D82eZvKYlo2C", "acct_1032D82eZvKYlo2C", kept},
+		{"X-Account-Name: acme-corporation", "acme-corporation", kept},
+		{"X-Auth-Email: owner@example.com", "owner@example.com", kept},
+		{"x_tenant_id: acme-corporation", "acme-corporation", kept},
+		{"Public X-Key: acme-corporation", "acme-corporation", kept},
+		{"Authorization: Basic YWRtaW5pc3RyYXRvcjpzaG9ydA==", "administrator", kept},
+		{"X-Account-Key: sesame-sesame", "sesame-sesame", masked},
+		{"X-Session-Id: sesame-sesame", "sesame-sesame", masked},
+		{"secret X-Account: sesame-sesame", "sesame-sesame", masked},
+		{"Authorization: Bearer sesame", "Bearer sesame", masked},
+		{"Authorization: Bearer sesame/sesame+", `sesame\/sesame+`, masked},
+		{"Authorization: Bearer sesame/sesame+", "sesame%2Fsesame%2B", masked},
+		{"Authorization: Basic c2tfdGVzdF9zZXNhbWU6", "sk_test_sesame", masked},
+		{"Cookie: id=sesame-sesame; theme=dark", "sesame-sesame", masked},
+		{"X-Widget: sesame-or-data", "sesame-or-data", refused},
+	} {
+		text, got := []byte(c[1]), kept
+		if err := credentialOf(t, c[0]).MaskSecrets(text); err != nil {
+			got = refused
+		} else if string(text) != c[1] {
+			got = masked
+		}
+		if got != c[2] || got != kept && strings.Trim(string(text), "*") != "" {
+			t.Errorf("with %q, %s was %s as %s, want it %s", c[0], c[1], got, text, c[2])
+		}
+	}
+}
+
+func TestAStreamIsMaskedHoweverItIsDivided(t *testing.T) {
+	credential := credentialOf(t, "X-Key: sesame-sesame-1\nX-Token: abababababab")
+	const text = "sesame-sesame-sesame-1 ababababababab sesame-sesame-1sesame"
+	want := string(credential.Mask([]byte(text)))
+	for at := range len(text) {
+		var got bytes.Buffer
+		src := io.MultiReader(strings.NewReader(text[:at]), iotest.OneByteReader(strings.NewReader(text[at:])))
+		must.Do(t, credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1+at)))
+		if got.String() != want {
+			t.Errorf("divided at %d, it came as %s, want %s", at, &got, want)
+		}
+	}
+}
+
+func TestAStreamThatBreaksShowsNoBeginningOfASecret(t *testing.T) {
+	var got bytes.Buffer
+	src := io.MultiReader(strings.NewReader("key: sesame-sesam"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	err := credentialOf(t, "X-Key: sesame-sesame").CopyMasked(&got, src, make([]byte, 64))
+	if err == nil || got.String() != "key: " {
+		t.Errorf("got %q and %v", &got, err)
+	}
+}
