@@ -170,12 +170,16 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 	a, err := s.call(ctx, carrier, rpc.FieldAdmit, &apiv1.AdmitRequest{
 		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
 		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
+		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope,
 	})
 	if err != nil {
 		return nil, err
 	}
 	complete(a.Receipt, s.service, carrier, request.Key, request.PayloadDigest)
-	return &apiv1.AdmitResponse{Permit: a.Permit, AttemptId: a.AttemptId, Receipt: a.Receipt, Replayed: a.Replayed}, nil
+	return &apiv1.AdmitResponse{
+		Permit: a.Permit, AttemptId: a.AttemptId, Receipt: a.Receipt, Replayed: a.Replayed,
+		Declarations: a.Declarations,
+	}, nil
 }
 
 // CheckPermit says whether the permit's holder should still act.

@@ -137,6 +137,10 @@ func (s *fakeSink) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.S
 			return reason.Invalid.Errorf("bad settlement")
 		}
 		a := s.attempt(r.Permit)
+		if a.receipt == nil && r.Outcome == "open" {
+			response.Receipt = &apiv1.Receipt{Outcome: r.Outcome, Result: r.Result}
+			return nil
+		}
 		if a.receipt == nil {
 			a.receipt = &apiv1.Receipt{Id: a.id, Outcome: r.Outcome, Result: r.Result, ExternalRef: r.ExternalRef}
 		}

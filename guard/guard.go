@@ -53,13 +53,31 @@ type Effect struct {
 	Payload []byte
 	// Operation is an optional label for the ledger, such as "POST /charges".
 	Operation string
+	// PayloadDigest, if set, is the SHA-256 of a payload that is too large to hold. Payload is then not digested.
+	PayloadDigest []byte
+	// Voidable says that the service's Resolver can decide the attempt, even while this process is paused.
+	// No resolver touches any other. It is implied if the Upstream is itself a Resolver.
+	Voidable bool
+	// VoidScope tells the Resolver where the attempt can be voided, in at most 128 bytes of text.
+	VoidScope string
+	// Read says that the request only reads. That counts only if the service declares that reads have no effects.
+	Read bool
+}
+
+func (e *Effect) digest() []byte {
+	if e.PayloadDigest != nil {
+		return e.PayloadDigest
+	}
+	sum := sha256.Sum256(e.Payload)
+	return sum[:]
 }
 
 // Do admits the effect, checks its permit, calls the upstream with ctx and settles.
 //
 // With a nil error the key has its receipt for good. The outcome is "committed",
 // or rarely "unknown" or "abandoned". Replayed is set if this call did not act,
-// and the receipt then has the first call's result.
+// and the receipt then has the first call's result. An upstream that sets Result.Kind also
+// gets the other outcomes of Classify, of which "not_processed" and "open" are not for good.
 //
 // Every error has a reason. A refusal by the sink is returned as it is. An error
 // of the upstream is UNAVAILABLE if NotDone marked it and OUTCOME_UNKNOWN if not,
@@ -71,13 +89,16 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 	if err != nil {
 		return nil, err
 	}
-	digest := sha256.Sum256(effect.Payload)
+	digest := effect.digest()
+	_, resolves := upstream.(Resolver)
 	for range maxRounds {
 		if ctx.Err() != nil {
 			return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
 		}
 		admitted, err := g.admit(ctx, &apiv1.AdmitRequest{
-			Token: effect.Token, Key: effect.Key, PayloadDigest: digest[:], Holder: rand.Text(), Operation: effect.Operation,
+			Token: effect.Token, Key: effect.Key, PayloadDigest: digest, Holder: rand.Text(),
+			Operation: effect.Operation, Voidable: effect.Voidable || resolves, Read: effect.Read,
+			VoidScope: effect.VoidScope,
 		})
 		if err != nil {
 			return nil, err
@@ -86,15 +107,19 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 		if receipt == nil {
 			proceed, checkErr := g.check(ctx, admitted.Permit)
 			if proceed {
-				attempt := Attempt{ID: admitted.AttemptId, Carrier: parsed.Carrier, Key: effect.Key, Operation: effect.Operation}
+				attempt := Attempt{
+					ID: admitted.AttemptId, Carrier: parsed.Carrier, Key: effect.Key,
+					Operation: effect.Operation, PayloadDigest: digest, VoidScope: effect.VoidScope,
+				}
 				result, actErr := g.act(ctx, admitted.Permit, upstream, attempt, effect.Payload)
-				return g.conclude(ctx, admitted, digest[:], result, actErr)
+				verdict := Classify(observe(result, actErr, effect.Read), admitted.Declarations)
+				return g.conclude(ctx, admitted, digest, verdict, result, actErr)
 			}
 			if receipt, err = g.release(ctx, admitted.Permit, checkErr); err != nil {
 				return nil, err
 			}
 		}
-		if !isFailed(receipt) {
+		if !ident.ParseOutcome(receipt.Outcome).FreesKey() {
 			return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, nil
 		}
 		// The permit ended unused. Only a new Admit tells why: the carrier is
@@ -144,7 +169,9 @@ func (g *Guard) check(ctx context.Context, permit string) (proceed bool, err err
 	return proceed && err == nil, err
 }
 
-func (g *Guard) act(ctx context.Context, permit string, upstream Upstream, attempt Attempt, payload []byte) (Result, error) {
+func (g *Guard) act(
+	ctx context.Context, permit string, upstream Upstream, attempt Attempt, payload []byte,
+) (Result, error) {
 	defer g.pulse.remove(g.pulse.add(permit))
 	return upstream.Act(ctx, attempt, payload)
 }
@@ -162,26 +189,33 @@ func (g *Guard) release(ctx context.Context, permit string, checkErr error) (*ap
 }
 
 // conclude settles after the upstream was called. The first settlement wins, whoever made it.
-func (g *Guard) conclude(ctx context.Context, admitted *apiv1.AdmitResponse, digest []byte, result Result, actErr error) (*apiv1.CommitResponse, error) {
-	outcome := outcomeOf(actErr)
-	if outcome == 0 {
-		return nil, failed(reason.OutcomeUnknown, "the upstream gave no certain answer, so attempt "+admitted.AttemptId+" stays open", actErr)
+func (g *Guard) conclude(
+	ctx context.Context, admitted *apiv1.AdmitResponse, digest []byte, verdict Verdict, result Result, actErr error,
+) (*apiv1.CommitResponse, error) {
+	if verdict.SameKey != FirstAnswer {
+		result.Body = nil
 	}
-	receipt, err := g.settle(ctx, g.settlement(admitted.Permit, outcome, result))
+	outcome, attempt := verdict.Outcome, "attempt "+admitted.AttemptId
+	request := g.settlement(admitted.Permit, outcome, result)
+	request.Declaration = cmp.Or(verdict.ReliesOn, verdict.WouldEnd)
+	receipt, err := g.settle(ctx, request)
 	switch {
+	case verdict.Holds && actErr != nil:
+		return nil, failed(reason.OutcomeUnknown, "the upstream gave no certain answer, so "+attempt+" stays open", actErr)
 	case err != nil:
-		return nil, failed(reason.OutcomeUnknown, "the sink did not confirm that attempt "+admitted.AttemptId+" settled as "+outcome.String(), errors.Join(err, actErr))
+		return nil, failed(reason.OutcomeUnknown, "the sink did not confirm that "+attempt+" is "+outcome.String(),
+			errors.Join(err, actErr))
 	case !isFailed(receipt):
 		// A stream leaves the digest out.
 		receipt.PayloadDigest = digest
 		return &apiv1.CommitResponse{Receipt: receipt}, nil
 	case outcome != ident.Committed:
-		return nil, failed(reason.Unavailable, "the upstream did not do the effect", actErr)
+		return nil, failed(reason.Unavailable, "the upstream did not do the effect", cmp.Or(actErr, ErrVoided))
 	}
-	g.log.Error("an upstream did an effect after its attempt was settled as failed; fix the resolver, which must void the attempt at the upstream",
-		"attempt", admitted.AttemptId)
-	return nil, reason.OutcomeUnknown.Errorf("the upstream reports that it did attempt %s, which was already settled as failed; "+
-		"the same key may act twice, so look at the upstream before trying again", admitted.AttemptId)
+	g.log.Error("an upstream did an effect after its attempt was settled as failed; "+
+		"fix the resolver, which must void the attempt at the upstream", "attempt", admitted.AttemptId)
+	return nil, reason.OutcomeUnknown.Errorf("the upstream reports that it did %s, which was already settled as failed; "+
+		"the same key may act twice, so look at the upstream before trying again", attempt)
 }
 
 func isFailed(receipt *apiv1.Receipt) bool { return receipt.GetOutcome() == ident.Failed.String() }

@@ -90,7 +90,10 @@ func (g *Guard) resolve(ctx context.Context, resolver Resolver, permit *apiv1.Pe
 	if err != nil {
 		return err
 	}
-	found, err := resolver.Resolve(ctx, Attempt{ID: permit.AttemptId, Carrier: carrier, Key: permit.Key, Operation: permit.Operation})
+	found, err := resolver.Resolve(ctx, Attempt{
+		ID: permit.AttemptId, Carrier: carrier, Key: permit.Key, Operation: permit.Operation,
+		PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope, ExternalRef: permit.ExternalRef,
+	})
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,11 @@
 package guard
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -33,6 +36,23 @@ type Attempt struct {
 	Carrier   ident.Carrier
 	Key       string
 	Operation string
+	// PayloadDigest is the SHA-256 that the attempt was admitted with.
+	PayloadDigest []byte
+	// VoidScope is the Effect's.
+	VoidScope string
+	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
+	ExternalRef string
+}
+
+// UpstreamKey returns an idempotency key for the upstream, in the form of a UUID. It depends only on the
+// id of the carrier's birth root, the agent's key and the payload, so the upstream's own deduplication
+// holds across a retry, a sibling and a new epoch. A call without a key needs a random Effect.Key.
+func (a Attempt) UpstreamKey() string {
+	// Neither a root's id nor a key holds a zero byte.
+	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence upstream key\x00%s\x00%s\x00%s",
+		a.Carrier.Birth.Name(), a.Key, a.PayloadDigest))
+	sum[6], sum[8] = sum[6]&0x0f|0x40, sum[8]&0x3f|0x80
+	return fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16])
 }
 
 // Result is what the upstream answered. The receipt keeps it, so a replay gets it too.
@@ -42,13 +62,17 @@ type Result struct {
 	ExternalRef string
 	// Body has at most MaxResult bytes.
 	Body []byte
+	// Kind is what sort of answer it is. It counts only if Act returns no error, and is Done when empty.
+	Kind Kind
+	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
+	Status int
 }
 
 // Upstream does the effects of an external service. It may also be a Resolver.
 type Upstream interface {
-	// Act does the effect, at most once: it must not resend. Nil means that it
-	// happened. An error leaves the permit open, since the call may still land,
-	// unless NotDone or ResultLost marks it.
+	// Act does the effect, at most once: it must not resend, and must send nothing once it has returned.
+	// Nil means that the upstream answered, as Result.Kind says. An error leaves the permit open,
+	// since the call may still land, unless NotDone or ResultLost marks it.
 	Act(ctx context.Context, attempt Attempt, payload []byte) (Result, error)
 }
 
@@ -64,7 +88,8 @@ func (f Func) Act(ctx context.Context, attempt Attempt, payload []byte) (Result,
 type Resolver interface {
 	// Resolve either finds the attempt's effect or voids the attempt, in one
 	// atomic step at the upstream, so that a holder that wakes later is refused
-	// there. Several processes may resolve one attempt, and must get one answer.
+	// there. "Found" must mean finished: the upstream does no more for the attempt.
+	// It is given only attempts that were admitted as voidable. Several processes may resolve one attempt, and must get one answer.
 	// Any error, marked or not, decides nothing.
 	Resolve(ctx context.Context, attempt Attempt) (Resolution, error)
 }
@@ -73,6 +98,7 @@ type Resolver interface {
 type Resolution struct {
 	// Outcome is ident.Committed if the effect was found, ident.Failed if the attempt
 	// is void, and ident.Unknown if it can no longer land and the upstream cannot tell.
+	// It is ident.Refused if the upstream finished by saying no, and ident.Open if it is still at work.
 	Outcome ident.Outcome
 	Result  Result
 }
@@ -83,38 +109,38 @@ var ErrVoided = errors.New("the attempt was voided, because a revoke waited for 
 // NotDone marks an error of Act: the effect did not happen and cannot happen any
 // more. The permit settles as failed, and the key may be tried again. A timeout,
 // a broken connection or a 5xx status is no such error. NotDone(nil) is nil.
-func NotDone(err error) error { return mark(err, ident.Failed) }
+func NotDone(err error) error { return mark(err, NotSent) }
 
 // ResultLost marks an error of Act: the upstream has finished with the attempt,
 // which can no longer land, and nobody can tell whether it happened. The permit
 // settles as unknown, and certificates show the carrier as indeterminate.
 // ResultLost(nil) is nil.
-func ResultLost(err error) error { return mark(err, ident.Unknown) }
+func ResultLost(err error) error { return mark(err, FinalFailure) }
 
 type marked struct {
 	error
-	outcome ident.Outcome
+	kind Kind
 }
 
 func (m *marked) Unwrap() error { return m.error }
 
-func mark(err error, outcome ident.Outcome) error {
+func mark(err error, kind Kind) error {
 	if err == nil {
 		return nil
 	}
-	return &marked{err, outcome}
+	return &marked{err, kind}
 }
 
-// outcomeOf returns how an answer of Act settles the permit, or zero if it does not.
-// It never looks inside joined errors, where a mark speaks for one part only.
-func outcomeOf(err error) ident.Outcome {
+// observe returns what an answer of Act shows. It never looks inside joined errors,
+// where a mark speaks for one part only.
+func observe(result Result, err error, read bool) Observation {
 	if err == nil {
-		return ident.Committed
+		return Observation{Kind: cmp.Or(result.Kind, Done), Status: result.Status, Read: read}
 	}
 	for ; err != nil; err = errors.Unwrap(err) {
 		if m, ok := err.(*marked); ok { //nolint:errorlint // errors.As would descend into joined errors.
-			return m.outcome
+			return Observation{Kind: m.kind, Read: read}
 		}
 	}
-	return 0
+	return Observation{Kind: NoAnswer, Read: read}
 }

@@ -15,9 +15,19 @@ const (
 	Unknown Outcome = 4
 	// Abandoned means that an operator gave up on the attempt, which may still land.
 	Abandoned Outcome = 5
+	// Refused means that the upstream gave a whole answer that says no: a 3xx, a 4xx or a tool's error.
+	Refused Outcome = 6
+	// Read means that the request was a read, at a service whose owner declared that reads have no effects.
+	Read Outcome = 7
+	// NotProcessed means that the upstream asked for the request to be sent again. The key may be tried again.
+	NotProcessed Outcome = 8
+	// Open means that the attempt has not ended, and may still land. No row of the ledger has it.
+	Open Outcome = 9
 )
 
-var outcomeNames = [...]string{"", "committed", "declined", "failed", "unknown", "abandoned"}
+var outcomeNames = [...]string{
+	"", "committed", "declined", "failed", "unknown", "abandoned", "refused", "read", "not_processed", "open",
+}
 
 // String returns the outcome as the API spells it.
 func (o Outcome) String() string {
@@ -37,6 +47,15 @@ func ParseOutcome(name string) Outcome {
 	return 0
 }
 
-// Accepted reports whether the effect happened or may have. Only such rows are
-// acceptances: they are tallied, chained into digests and exported.
-func (o Outcome) Accepted() bool { return o == Committed || o == Unknown || o == Abandoned }
+// Accepted reports whether the effect happened, or its request reached an upstream or may have. Only such
+// rows are acceptances: they are tallied, chained into digests and exported.
+func (o Outcome) Accepted() bool {
+	switch o {
+	case Committed, Unknown, Abandoned, Refused, Read, NotProcessed:
+		return true
+	}
+	return false
+}
+
+// FreesKey reports whether the key may run again after an attempt with this outcome.
+func (o Outcome) FreesKey() bool { return o == Failed || o == NotProcessed }

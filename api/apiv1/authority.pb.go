@@ -859,9 +859,167 @@ func (x *RevokeResponse) GetRevocations() []*Revocation {
 	return nil
 }
 
+type SettlePermitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A permit, or the id of an open attempt.
+	Permit string `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	// "committed", "failed" or "unknown". Each says that the attempt can no longer land.
+	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// How the caller knows. It is stored with the name of the caller's key.
+	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	ExternalRef   string `protobuf:"bytes,4,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettlePermitRequest) Reset() {
+	*x = SettlePermitRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettlePermitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettlePermitRequest) ProtoMessage() {}
+
+func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettlePermitRequest.ProtoReflect.Descriptor instead.
+func (*SettlePermitRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SettlePermitRequest) GetPermit() string {
+	if x != nil {
+		return x.Permit
+	}
+	return ""
+}
+
+func (x *SettlePermitRequest) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *SettlePermitRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *SettlePermitRequest) GetExternalRef() string {
+	if x != nil {
+		return x.ExternalRef
+	}
+	return ""
+}
+
+type AmendOutcomeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the unknown receipt.
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Carrier string `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Key     string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// "committed" or "failed". An outcome is amended once, and its key stays used.
+	Outcome       string `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Note          string `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
+	ExternalRef   string `protobuf:"bytes,6,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendOutcomeRequest) Reset() {
+	*x = AmendOutcomeRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendOutcomeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendOutcomeRequest) ProtoMessage() {}
+
+func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendOutcomeRequest.ProtoReflect.Descriptor instead.
+func (*AmendOutcomeRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AmendOutcomeRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *AmendOutcomeRequest) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *AmendOutcomeRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *AmendOutcomeRequest) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *AmendOutcomeRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *AmendOutcomeRequest) GetExternalRef() string {
+	if x != nil {
+		return x.ExternalRef
+	}
+	return ""
+}
+
 type AbandonPermitsRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Permits []string               `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Permits, or the ids of open attempts.
+	Permits []string `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
 	// Why. It is stored with the name of the caller's key.
 	Note          string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -870,7 +1028,7 @@ type AbandonPermitsRequest struct {
 
 func (x *AbandonPermitsRequest) Reset() {
 	*x = AbandonPermitsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1040,7 @@ func (x *AbandonPermitsRequest) String() string {
 func (*AbandonPermitsRequest) ProtoMessage() {}
 
 func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1053,7 @@ func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsRequest.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbandonPermitsRequest) GetPermits() []string {
@@ -922,7 +1080,7 @@ type AbandonPermitsResponse struct {
 
 func (x *AbandonPermitsResponse) Reset() {
 	*x = AbandonPermitsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1092,7 @@ func (x *AbandonPermitsResponse) String() string {
 func (*AbandonPermitsResponse) ProtoMessage() {}
 
 func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1105,7 @@ func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsResponse.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbandonPermitsResponse) GetReceipts() []*Receipt {
@@ -968,7 +1126,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1138,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1151,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetCertificateResponse) GetEnvelope() string {
@@ -1022,7 +1180,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1192,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1205,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SignIndexRequest) GetRoots() []*RootEpoch {
@@ -1074,7 +1232,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1244,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1257,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1120,7 +1278,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1290,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1303,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1180,7 +1338,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1350,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1363,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*Receipt {
@@ -1238,7 +1396,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1408,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1421,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Root) GetRoot() string {
@@ -1332,7 +1490,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1502,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1515,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -1412,7 +1570,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1582,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1595,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -1470,7 +1628,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1640,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1653,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Carrier) GetId() string {
@@ -1549,7 +1707,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1719,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1732,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -1653,7 +1811,19 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
 	"\b_wait_ms\"L\n" +
 	"\x0eRevokeResponse\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"E\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"~\n" +
+	"\x13SettlePermitRequest\x12\x16\n" +
+	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12!\n" +
+	"\fexternal_ref\x18\x04 \x01(\tR\vexternalRef\"\xac\x01\n" +
+	"\x13AmendOutcomeRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
+	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x12\n" +
+	"\x04note\x18\x05 \x01(\tR\x04note\x12!\n" +
+	"\fexternal_ref\x18\x06 \x01(\tR\vexternalRef\"E\n" +
 	"\x15AbandonPermitsRequest\x12\x18\n" +
 	"\apermits\x18\x01 \x03(\tR\apermits\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"K\n" +
@@ -1711,7 +1881,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf9\b\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x8d\n" +
+	"\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -1720,7 +1891,9 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\vSpawnStream\x12\x18.rootfence.v1.SpawnBatch\x1a\x1a.rootfence.v1.SpawnAnswers(\x010\x01\x12C\n" +
 	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12[\n" +
-	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12B\n" +
+	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12H\n" +
+	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12H\n" +
+	"\fAmendOutcome\x12!.rootfence.v1.AmendOutcomeRequest\x1a\x15.rootfence.v1.Receipt\x12B\n" +
 	"\rGetRevocation\x12\x17.rootfence.v1.RootEpoch\x1a\x18.rootfence.v1.Revocation\x12O\n" +
 	"\x0eGetCertificate\x12\x17.rootfence.v1.RootEpoch\x1a$.rootfence.v1.GetCertificateResponse\x12L\n" +
 	"\tSignIndex\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.SignIndexResponse\x12^\n" +
@@ -1742,7 +1915,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),       // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),      // 1: rootfence.v1.ReauthorizeRequest
@@ -1759,83 +1932,89 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*RebindResponse)(nil),          // 12: rootfence.v1.RebindResponse
 	(*RevokeRequest)(nil),           // 13: rootfence.v1.RevokeRequest
 	(*RevokeResponse)(nil),          // 14: rootfence.v1.RevokeResponse
-	(*AbandonPermitsRequest)(nil),   // 15: rootfence.v1.AbandonPermitsRequest
-	(*AbandonPermitsResponse)(nil),  // 16: rootfence.v1.AbandonPermitsResponse
-	(*GetCertificateResponse)(nil),  // 17: rootfence.v1.GetCertificateResponse
-	(*SignIndexRequest)(nil),        // 18: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),       // 19: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),  // 20: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil), // 21: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                    // 22: rootfence.v1.Root
-	(*ListRootsRequest)(nil),        // 23: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),       // 24: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                 // 25: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),    // 26: rootfence.v1.ListCarriersResponse
-	nil,                             // 27: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                             // 28: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                             // 29: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                             // 30: rootfence.v1.Root.LabelsEntry
-	nil,                             // 31: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*Error)(nil),                   // 32: rootfence.v1.Error
-	(*RootEpoch)(nil),               // 33: rootfence.v1.RootEpoch
-	(*Revocation)(nil),              // 34: rootfence.v1.Revocation
-	(*Receipt)(nil),                 // 35: rootfence.v1.Receipt
-	(*ListPermitsRequest)(nil),      // 36: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil),     // 37: rootfence.v1.ListPermitsResponse
+	(*SettlePermitRequest)(nil),     // 15: rootfence.v1.SettlePermitRequest
+	(*AmendOutcomeRequest)(nil),     // 16: rootfence.v1.AmendOutcomeRequest
+	(*AbandonPermitsRequest)(nil),   // 17: rootfence.v1.AbandonPermitsRequest
+	(*AbandonPermitsResponse)(nil),  // 18: rootfence.v1.AbandonPermitsResponse
+	(*GetCertificateResponse)(nil),  // 19: rootfence.v1.GetCertificateResponse
+	(*SignIndexRequest)(nil),        // 20: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),       // 21: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),  // 22: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil), // 23: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                    // 24: rootfence.v1.Root
+	(*ListRootsRequest)(nil),        // 25: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),       // 26: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                 // 27: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),    // 28: rootfence.v1.ListCarriersResponse
+	nil,                             // 29: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                             // 30: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                             // 31: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                             // 32: rootfence.v1.Root.LabelsEntry
+	nil,                             // 33: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*Error)(nil),                   // 34: rootfence.v1.Error
+	(*RootEpoch)(nil),               // 35: rootfence.v1.RootEpoch
+	(*Revocation)(nil),              // 36: rootfence.v1.Revocation
+	(*Receipt)(nil),                 // 37: rootfence.v1.Receipt
+	(*ListPermitsRequest)(nil),      // 38: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil),     // 39: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	27, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	29, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	32, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	34, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	28, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
-	33, // 9: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	29, // 10: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	34, // 11: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	35, // 12: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	33, // 13: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	35, // 14: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	30, // 15: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	34, // 16: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	31, // 17: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	22, // 18: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	25, // 19: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	30, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	35, // 9: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	31, // 10: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	36, // 11: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	37, // 12: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	35, // 13: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	37, // 14: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	32, // 15: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	36, // 16: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	33, // 17: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	24, // 18: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	27, // 19: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
 	0,  // 20: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
 	1,  // 21: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
 	4,  // 22: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
 	8,  // 23: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
 	11, // 24: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
 	13, // 25: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	15, // 26: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	33, // 27: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	33, // 28: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	18, // 29: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	20, // 30: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	33, // 31: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	23, // 32: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	33, // 33: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	36, // 34: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	2,  // 35: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 36: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	6,  // 37: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 38: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 39: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 40: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	16, // 41: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	34, // 42: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	17, // 43: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	19, // 44: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	21, // 45: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	22, // 46: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	24, // 47: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	26, // 48: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	37, // 49: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	35, // [35:50] is the sub-list for method output_type
-	20, // [20:35] is the sub-list for method input_type
+	17, // 26: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	15, // 27: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	16, // 28: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	35, // 29: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	35, // 30: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	20, // 31: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	22, // 32: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	35, // 33: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	25, // 34: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	35, // 35: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	38, // 36: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	2,  // 37: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 38: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	6,  // 39: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 40: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 41: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 42: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 43: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	37, // 44: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	37, // 45: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	36, // 46: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	19, // 47: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	21, // 48: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	23, // 49: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	24, // 50: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	26, // 51: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	28, // 52: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	39, // 53: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	37, // [37:54] is the sub-list for method output_type
+	20, // [20:37] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1854,7 +2033,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ const (
 	Authority_Rebind_FullMethodName          = "/rootfence.v1.Authority/Rebind"
 	Authority_Revoke_FullMethodName          = "/rootfence.v1.Authority/Revoke"
 	Authority_AbandonPermits_FullMethodName  = "/rootfence.v1.Authority/AbandonPermits"
+	Authority_SettlePermit_FullMethodName    = "/rootfence.v1.Authority/SettlePermit"
+	Authority_AmendOutcome_FullMethodName    = "/rootfence.v1.Authority/AmendOutcome"
 	Authority_GetRevocation_FullMethodName   = "/rootfence.v1.Authority/GetRevocation"
 	Authority_GetCertificate_FullMethodName  = "/rootfence.v1.Authority/GetCertificate"
 	Authority_SignIndex_FullMethodName       = "/rootfence.v1.Authority/SignIndex"
@@ -55,6 +57,10 @@ type AuthorityClient interface {
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Needs the revoker role.
 	AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error)
+	// Settles a permit on a person's word. Needs the revoker role.
+	SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// Says, on a person's word, what became of an effect whose outcome is unknown. Needs the revoker role.
+	AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// The calls below need the auditor or the revoker role.
 	GetRevocation(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*Revocation, error)
 	GetCertificate(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error)
@@ -142,6 +148,26 @@ func (c *authorityClient) AbandonPermits(ctx context.Context, in *AbandonPermits
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AbandonPermitsResponse)
 	err := c.cc.Invoke(ctx, Authority_AbandonPermits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*Receipt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Receipt)
+	err := c.cc.Invoke(ctx, Authority_SettlePermit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*Receipt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Receipt)
+	err := c.cc.Invoke(ctx, Authority_AmendOutcome_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -247,6 +273,10 @@ type AuthorityServer interface {
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	// Needs the revoker role.
 	AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error)
+	// Settles a permit on a person's word. Needs the revoker role.
+	SettlePermit(context.Context, *SettlePermitRequest) (*Receipt, error)
+	// Says, on a person's word, what became of an effect whose outcome is unknown. Needs the revoker role.
+	AmendOutcome(context.Context, *AmendOutcomeRequest) (*Receipt, error)
 	// The calls below need the auditor or the revoker role.
 	GetRevocation(context.Context, *RootEpoch) (*Revocation, error)
 	GetCertificate(context.Context, *RootEpoch) (*GetCertificateResponse, error)
@@ -287,6 +317,12 @@ func (UnimplementedAuthorityServer) Revoke(context.Context, *RevokeRequest) (*Re
 }
 func (UnimplementedAuthorityServer) AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonPermits not implemented")
+}
+func (UnimplementedAuthorityServer) SettlePermit(context.Context, *SettlePermitRequest) (*Receipt, error) {
+	return nil, status.Error(codes.Unimplemented, "method SettlePermit not implemented")
+}
+func (UnimplementedAuthorityServer) AmendOutcome(context.Context, *AmendOutcomeRequest) (*Receipt, error) {
+	return nil, status.Error(codes.Unimplemented, "method AmendOutcome not implemented")
 }
 func (UnimplementedAuthorityServer) GetRevocation(context.Context, *RootEpoch) (*Revocation, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
@@ -444,6 +480,42 @@ func _Authority_AbandonPermits_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).AbandonPermits(ctx, req.(*AbandonPermitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_SettlePermit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SettlePermitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).SettlePermit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_SettlePermit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).SettlePermit(ctx, req.(*SettlePermitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_AmendOutcome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AmendOutcomeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).AmendOutcome(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_AmendOutcome_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).AmendOutcome(ctx, req.(*AmendOutcomeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -622,6 +694,14 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonPermits",
 			Handler:    _Authority_AbandonPermits_Handler,
+		},
+		{
+			MethodName: "SettlePermit",
+			Handler:    _Authority_SettlePermit_Handler,
+		},
+		{
+			MethodName: "AmendOutcome",
+			Handler:    _Authority_AmendOutcome_Handler,
 		},
 		{
 			MethodName: "GetRevocation",

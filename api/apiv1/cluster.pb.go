@@ -323,7 +323,9 @@ type Service struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// It commits with permits. Fixed when the service is added.
-	External      bool `protobuf:"varint,2,opt,name=external,proto3" json:"external,omitempty"`
+	External bool `protobuf:"varint,2,opt,name=external,proto3" json:"external,omitempty"`
+	// Only an external service has any. Declare changes them.
+	Declarations  *Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Service) GetExternal() bool {
 		return x.External
 	}
 	return false
+}
+
+func (x *Service) GetDeclarations() *Declarations {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
 }
 
 type Group struct {
@@ -1797,6 +1806,59 @@ func (x *AddServiceRequest) GetNewNodes() bool {
 	return false
 }
 
+// Replaces all the declarations of an external service.
+type DeclareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Declarations  *Declarations          `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareRequest) Reset() {
+	*x = DeclareRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareRequest) ProtoMessage() {}
+
+func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
+func (*DeclareRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DeclareRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *DeclareRequest) GetDeclarations() *Declarations {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
 type MapChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The map with the change in it.
@@ -1807,7 +1869,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1881,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1894,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -1860,7 +1922,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1934,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1947,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Key) GetName() string {
@@ -1943,7 +2005,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2017,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2030,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -2005,7 +2067,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2079,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2092,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -2062,7 +2124,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2136,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2149,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 type ListKeysResponse struct {
@@ -2099,7 +2161,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2173,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2186,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2143,7 +2205,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2217,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2230,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -2182,7 +2244,7 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\"\x0f\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"\x0f\n" +
 	"\rGetMapRequest\"\xd1\x01\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
@@ -2211,10 +2273,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"9\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\"y\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bexternal\x18\x02 \x01(\bR\bexternal\"\xaf\x01\n" +
+	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
+	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xaf\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2334,7 +2397,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
-	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"7\n" +
+	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"j\n" +
+	"\x0eDeclareRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12>\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"7\n" +
 	"\tMapChange\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\"\xab\x01\n" +
 	"\x03Key\x12\x12\n" +
@@ -2360,7 +2426,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\x96\b\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xd8\b\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -2375,7 +2441,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1f.rootfence.v1.RemoveNodeRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
-	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
+	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
+	"\aDeclare\x12\x1c.rootfence.v1.DeclareRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
 	"\tCreateKey\x12\x1e.rootfence.v1.CreateKeyRequest\x1a\x17.rootfence.v1.KeyChange\x12D\n" +
 	"\tRevokeKey\x12\x1e.rootfence.v1.RevokeKeyRequest\x1a\x17.rootfence.v1.KeyChangeB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
@@ -2391,7 +2458,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
@@ -2418,66 +2485,72 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*ReplaceNodeRequest)(nil),      // 22: rootfence.v1.ReplaceNodeRequest
 	(*RemoveNodeRequest)(nil),       // 23: rootfence.v1.RemoveNodeRequest
 	(*AddServiceRequest)(nil),       // 24: rootfence.v1.AddServiceRequest
-	(*MapChange)(nil),               // 25: rootfence.v1.MapChange
-	(*Key)(nil),                     // 26: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 27: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 28: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 29: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 30: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 31: rootfence.v1.RevokeKeyRequest
-	nil,                             // 32: rootfence.v1.GetMapResponse.LeadersEntry
+	(*DeclareRequest)(nil),          // 25: rootfence.v1.DeclareRequest
+	(*MapChange)(nil),               // 26: rootfence.v1.MapChange
+	(*Key)(nil),                     // 27: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 28: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 29: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 30: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 31: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 32: rootfence.v1.RevokeKeyRequest
+	nil,                             // 33: rootfence.v1.GetMapResponse.LeadersEntry
+	(*Declarations)(nil),            // 34: rootfence.v1.Declarations
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	32, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	33, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	3,  // 2: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	4,  // 3: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
 	5,  // 4: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
-	6,  // 5: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	11, // 6: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	14, // 7: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	15, // 8: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	3,  // 9: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	10, // 10: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	11, // 11: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	3,  // 12: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	4,  // 13: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	2,  // 14: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	26, // 15: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	26, // 16: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 17: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	9,  // 18: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	12, // 19: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	16, // 20: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	29, // 21: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	7,  // 22: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	18, // 23: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	20, // 24: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	21, // 25: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	22, // 26: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	23, // 27: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	24, // 28: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	27, // 29: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	31, // 30: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	1,  // 31: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	10, // 32: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	13, // 33: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	17, // 34: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	30, // 35: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	8,  // 36: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	19, // 37: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	25, // 38: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	25, // 39: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	25, // 40: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	25, // 41: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	25, // 42: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	28, // 43: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	28, // 44: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	34, // 5: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	6,  // 6: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	11, // 7: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	14, // 8: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	15, // 9: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	3,  // 10: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	10, // 11: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	11, // 12: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	3,  // 13: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	4,  // 14: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	34, // 15: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 16: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	27, // 17: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	27, // 18: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	0,  // 19: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	9,  // 20: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	12, // 21: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	16, // 22: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	30, // 23: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	7,  // 24: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	18, // 25: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	20, // 26: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	21, // 27: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	22, // 28: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	23, // 29: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	24, // 30: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	25, // 31: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	28, // 32: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	32, // 33: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	1,  // 34: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	10, // 35: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	13, // 36: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	17, // 37: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	31, // 38: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	8,  // 39: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	19, // 40: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	26, // 41: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	26, // 42: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	26, // 43: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	26, // 44: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	26, // 45: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	26, // 46: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	29, // 47: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	29, // 48: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -2485,13 +2558,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	if File_rootfence_v1_cluster_proto != nil {
 		return
 	}
+	file_rootfence_v1_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

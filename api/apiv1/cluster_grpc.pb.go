@@ -31,6 +31,7 @@ const (
 	Cluster_ReplaceNode_FullMethodName     = "/rootfence.v1.Cluster/ReplaceNode"
 	Cluster_RemoveNode_FullMethodName      = "/rootfence.v1.Cluster/RemoveNode"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
+	Cluster_Declare_FullMethodName         = "/rootfence.v1.Cluster/Declare"
 	Cluster_CreateKey_FullMethodName       = "/rootfence.v1.Cluster/CreateKey"
 	Cluster_RevokeKey_FullMethodName       = "/rootfence.v1.Cluster/RevokeKey"
 )
@@ -58,6 +59,7 @@ type ClusterClient interface {
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*MapChange, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*MapChange, error)
 	AddService(ctx context.Context, in *AddServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
+	Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error)
 	CreateKey(ctx context.Context, in *CreateKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
 	RevokeKey(ctx context.Context, in *RevokeKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
 }
@@ -190,6 +192,16 @@ func (c *clusterClient) AddService(ctx context.Context, in *AddServiceRequest, o
 	return out, nil
 }
 
+func (c *clusterClient) Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_Declare_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) CreateKey(ctx context.Context, in *CreateKeyRequest, opts ...grpc.CallOption) (*KeyChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(KeyChange)
@@ -233,6 +245,7 @@ type ClusterServer interface {
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*MapChange, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*MapChange, error)
 	AddService(context.Context, *AddServiceRequest) (*MapChange, error)
+	Declare(context.Context, *DeclareRequest) (*MapChange, error)
 	CreateKey(context.Context, *CreateKeyRequest) (*KeyChange, error)
 	RevokeKey(context.Context, *RevokeKeyRequest) (*KeyChange, error)
 	mustEmbedUnimplementedClusterServer()
@@ -280,6 +293,9 @@ func (UnimplementedClusterServer) RemoveNode(context.Context, *RemoveNodeRequest
 }
 func (UnimplementedClusterServer) AddService(context.Context, *AddServiceRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddService not implemented")
+}
+func (UnimplementedClusterServer) Declare(context.Context, *DeclareRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method Declare not implemented")
 }
 func (UnimplementedClusterServer) CreateKey(context.Context, *CreateKeyRequest) (*KeyChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKey not implemented")
@@ -524,6 +540,24 @@ func _Cluster_AddService_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_Declare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclareRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).Declare(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_Declare_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).Declare(ctx, req.(*DeclareRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_CreateKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateKeyRequest)
 	if err := dec(in); err != nil {
@@ -614,6 +648,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddService",
 			Handler:    _Cluster_AddService_Handler,
+		},
+		{
+			MethodName: "Declare",
+			Handler:    _Cluster_Declare_Handler,
 		},
 		{
 			MethodName: "CreateKey",

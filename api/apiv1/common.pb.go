@@ -284,9 +284,15 @@ type Wait struct {
 	// Empty for a release, which waits for an authority shard.
 	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// The group that must answer.
-	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
-	Carrier       string `protobuf:"bytes,4,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	AttemptId     string `protobuf:"bytes,5,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Group     string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Carrier   string `protobuf:"bytes,4,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	AttemptId string `protobuf:"bytes,5,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// The rest is set for a permit, if its partition answers. The fields mean what they do in Permit.
+	Operation     string `protobuf:"bytes,6,opt,name=operation,proto3" json:"operation,omitempty"`
+	HolderState   string `protobuf:"bytes,7,opt,name=holder_state,json=holderState,proto3" json:"holder_state,omitempty"`
+	Voidable      bool   `protobuf:"varint,8,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	WouldEnd      string `protobuf:"bytes,9,opt,name=would_end,json=wouldEnd,proto3" json:"would_end,omitempty"`
+	EndsInMs      uint64 `protobuf:"varint,10,opt,name=ends_in_ms,json=endsInMs,proto3" json:"ends_in_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +362,105 @@ func (x *Wait) GetAttemptId() string {
 	return ""
 }
 
+func (x *Wait) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *Wait) GetHolderState() string {
+	if x != nil {
+		return x.HolderState
+	}
+	return ""
+}
+
+func (x *Wait) GetVoidable() bool {
+	if x != nil {
+		return x.Voidable
+	}
+	return false
+}
+
+func (x *Wait) GetWouldEnd() string {
+	if x != nil {
+		return x.WouldEnd
+	}
+	return ""
+}
+
+func (x *Wait) GetEndsInMs() uint64 {
+	if x != nil {
+		return x.EndsInMs
+	}
+	return 0
+}
+
+// Facts that a service's owner vouches for. A row of the ledger names the one that it relies on, as
+// "final-status=500", "reads-have-no-effects" or "finished-within=30s".
+type Declarations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Statuses after which the upstream does no more for the request: 202, 408, 499, a 5xx, or MCP's -32603.
+	FinalStatuses      []int32 `protobuf:"zigzag32,1,rep,packed,name=final_statuses,json=finalStatuses,proto3" json:"final_statuses,omitempty"`
+	ReadsHaveNoEffects bool    `protobuf:"varint,2,opt,name=reads_have_no_effects,json=readsHaveNoEffects,proto3" json:"reads_have_no_effects,omitempty"`
+	// A request is delivered and finished within this long after its holder stopped sending. 0 declares nothing.
+	FinishedWithinMs uint32 `protobuf:"varint,3,opt,name=finished_within_ms,json=finishedWithinMs,proto3" json:"finished_within_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Declarations) Reset() {
+	*x = Declarations{}
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declarations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declarations) ProtoMessage() {}
+
+func (x *Declarations) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declarations.ProtoReflect.Descriptor instead.
+func (*Declarations) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Declarations) GetFinalStatuses() []int32 {
+	if x != nil {
+		return x.FinalStatuses
+	}
+	return nil
+}
+
+func (x *Declarations) GetReadsHaveNoEffects() bool {
+	if x != nil {
+		return x.ReadsHaveNoEffects
+	}
+	return false
+}
+
+func (x *Declarations) GetFinishedWithinMs() uint32 {
+	if x != nil {
+		return x.FinishedWithinMs
+	}
+	return 0
+}
+
 // The first and only answer to one (carrier, service, key), and a row of the ledger.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -364,7 +469,8 @@ type Receipt struct {
 	// The epoch whose authority the effect used.
 	Root  string `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// "committed", "declined", "failed", "unknown" or "abandoned".
+	// "committed", "declined", "refused", "read", "unknown" or "abandoned". After "failed" and "not_processed"
+	// the key may run again. "open" is no row and has no id: the attempt goes on, and result is its answer so far.
 	Outcome string `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Carrier, service, key and payload digest are left out in streams, whose caller knows them.
 	Carrier       string `protobuf:"bytes,5,opt,name=carrier,proto3" json:"carrier,omitempty"`
@@ -377,15 +483,22 @@ type Receipt struct {
 	Result    []byte `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`
 	AttemptId string `protobuf:"bytes,11,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	Operation string `protobuf:"bytes,12,opt,name=operation,proto3" json:"operation,omitempty"`
-	// For an abandoned permit: who abandoned it, and their note.
-	ExternalRef   string `protobuf:"bytes,13,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
+	// The upstream's own name for the effect. For an abandoned permit: who abandoned it, and their note.
+	ExternalRef string `protobuf:"bytes,13,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
+	// The declaration that the outcome relies on.
+	Declaration string `protobuf:"bytes,14,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// The name of the key, and the note, of the person on whose word the outcome stands.
+	SettledBy string `protobuf:"bytes,15,opt,name=settled_by,json=settledBy,proto3" json:"settled_by,omitempty"`
+	Note      string `protobuf:"bytes,16,opt,name=note,proto3" json:"note,omitempty"`
+	// For an amendment: the id of the unknown receipt that it corrects. Its outcome is the corrected one.
+	Amends        string `protobuf:"bytes,17,opt,name=amends,proto3" json:"amends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +510,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +523,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetId() string {
@@ -504,6 +617,34 @@ func (x *Receipt) GetExternalRef() string {
 	return ""
 }
 
+func (x *Receipt) GetDeclaration() string {
+	if x != nil {
+		return x.Declaration
+	}
+	return ""
+}
+
+func (x *Receipt) GetSettledBy() string {
+	if x != nil {
+		return x.SettledBy
+	}
+	return ""
+}
+
+func (x *Receipt) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Receipt) GetAmends() string {
+	if x != nil {
+		return x.Amends
+	}
+	return ""
+}
+
 // An attempt at an external effect that has not been settled.
 type Permit struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -518,15 +659,27 @@ type Permit struct {
 	Operation string                 `protobuf:"bytes,9,opt,name=operation,proto3" json:"operation,omitempty"`
 	AgeMs     uint64                 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// A revoke is waiting for it.
-	Fenced        bool `protobuf:"varint,11,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	Overdue       bool `protobuf:"varint,12,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Fenced  bool `protobuf:"varint,11,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Overdue bool `protobuf:"varint,12,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// It was admitted as one that the service's resolver can decide.
+	Voidable      bool   `protobuf:"varint,13,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	PayloadDigest []byte `protobuf:"bytes,14,opt,name=payload_digest,json=payloadDigest,proto3" json:"payload_digest,omitempty"`
+	// What its holder kept when it left the permit open, such as the id of a task.
+	ExternalRef string `protobuf:"bytes,15,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
+	// "alive", "silent" or "stopped". Only a holder that has stopped is known to send no more.
+	HolderState string `protobuf:"bytes,16,opt,name=holder_state,json=holderState,proto3" json:"holder_state,omitempty"`
+	// The declaration that would end it, such as "final-status=500" or "finished-within". Empty if that is declared.
+	WouldEnd string `protobuf:"bytes,17,opt,name=would_end,json=wouldEnd,proto3" json:"would_end,omitempty"`
+	// How much of the declared time is left, if it is running.
+	EndsInMs      uint64 `protobuf:"varint,18,opt,name=ends_in_ms,json=endsInMs,proto3" json:"ends_in_ms,omitempty"`
+	VoidScope     string `protobuf:"bytes,19,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +691,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +704,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Permit) GetPermit() string {
@@ -638,6 +791,55 @@ func (x *Permit) GetOverdue() bool {
 	return false
 }
 
+func (x *Permit) GetVoidable() bool {
+	if x != nil {
+		return x.Voidable
+	}
+	return false
+}
+
+func (x *Permit) GetPayloadDigest() []byte {
+	if x != nil {
+		return x.PayloadDigest
+	}
+	return nil
+}
+
+func (x *Permit) GetExternalRef() string {
+	if x != nil {
+		return x.ExternalRef
+	}
+	return ""
+}
+
+func (x *Permit) GetHolderState() string {
+	if x != nil {
+		return x.HolderState
+	}
+	return ""
+}
+
+func (x *Permit) GetWouldEnd() string {
+	if x != nil {
+		return x.WouldEnd
+	}
+	return ""
+}
+
+func (x *Permit) GetEndsInMs() uint64 {
+	if x != nil {
+		return x.EndsInMs
+	}
+	return 0
+}
+
+func (x *Permit) GetVoidScope() string {
+	if x != nil {
+		return x.VoidScope
+	}
+	return ""
+}
+
 type ListPermitsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every external service when empty. A sink lists only the services that it hosts.
@@ -645,15 +847,21 @@ type ListPermitsRequest struct {
 	// Only permits of this root, when set.
 	Root string `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	// Only permits that a resolver should take: overdue, or waited for by a fence.
-	DueOnly       bool   `protobuf:"varint,3,opt,name=due_only,json=dueOnly,proto3" json:"due_only,omitempty"`
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	DueOnly   bool   `protobuf:"varint,3,opt,name=due_only,json=dueOnly,proto3" json:"due_only,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Only permits that were admitted as voidable. A resolver must take no others.
+	VoidableOnly bool `protobuf:"varint,5,opt,name=voidable_only,json=voidableOnly,proto3" json:"voidable_only,omitempty"`
+	// With due_only: first wait up to this long, and at most a second, for a fence that meets a voidable permit.
+	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Only permits whose holder begins with this.
+	HolderPrefix  string `protobuf:"bytes,7,opt,name=holder_prefix,json=holderPrefix,proto3" json:"holder_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPermitsRequest) Reset() {
 	*x = ListPermitsRequest{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +873,7 @@ func (x *ListPermitsRequest) String() string {
 func (*ListPermitsRequest) ProtoMessage() {}
 
 func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +886,7 @@ func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsRequest.ProtoReflect.Descriptor instead.
 func (*ListPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListPermitsRequest) GetService() string {
@@ -709,6 +917,27 @@ func (x *ListPermitsRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListPermitsRequest) GetVoidableOnly() bool {
+	if x != nil {
+		return x.VoidableOnly
+	}
+	return false
+}
+
+func (x *ListPermitsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ListPermitsRequest) GetHolderPrefix() string {
+	if x != nil {
+		return x.HolderPrefix
+	}
+	return ""
+}
+
 type ListPermitsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Permits       []*Permit              `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
@@ -721,7 +950,7 @@ type ListPermitsResponse struct {
 
 func (x *ListPermitsResponse) Reset() {
 	*x = ListPermitsResponse{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +962,7 @@ func (x *ListPermitsResponse) String() string {
 func (*ListPermitsResponse) ProtoMessage() {}
 
 func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +975,7 @@ func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsResponse.ProtoReflect.Descriptor instead.
 func (*ListPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPermitsResponse) GetPermits() []*Permit {
@@ -799,14 +1028,25 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"revoked_at\x18\n" +
 	" \x01(\tR\trevokedAt\x12\x1a\n" +
-	"\bservices\x18\v \x03(\tR\bservices\"\x83\x01\n" +
+	"\bservices\x18\v \x03(\tR\bservices\"\x9b\x02\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x18\n" +
 	"\acarrier\x18\x04 \x01(\tR\acarrier\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x05 \x01(\tR\tattemptId\"\xdb\x02\n" +
+	"attempt_id\x18\x05 \x01(\tR\tattemptId\x12\x1c\n" +
+	"\toperation\x18\x06 \x01(\tR\toperation\x12!\n" +
+	"\fholder_state\x18\a \x01(\tR\vholderState\x12\x1a\n" +
+	"\bvoidable\x18\b \x01(\bR\bvoidable\x12\x1b\n" +
+	"\twould_end\x18\t \x01(\tR\bwouldEnd\x12\x1c\n" +
+	"\n" +
+	"ends_in_ms\x18\n" +
+	" \x01(\x04R\bendsInMs\"\x96\x01\n" +
+	"\fDeclarations\x12%\n" +
+	"\x0efinal_statuses\x18\x01 \x03(\x11R\rfinalStatuses\x121\n" +
+	"\x15reads_have_no_effects\x18\x02 \x01(\bR\x12readsHaveNoEffects\x12,\n" +
+	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\"\xc8\x03\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x14\n" +
@@ -822,7 +1062,12 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\v \x01(\tR\tattemptId\x12\x1c\n" +
 	"\toperation\x18\f \x01(\tR\toperation\x12!\n" +
-	"\fexternal_ref\x18\r \x01(\tR\vexternalRef\"\xae\x02\n" +
+	"\fexternal_ref\x18\r \x01(\tR\vexternalRef\x12 \n" +
+	"\vdeclaration\x18\x0e \x01(\tR\vdeclaration\x12\x1d\n" +
+	"\n" +
+	"settled_by\x18\x0f \x01(\tR\tsettledBy\x12\x12\n" +
+	"\x04note\x18\x10 \x01(\tR\x04note\x12\x16\n" +
+	"\x06amends\x18\x11 \x01(\tR\x06amends\"\x91\x04\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -837,13 +1082,25 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06age_ms\x18\n" +
 	" \x01(\x04R\x05ageMs\x12\x16\n" +
 	"\x06fenced\x18\v \x01(\bR\x06fenced\x12\x18\n" +
-	"\aoverdue\x18\f \x01(\bR\aoverdue\"|\n" +
+	"\aoverdue\x18\f \x01(\bR\aoverdue\x12\x1a\n" +
+	"\bvoidable\x18\r \x01(\bR\bvoidable\x12%\n" +
+	"\x0epayload_digest\x18\x0e \x01(\fR\rpayloadDigest\x12!\n" +
+	"\fexternal_ref\x18\x0f \x01(\tR\vexternalRef\x12!\n" +
+	"\fholder_state\x18\x10 \x01(\tR\vholderState\x12\x1b\n" +
+	"\twould_end\x18\x11 \x01(\tR\bwouldEnd\x12\x1c\n" +
+	"\n" +
+	"ends_in_ms\x18\x12 \x01(\x04R\bendsInMs\x12\x1d\n" +
+	"\n" +
+	"void_scope\x18\x13 \x01(\tR\tvoidScope\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +
 	"\bdue_only\x18\x03 \x01(\bR\adueOnly\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x8f\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12#\n" +
+	"\rvoidable_only\x18\x05 \x01(\bR\fvoidableOnly\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12#\n" +
+	"\rholder_prefix\x18\a \x01(\tR\fholderPrefix\"\x8f\x01\n" +
 	"\x13ListPermitsResponse\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
@@ -861,21 +1118,22 @@ func file_rootfence_v1_common_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_common_proto_rawDescData
 }
 
-var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rootfence_v1_common_proto_goTypes = []any{
 	(*RootEpoch)(nil),           // 0: rootfence.v1.RootEpoch
 	(*Error)(nil),               // 1: rootfence.v1.Error
 	(*Revocation)(nil),          // 2: rootfence.v1.Revocation
 	(*Wait)(nil),                // 3: rootfence.v1.Wait
-	(*Receipt)(nil),             // 4: rootfence.v1.Receipt
-	(*Permit)(nil),              // 5: rootfence.v1.Permit
-	(*ListPermitsRequest)(nil),  // 6: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 7: rootfence.v1.ListPermitsResponse
+	(*Declarations)(nil),        // 4: rootfence.v1.Declarations
+	(*Receipt)(nil),             // 5: rootfence.v1.Receipt
+	(*Permit)(nil),              // 6: rootfence.v1.Permit
+	(*ListPermitsRequest)(nil),  // 7: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil), // 8: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_common_proto_depIdxs = []int32{
 	2, // 0: rootfence.v1.Error.revocations:type_name -> rootfence.v1.Revocation
 	3, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
-	5, // 2: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	6, // 2: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -894,7 +1152,7 @@ func file_rootfence_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_common_proto_rawDesc), len(file_rootfence_v1_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -143,7 +143,13 @@ type AdmitRequest struct {
 	Holder    string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	Operation string `protobuf:"bytes,5,opt,name=operation,proto3" json:"operation,omitempty"`
 	// The holder has not acted and never will: fail its attempt, or bar it from opening one.
-	GiveUp        bool `protobuf:"varint,6,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	GiveUp bool `protobuf:"varint,6,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	// The service's resolver can decide this attempt, even while its holder is paused.
+	Voidable bool `protobuf:"varint,7,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	// The request only reads. That changes nothing unless the service declares that reads have no effects.
+	Read bool `protobuf:"varint,8,opt,name=read,proto3" json:"read,omitempty"`
+	// For the resolver: where the attempt can be voided, in at most 128 bytes of text.
+	VoidScope     string `protobuf:"bytes,9,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,13 +226,36 @@ func (x *AdmitRequest) GetGiveUp() bool {
 	return false
 }
 
+func (x *AdmitRequest) GetVoidable() bool {
+	if x != nil {
+		return x.Voidable
+	}
+	return false
+}
+
+func (x *AdmitRequest) GetRead() bool {
+	if x != nil {
+		return x.Read
+	}
+	return false
+}
+
+func (x *AdmitRequest) GetVoidScope() string {
+	if x != nil {
+		return x.VoidScope
+	}
+	return ""
+}
+
 // Either a permit and its attempt id, or a receipt.
 type AdmitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Permit        string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
-	AttemptId     string                 `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Replayed      bool                   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Permit    string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	AttemptId string                 `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Receipt   *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Replayed  bool                   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// With a permit: what the service's owner has declared, if anything.
+	Declarations  *Declarations `protobuf:"bytes,5,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +316,13 @@ func (x *AdmitResponse) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *AdmitResponse) GetDeclarations() *Declarations {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
 }
 
 type CheckPermitRequest struct {
@@ -381,13 +417,16 @@ func (x *CheckPermitResponse) GetProceed() bool {
 type SettleRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Permit string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
-	// "committed", "failed" or "unknown".
+	// "committed", "refused", "read", "not_processed", "failed" or "unknown". Or "open": the holder has stopped
+	// sending, and the request may still land. The permit then stays open, and keeps external_ref and result.
 	Outcome     string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	ExternalRef string `protobuf:"bytes,3,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
 	// Must be true with "unknown": the call can no longer land.
 	UpstreamFinished bool `protobuf:"varint,4,opt,name=upstream_finished,json=upstreamFinished,proto3" json:"upstream_finished,omitempty"`
 	// Kept in the receipt, so that a replay gets it too.
-	Result        []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	// The declaration that the outcome relies on or, with "open", the one that would have ended the attempt.
+	Declaration   string `protobuf:"bytes,6,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +494,13 @@ func (x *SettleRequest) GetResult() []byte {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetDeclaration() string {
+	if x != nil {
+		return x.Declaration
+	}
+	return ""
 }
 
 type SettleResponse struct {
@@ -641,6 +687,7 @@ type SinkAnswer struct {
 	Permit        string                 `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	AttemptId     string                 `protobuf:"bytes,6,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	Proceed       bool                   `protobuf:"varint,7,opt,name=proceed,proto3" json:"proceed,omitempty"`
+	Declarations  *Declarations          `protobuf:"bytes,8,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +771,13 @@ func (x *SinkAnswer) GetProceed() bool {
 	return false
 }
 
+func (x *SinkAnswer) GetDeclarations() *Declarations {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
 type SinkAnswers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*SinkAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -788,30 +842,36 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\"]\n" +
 	"\x0eCommitResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xac\x01\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xfb\x01\n" +
 	"\fAdmitRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
 	"\x0epayload_digest\x18\x03 \x01(\fR\rpayloadDigest\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12\x1c\n" +
 	"\toperation\x18\x05 \x01(\tR\toperation\x12\x17\n" +
-	"\agive_up\x18\x06 \x01(\bR\x06giveUp\"\x93\x01\n" +
+	"\agive_up\x18\x06 \x01(\bR\x06giveUp\x12\x1a\n" +
+	"\bvoidable\x18\a \x01(\bR\bvoidable\x12\x12\n" +
+	"\x04read\x18\b \x01(\bR\x04read\x12\x1d\n" +
+	"\n" +
+	"void_scope\x18\t \x01(\tR\tvoidScope\"\xd3\x01\n" +
 	"\rAdmitResponse\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\tR\tattemptId\x12/\n" +
 	"\areceipt\x18\x03 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\breplayed\x18\x04 \x01(\bR\breplayed\",\n" +
+	"\breplayed\x18\x04 \x01(\bR\breplayed\x12>\n" +
+	"\fdeclarations\x18\x05 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\",\n" +
 	"\x12CheckPermitRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\"/\n" +
 	"\x13CheckPermitResponse\x12\x18\n" +
-	"\aproceed\x18\x01 \x01(\bR\aproceed\"\xa9\x01\n" +
+	"\aproceed\x18\x01 \x01(\bR\aproceed\"\xcb\x01\n" +
 	"\rSettleRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12!\n" +
 	"\fexternal_ref\x18\x03 \x01(\tR\vexternalRef\x12+\n" +
 	"\x11upstream_finished\x18\x04 \x01(\bR\x10upstreamFinished\x12\x16\n" +
-	"\x06result\x18\x05 \x01(\fR\x06result\"A\n" +
+	"\x06result\x18\x05 \x01(\fR\x06result\x12 \n" +
+	"\vdeclaration\x18\x06 \x01(\tR\vdeclaration\"A\n" +
 	"\x0eSettleResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"\xee\x01\n" +
 	"\bSinkCall\x12\x0e\n" +
@@ -822,7 +882,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06settle\x18\x05 \x01(\v2\x1b.rootfence.v1.SettleRequestR\x06settle\"S\n" +
 	"\tSinkBatch\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
-	"\x05calls\x18\x02 \x03(\v2\x16.rootfence.v1.SinkCallR\x05calls\"\xe5\x01\n" +
+	"\x05calls\x18\x02 \x03(\v2\x16.rootfence.v1.SinkCallR\x05calls\"\xa5\x02\n" +
 	"\n" +
 	"SinkAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
@@ -832,7 +892,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06permit\x18\x05 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x06 \x01(\tR\tattemptId\x12\x18\n" +
-	"\aproceed\x18\a \x01(\bR\aproceed\"\xbf\x01\n" +
+	"\aproceed\x18\a \x01(\bR\aproceed\x12>\n" +
+	"\fdeclarations\x18\b \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xbf\x01\n" +
 	"\vSinkAnswers\x122\n" +
 	"\aanswers\x18\x01 \x03(\v2\x18.rootfence.v1.SinkAnswerR\aanswers\x12@\n" +
 	"\aleaders\x18\x02 \x03(\v2&.rootfence.v1.SinkAnswers.LeadersEntryR\aleaders\x1a:\n" +
@@ -875,40 +936,43 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*SinkAnswers)(nil),         // 11: rootfence.v1.SinkAnswers
 	nil,                         // 12: rootfence.v1.SinkAnswers.LeadersEntry
 	(*Receipt)(nil),             // 13: rootfence.v1.Receipt
-	(*Error)(nil),               // 14: rootfence.v1.Error
-	(*ListPermitsRequest)(nil),  // 15: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 16: rootfence.v1.ListPermitsResponse
+	(*Declarations)(nil),        // 14: rootfence.v1.Declarations
+	(*Error)(nil),               // 15: rootfence.v1.Error
+	(*ListPermitsRequest)(nil),  // 16: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil), // 17: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
 	13, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
 	13, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	13, // 2: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	0,  // 3: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 4: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 5: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 6: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	8,  // 7: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	14, // 8: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	13, // 9: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	10, // 10: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	12, // 11: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 12: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 13: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 14: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 15: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	15, // 16: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	9,  // 17: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 18: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 19: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 20: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 21: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	16, // 22: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	11, // 23: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	13, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	0,  // 4: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 5: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 6: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 7: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	8,  // 8: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	15, // 9: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	13, // 10: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	14, // 11: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	10, // 12: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	12, // 13: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 14: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 15: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 16: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 17: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	16, // 18: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	9,  // 19: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 20: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 21: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 22: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 23: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	17, // 24: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	11, // 25: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }

@@ -36,12 +36,13 @@ type Gate struct {
 	places  *inflight.Places
 }
 
-// New returns a gate that gives each effect so much time.
+// New returns a gate that gives each effect so much time. With 0, the effect must bound its own.
 func New(g *guard.Guard, timeout time.Duration) *Gate {
 	return &Gate{guard: g, timeout: timeout, places: inflight.New(maxInFlight)}
 }
 
-// Do is the guard's Do, except that the operation is shortened to fit and that only a committed receipt comes without an error.
+// Do is the guard's Do, except that the operation is shortened to fit. Without an error, either act
+// returned an answer, or the receipt is a replay that is committed or has a stored answer.
 func (g *Gate) Do(effect guard.Effect, act guard.Func) (*apiv1.CommitResponse, error) {
 	parsed, err := token.Parse(effect.Token)
 	if err != nil {
@@ -51,13 +52,26 @@ func (g *Gate) Do(effect guard.Effect, act guard.Func) (*apiv1.CommitResponse, e
 		return nil, err
 	}
 	defer g.places.Leave(parsed.Carrier)
-	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	ctx, cancel := context.Background(), func() {}
+	if g.timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, g.timeout)
+	}
 	defer cancel()
 	effect.Operation = strings.ToValidUTF8(effect.Operation[:min(len(effect.Operation), limits.Operation)], "")
-	done, err := g.guard.Do(ctx, effect, act)
-	if err == nil && done.Receipt.Outcome != ident.Committed.String() {
+	answered := false
+	watched := func(ctx context.Context, attempt guard.Attempt, payload []byte) (guard.Result, error) {
+		result, err := act(ctx, attempt, payload)
+		answered = err == nil
+		return result, err
+	}
+	done, err := g.guard.Do(ctx, effect, guard.Func(watched))
+	if err != nil || answered {
+		return done, err
+	}
+	receipt := done.Receipt
+	if receipt.Outcome != ident.Committed.String() && (!done.Replayed || len(receipt.Result) == 0) {
 		err = reason.OutcomeUnknown.Errorf("this key is settled for good as %s, so a retry gets this answer again; "+
-			"ask the service's operator whether attempt %s happened", done.Receipt.Outcome, done.Receipt.AttemptId)
+			"ask the service's operator whether attempt %s happened", receipt.Outcome, receipt.AttemptId)
 	}
 	return done, err
 }

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/rootfence/rootfence/ident"
+import (
+	"bytes"
+
+	"github.com/rootfence/rootfence/ident"
+)
 
 // Row is one settled effect or attempt. It never changes once appended.
 type Row struct {
@@ -18,6 +22,20 @@ type Row struct {
 	Holder      []byte
 	Operation   []byte
 	ExternalRef []byte
+
+	// Declaration names the declaration of the service's owner that the outcome relies on, if there is one.
+	Declaration []byte
+	// SettledBy and Note are the key's name and the words of the person on whose word the row stands.
+	SettledBy, Note []byte
+	// Amends is the sequence of the unknown row that this one corrects. No tally, digest or export has such a row.
+	Amends uint64
+}
+
+// AgentKey returns the key as the agent gave it, which exports and digests show. Key differs from it when a
+// key has several rows: the later ones are filed under the key, a zero byte and a suffix.
+func (r *Row) AgentKey() []byte {
+	key, _, _ := bytes.Cut(r.Key, []byte{0})
+	return key
 }
 
 // Tally sums one carrier's acceptances under one root.

@@ -47,7 +47,7 @@ func TestEveryEncodingAndQuotingRuleCommitsAndResolves(t *testing.T) {
 		r.Must(err)
 		found := r.resolves(db, done.Receipt.AttemptId, ident.Committed)
 		if found.ExternalRef != want.ExternalRef || string(found.Body) != string(want.Body) {
-			t.Errorf("%s: the resolver found %q", name, found)
+			t.Errorf("%s: the resolver found %v", name, found)
 		}
 		wake := r.hold(db, "asleep", work)
 		r.resolves(db, "asleep", ident.Failed)

@@ -1,0 +1,138 @@
+package guard
+
+import (
+	"net/http"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/declared"
+)
+
+// Kind is what the holder of a permit saw of its request. A kind that is not listed here counts as NoAnswer.
+type Kind string
+
+// The kinds. Each but NotSent and NoAnswer needs an answer whose end is proved.
+const (
+	// NotSent means that the request provably never left, or that the upstream has voided the attempt.
+	NotSent Kind = "not_sent"
+	// Done means that the upstream did the request.
+	Done Kind = "done"
+	// Refusal is a 3xx, a 4xx or a tool's error.
+	Refusal Kind = "refusal"
+	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 425, 429,
+	// a 409 for an idempotency key that is still in use, and MCP's input_required and lost session.
+	SendAgain Kind = "send_again"
+	// FinalFailure is surely the handler's own last word: 501, 505, a stdio server's JSON-RPC error
+	// for this call, or the error that a worker returned.
+	FinalFailure Kind = "final_failure"
+	// Started means that the upstream has taken the request and works on: 202, or an MCP task.
+	Started Kind = "started"
+	// DoubtfulFailure may have come from an intermediary while the handler runs on: 408, 499,
+	// another 5xx, or an internal error from MCP over HTTP.
+	DoubtfulFailure Kind = "doubtful_failure"
+	// NoAnswer is a timeout, a broken connection, or an answer whose end is unproved.
+	NoAnswer Kind = "no_answer"
+)
+
+// KindOfStatus returns the kind of a whole HTTP answer from an API.
+func KindOfStatus(status int) Kind {
+	switch status {
+	case http.StatusAccepted:
+		return Started
+	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusTooEarly, http.StatusTooManyRequests:
+		return SendAgain
+	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
+		return FinalFailure
+	}
+	switch {
+	case declared.CanBeFinal(status):
+		return DoubtfulFailure
+	case status >= 200 && status < 300:
+		return Done
+	case status >= 300 && status < 500:
+		return Refusal
+	}
+	return NoAnswer
+}
+
+// IsReadMethod reports whether HTTP defines the method as one that only reads.
+func IsReadMethod(method string) bool {
+	switch method {
+	case http.MethodGet, http.MethodHead, http.MethodOptions, "PROPFIND", "REPORT", "SEARCH", "QUERY":
+		return true
+	}
+	return false
+}
+
+// Observation is all that a holder knows of one attempt.
+type Observation struct {
+	Kind Kind
+	// Status is the HTTP status or JSON-RPC error code of a whole answer, or 0.
+	Status int
+	// Read says that the request only reads.
+	Read bool
+}
+
+// SameKey is what a later call with the same key gets.
+type SameKey string
+
+// What the same key can get.
+const (
+	RunsAgain   SameKey = "runs"
+	FirstAnswer SameKey = "first_answer"
+	InProgress  SameKey = "in_progress"
+)
+
+// Verdict is what an observation means for its permit.
+type Verdict struct {
+	// Outcome is ident.Open if the permit stays open.
+	Outcome ident.Outcome
+	// Holds says that the request may still land, so a revoke's acknowledgement waits.
+	Holds   bool
+	SameKey SameKey
+	// ReliesOn names the declaration without which the outcome would be another.
+	ReliesOn string
+	// WouldEnd names, if it Holds, the declaration that would have ended the attempt.
+	WouldEnd string
+}
+
+// Classify decides whether a request can still land, and what happened. It guesses nothing:
+// it goes by the observation and by the declarations of the service's owner, which may be nil.
+func Classify(seen Observation, owner *apiv1.Declarations) Verdict {
+	switch seen.Kind {
+	case NotSent:
+		return Verdict{Outcome: ident.Failed, SameKey: RunsAgain}
+	case SendAgain:
+		return Verdict{Outcome: ident.NotProcessed, SameKey: RunsAgain}
+	case Refusal:
+		return ended(ident.Refused, "")
+	}
+	declarable := (seen.Kind == Started || seen.Kind == DoubtfulFailure) && declared.CanBeFinal(seen.Status)
+	final := declarable && declared.IsFinal(owner, seen.Status)
+	switch {
+	case seen.Read && owner.GetReadsHaveNoEffects():
+		return ended(ident.Read, declared.Reads)
+	case seen.Kind == Done:
+		return ended(ident.Committed, "")
+	case seen.Kind == FinalFailure:
+		return ended(ident.Unknown, "")
+	case final && seen.Kind == Started:
+		return ended(ident.Committed, declared.FinalStatus(seen.Status))
+	case final:
+		return ended(ident.Unknown, declared.FinalStatus(seen.Status))
+	}
+	open := Verdict{Outcome: ident.Open, Holds: true, SameKey: InProgress, WouldEnd: declared.AnyTime}
+	if seen.Kind == Started {
+		open.SameKey = FirstAnswer
+	}
+	if seen.Read {
+		open.WouldEnd = declared.Reads
+	} else if declarable {
+		open.WouldEnd = declared.FinalStatus(seen.Status)
+	}
+	return open
+}
+
+func ended(outcome ident.Outcome, reliesOn string) Verdict {
+	return Verdict{Outcome: outcome, SameKey: FirstAnswer, ReliesOn: reliesOn}
+}

@@ -1,0 +1,101 @@
+// Package declared names and checks the facts that a service's owner may declare.
+//
+// A name, such as "final-status=500", is stored in ledger rows and shown in certificates, so it never changes.
+package declared
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// Reads is the name of the declaration that reads have no effects.
+	Reads = "reads-have-no-effects"
+	// AnyTime stands for a FinishedWithin of any length, where none is declared yet.
+	AnyTime = "finished-within"
+	// InternalError is JSON-RPC's code for an error that an intermediary may have sent.
+	InternalError = -32603
+	// MaxTime bounds a declared time.
+	MaxTime = 24 * time.Hour
+
+	finalStatusPrefix = "final-status="
+	// statusClientClosed is what nginx and gRPC gateways answer for a cancelled call.
+	statusClientClosed = 499
+)
+
+// FinalStatus returns the name of the declaration that the upstream does no more after this status.
+func FinalStatus(status int) string { return finalStatusPrefix + strconv.Itoa(status) }
+
+// FinishedWithin returns the name of the declaration that a request is delivered and finished within this long.
+func FinishedWithin(d time.Duration) string { return AnyTime + "=" + d.String() }
+
+// Time returns the declared time, or 0.
+func Time(d *apiv1.Declarations) time.Duration {
+	return time.Duration(d.GetFinishedWithinMs()) * time.Millisecond
+}
+
+// CanBeFinal reports whether declaring the status final would change anything.
+func CanBeFinal(status int) bool {
+	switch status {
+	case http.StatusAccepted, http.StatusRequestTimeout, InternalError:
+		return true
+	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
+		return false
+	}
+	return status >= statusClientClosed && status < 600
+}
+
+// IsFinal reports whether the status is declared final.
+func IsFinal(d *apiv1.Declarations, status int) bool {
+	return CanBeFinal(status) && slices.Contains(d.GetFinalStatuses(), int32(status))
+}
+
+// StatusOf returns the status in a name that FinalStatus made, or 0.
+func StatusOf(name string) int {
+	status, _ := strconv.Atoi(strings.TrimPrefix(name, finalStatusPrefix))
+	if !CanBeFinal(status) || name != FinalStatus(status) {
+		return 0
+	}
+	return status
+}
+
+// Names returns the name of each declaration.
+func Names(d *apiv1.Declarations) []string {
+	var names []string
+	for _, status := range d.GetFinalStatuses() {
+		names = append(names, FinalStatus(int(status)))
+	}
+	if d.GetReadsHaveNoEffects() {
+		names = append(names, Reads)
+	}
+	if Time(d) > 0 {
+		names = append(names, FinishedWithin(Time(d)))
+	}
+	return names
+}
+
+// Normalize checks declarations, and returns a copy whose statuses are sorted and distinct, or nil if it is empty.
+func Normalize(d *apiv1.Declarations) (*apiv1.Declarations, error) {
+	for _, status := range d.GetFinalStatuses() {
+		if !CanBeFinal(int(status)) {
+			return nil, reason.Invalid.Errorf("%d is not a status that leaves a permit open; "+
+				"declare only 202, 408, 499, a 5xx other than 501 and 505, or MCP's -32603", status)
+		}
+	}
+	if Time(d) > MaxTime {
+		return nil, reason.Invalid.Errorf("the declared time is %v; declare at most %v", Time(d), MaxTime)
+	}
+	if len(Names(d)) == 0 {
+		return nil, nil
+	}
+	return &apiv1.Declarations{
+		FinalStatuses:      slices.Compact(slices.Sorted(slices.Values(d.FinalStatuses))),
+		ReadsHaveNoEffects: d.ReadsHaveNoEffects, FinishedWithinMs: d.FinishedWithinMs,
+	}, nil
+}

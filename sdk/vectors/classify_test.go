@@ -1,0 +1,79 @@
+package vectors
+
+import (
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+)
+
+type classifyVectors struct {
+	Statuses                  map[guard.Kind][]int
+	ReadMethods, OtherMethods []string
+	Cases                     []struct {
+		Name         string
+		Seen         guard.Observation
+		Declarations struct {
+			FinalStatuses      []int32
+			ReadsHaveNoEffects bool
+			FinishedWithinMs   uint32
+		}
+		Want struct {
+			Outcome            string
+			Holds              bool
+			SameKey            guard.SameKey
+			ReliesOn, WouldEnd string
+		}
+	}
+	UpstreamKeys []struct {
+		BirthRoot, Key, Want string
+		PayloadDigest        []byte
+	}
+}
+
+func TestClassification(t *testing.T) {
+	var vectors classifyVectors
+	load(t, "classify.json", &vectors)
+	for want, statuses := range vectors.Statuses {
+		for _, status := range statuses {
+			if got := guard.KindOfStatus(status); got != want {
+				t.Errorf("status %d is %s, want %s", status, got, want)
+			}
+		}
+	}
+	for want, methods := range map[bool][]string{true: vectors.ReadMethods, false: vectors.OtherMethods} {
+		for _, method := range methods {
+			if guard.IsReadMethod(method) != want {
+				t.Errorf("%q only reads: %v, want %v", method, !want, want)
+			}
+		}
+	}
+	for _, c := range vectors.Cases {
+		got := guard.Classify(c.Seen, &apiv1.Declarations{
+			FinalStatuses: c.Declarations.FinalStatuses, ReadsHaveNoEffects: c.Declarations.ReadsHaveNoEffects,
+			FinishedWithinMs: c.Declarations.FinishedWithinMs,
+		})
+		want := guard.Verdict{
+			Outcome: ident.ParseOutcome(c.Want.Outcome), Holds: c.Want.Holds, SameKey: c.Want.SameKey,
+			ReliesOn: c.Want.ReliesOn, WouldEnd: c.Want.WouldEnd,
+		}
+		if got != want {
+			t.Errorf("%s: got %+v, want %+v", c.Name, got, want)
+		}
+	}
+}
+
+func TestUpstreamKeyHoldsAcrossSiblingsAndEpochs(t *testing.T) {
+	var vectors classifyVectors
+	load(t, "classify.json", &vectors)
+	for _, v := range vectors.UpstreamKeys {
+		for n := uint32(1); n <= 2; n++ {
+			carrier := ident.Carrier{Birth: ident.NewRoot(v.BirthRoot, n), Ordinal: n}
+			attempt := guard.Attempt{Carrier: carrier, Key: v.Key, PayloadDigest: v.PayloadDigest}
+			if got := attempt.UpstreamKey(); got != v.Want {
+				t.Errorf("%s, key %s: got %s, want %s", carrier, v.Key, got, v.Want)
+			}
+		}
+	}
+}
