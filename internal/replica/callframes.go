@@ -39,8 +39,8 @@ func readLocation(r *codec.Reader) location {
 	return location{r.Uvarint(), topology.NodeID(r.Uvarint()), readBool(r)}
 }
 
-func callLane(urgent bool) Lane {
-	if urgent {
+func callLane(priority Priority) Lane {
+	if priority == Urgent {
 		return LaneUrgent
 	}
 	return LaneCalls
@@ -78,34 +78,32 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 	group := call.route.group
 	if a.to == c.node.self {
 		c.node.offer(group, &request{
-			message: call.request, term: term, urgent: call.urgent, deadline: call.deadline,
+			message: call.request, term: term, priority: call.priority, arrived: now, deadline: call.deadline,
 			reply:  func(message proto.Message, err error) { c.answer(a, message, err) },
 			refuse: func() { c.refused(a) },
 		})
 		return
 	}
-	frame, err := messageFrame(frameRequest, group, call.request, c.run, a.sequence, term, number(call.urgent), uint64(max(0, call.deadline-now)))
+	frame, err := messageFrame(frameRequest, group, call.request, c.run, a.sequence, term, uint64(call.priority), uint64(max(0, call.deadline-now)))
 	if err != nil {
 		c.answer(a, nil, err)
 		return
 	}
-	c.node.send(a.to, callLane(call.urgent), frame)
+	c.node.send(a.to, callLane(call.priority), frame)
 }
 
 // offer takes a request for a term that this process won.
 func (n *Node) offer(group topology.GroupID, q *request) {
-	priority := Normal
-	if q.urgent {
-		priority = Urgent
-	}
-	if r := n.replica(group); !r.post(priority, func() { r.onRequest(q) }) {
+	if r := n.replica(group); !r.post(q.priority, func() { r.onRequest(q) }) {
 		q.reply(nil, reason.Overloaded.Errorf("the leader of group %d has too many requests waiting; try again later", group))
 	}
 }
 
 func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body *codec.Reader) {
 	run, sequence := body.Uvarint(), body.Uvarint()
-	q := &request{term: body.Uvarint(), urgent: readBool(body), deadline: n.shell.Now() + time.Duration(body.Uvarint())}
+	q := &request{term: body.Uvarint(), arrived: n.shell.Now()}
+	q.priority = Priority(min(max(body.Uvarint(), uint64(Urgent)), uint64(Background)))
+	q.deadline = q.arrived + time.Duration(body.Uvarint())
 	message, err := readNamedMessage(body)
 	if body.Failed || !n.seen.first(from, run, sequence) {
 		return
@@ -118,7 +116,7 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 			frame, err = messageFrame(frameReply, group, reason.ToProto(lost), run, sequence, replyError)
 			must(err)
 		}
-		n.send(from, callLane(q.urgent), frame)
+		n.send(from, callLane(q.priority), frame)
 	}
 	q.message = message
 	q.refuse = func() { respond(replyRefused, nil) }

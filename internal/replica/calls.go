@@ -60,7 +60,7 @@ type attempt struct {
 type call struct {
 	route    *route
 	request  proto.Message
-	urgent   bool
+	priority Priority
 	deadline Instant
 	done     Reply
 	place    *list.Element
@@ -120,7 +120,7 @@ func (c *calls) start(group topology.GroupID, request proto.Message, options Cal
 		options.Timeout = defaultTimeout
 	}
 	now := c.node.shell.Now()
-	call := &call{request: request, urgent: options.Urgent, deadline: now + options.Timeout, done: done}
+	call := &call{request: request, priority: options.priority(), deadline: now + options.Timeout, done: done}
 	c.mu.Lock()
 	defer c.unlock()
 	switch {
@@ -128,7 +128,7 @@ func (c *calls) start(group topology.GroupID, request proto.Message, options Cal
 		c.complete(call, nil, reason.Unavailable.Errorf("this node is stopping; try another"))
 	case c.node.Map().Group(group) == nil:
 		c.complete(call, nil, reason.Unavailable.Errorf("this node's map has no group %d yet; try again", group))
-	case c.pending.Len() >= maxCalls*int(1+number(call.urgent)):
+	case c.pending.Len() >= maxCalls*int(1+number(options.Urgent)):
 		c.complete(call, nil, reason.Overloaded.Errorf("this node has too many calls under way; try again later"))
 	default:
 		call.route, call.place = c.route(group), c.pending.PushBack(call)
@@ -169,7 +169,11 @@ func (c *calls) answer(a attempt, message proto.Message, err error) {
 		if r := call.route; r.leader == a.to && reason.Of(err) != reason.Overloaded {
 			r.heard, r.owedSince = max(r.heard, call.sentAt), 0
 		}
-		c.complete(call, message, err)
+		if isPart(message) {
+			c.after = append(c.after, func() { call.done(message, nil) })
+		} else {
+			c.complete(call, message, err)
+		}
 	}
 }
 

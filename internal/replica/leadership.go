@@ -20,6 +20,8 @@ const (
 	quiesceTime = 50 * time.Millisecond
 	// maxUnappliedBytes of proposals may be under way before ordinary requests are refused.
 	maxUnappliedBytes = 64 << 20
+	// maxMailboxWait is the time after which an ordinary request is refused unread.
+	maxMailboxWait = 250 * time.Millisecond
 	// healthMemory is how long a silent member's last word on its disk counts.
 	healthMemory = 2 * time.Second
 )
@@ -30,6 +32,8 @@ type leadership struct {
 	role Role
 	// requests holds each *request that the Role has not answered.
 	requests list.List
+	// inBackground is set while the Role takes a request of that class.
+	inBackground bool
 
 	unsent []*raftpb.Entry
 	// callbacks has one place for each proposal that is not yet applied.
@@ -59,10 +63,10 @@ type confirmedReads struct {
 type request struct {
 	message proto.Message
 	// term is the leadership that it is meant for.
-	term     uint64
-	urgent   bool
-	deadline Instant
-	reply    Reply
+	term              uint64
+	priority          Priority
+	arrived, deadline Instant
+	reply             Reply
 	// refuse says that the request was not taken and may be sent elsewhere.
 	refuse func()
 }
@@ -99,19 +103,35 @@ func (r *replica) onRequest(q *request) {
 	switch {
 	case l == nil || l.successor != 0 || q.term != r.term:
 		q.refuse()
-	case !q.urgent && (l.unappliedBytes > maxUnappliedBytes || r.checkpointsLag()):
+	case q.priority != Urgent && l.overloaded(q):
 		q.reply(nil, reason.Overloaded.Errorf("%s cannot write as fast as it is asked to; try again later", r.group().Name))
 	default:
 		place := l.requests.PushBack(q)
+		l.inBackground = q.priority == Background
 		l.role.Request(q.message, func(message proto.Message, err error) { l.answer(place, message, err) })
+		l.inBackground = false
 	}
 }
 
-func (l *leadership) answer(place *list.Element, message proto.Message, err error) {
-	if q, open := l.requests.Remove(place).(*request); open {
-		place.Value = nil
-		q.reply(message, err)
+// overloaded reports that a request has waited too long to be worth starting, or that writes are far behind.
+func (l *leadership) overloaded(q *request) bool {
+	if q.priority == Background {
+		return l.r.now > q.deadline
 	}
+	return l.r.now > min(q.deadline, q.arrived+maxMailboxWait) || l.unappliedBytes > maxUnappliedBytes ||
+		l.r.checkpointsLag()
+}
+
+func (l *leadership) answer(place *list.Element, message proto.Message, err error) {
+	q, open := place.Value.(*request)
+	if !open {
+		return
+	}
+	if !isPart(message) {
+		l.requests.Remove(place)
+		place.Value = nil
+	}
+	q.reply(message, err)
 }
 
 // dropAbandoned forgets the requests whose callers have given up, since a Role need not answer.
@@ -213,7 +233,23 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 	l.unappliedBytes += len(data)
 }
 
-func (l *leadership) Read(ready func()) { l.gathering = append(l.gathering, ready) }
+func (l *leadership) Read(ready func()) {
+	if !l.inBackground {
+		l.gathering = append(l.gathering, ready)
+		return
+	}
+	// The reading is the costly part of such a request, so it takes its turn in that class too.
+	l.gathering = append(l.gathering, func() {
+		queued := l.r.post(Background, func() {
+			if l.r.leadership == l {
+				ready()
+			}
+		})
+		if !queued {
+			ready()
+		}
+	})
+}
 
 func (l *leadership) Call(to topology.GroupID, request proto.Message, options CallOptions, done Reply) {
 	l.r.node.Call(to, request, options, func(message proto.Message, err error) {

@@ -52,7 +52,15 @@ type Role interface {
 }
 
 // Reply answers a request with a message, or with an error that has a reason.
+//
+// A message whose GetMore returns true is only a part of the answer, and may come before it any
+// number of times. Parts may be lost, repeated or late, so they go only to a caller that asked for them.
 type Reply func(proto.Message, error)
+
+func isPart(message proto.Message) bool {
+	part, ok := message.(interface{ GetMore() bool })
+	return ok && part.GetMore()
+}
 
 // Instant is a time on a node's own clock, which never goes back and runs
 // through suspension. It means nothing on another node, or after a restart.
@@ -90,6 +98,18 @@ type CallOptions struct {
 	Timeout time.Duration
 	// Urgent calls and their answers never queue behind others, on the network or at the leader.
 	Urgent bool
+	// Background calls are for evidence, lists and exports. At the leader they give way to all others.
+	Background bool
+}
+
+func (o CallOptions) priority() Priority {
+	switch {
+	case o.Urgent:
+		return Urgent
+	case o.Background:
+		return Background
+	}
+	return Normal
 }
 
 // Caller reaches any group's leader from outside the groups, as Leader.Call

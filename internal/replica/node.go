@@ -222,7 +222,7 @@ func (n *Node) deliver(group topology.GroupID, body *codec.Reader, event func(*r
 	switch r := n.replica(group); {
 	case body.Failed:
 	case r != nil:
-		r.mailbox.Post(Urgent, func() {
+		r.mailbox.Post(Consensus, func() {
 			defer r.catchReadError()
 			event(r)
 		})

@@ -14,6 +14,8 @@ const (
 	maxMessageBytes  = 1 << 20
 	maxInflight      = 1024
 	maxInflightBytes = 16 << 20
+	// maxAppliedPerRound is a few milliseconds of work, after which heartbeats and calls get their turn.
+	maxAppliedPerRound = 256 << 10
 )
 
 // startRaft makes the library's node from the log, the term and the vote.
@@ -28,6 +30,7 @@ func (r *replica) startRaft() {
 		Applied:                   r.applied.index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxAppliedPerRound,
 		MaxInflightMsgs:           maxInflight,
 		MaxInflightBytes:          maxInflightBytes,
 		CheckQuorum:               true,

@@ -40,10 +40,13 @@ const (
 	Internal Priority = iota
 	// Quiet events share the queue of Internal ones, but need not wake the actor.
 	Quiet
-	// Urgent events are Raft's messages and urgent calls.
+	// Consensus events are the messages between a group's replicas. They share that queue too, and may be refused.
+	Consensus
+	// Urgent, Normal and Background events are the calls of those classes. Each class runs after
+	// the one before, and gets some time in every round.
 	Urgent
-	// Normal events run after all others.
 	Normal
+	Background
 )
 
 // Never is the wake time of an actor that waits only for events.

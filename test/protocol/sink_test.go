@@ -2,7 +2,11 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
@@ -92,14 +96,59 @@ func TestARunawayRootCannotFillTheQueue(t *testing.T) {
 	w := newWorld(t)
 	runaway, calm := w.carrier(w.root("runaway", 0, "pay"), "c", "pay"), w.carrier(w.root("calm", 0, "pay"), "c", "pay")
 	var ops []sink.Op
-	for i := range 50_000 {
+	for i := range 100_000 {
 		ops = append(ops, commit(runaway, fmt.Sprint(i)))
 	}
 	got := w.startOps(append(ops, commit(calm, "k"))...).results()
+	last := len(ops) - 1
 	w.must(got[0].Err())
-	w.want(got[5_000].Err(), reason.Overloaded)
+	w.want(got[last].Err(), reason.Overloaded)
 	w.must(got[len(ops)].Err())
-	w.expect(ops[5_000], sink.Recorded)
+	w.check(got[len(ops)].Row.Sequence < 100, "the calm root waited behind %d rows", got[len(ops)].Row.Sequence)
+	w.expect(ops[last], sink.Recorded)
+}
+
+func TestResultsComeInPartsWhenARootHasABacklog(t *testing.T) {
+	w := newWorld(t)
+	runaway, calm := w.carrier(w.root("runaway", 0, "pay"), "c", "pay"), w.carrier(w.root("calm", 0, "pay"), "c", "pay")
+	const backlog = 10_000
+	request := &pb.Ops{InParts: true}
+	for i := range backlog {
+		request.Data = new(commit(runaway, fmt.Sprint(i))).Append(request.Data)
+	}
+	request.Data = new(commit(calm, "k")).Append(request.Data)
+	var parts []*pb.Results
+	w.groups[w.layout.Partition("pay", calm.Home()).ID].role.Request(request, func(reply proto.Message, err error) {
+		w.must(err)
+		parts = append(parts, reply.(*pb.Results))
+	})
+	w.run(tick)
+	var positions []uint32
+	for i, part := range parts {
+		w.check(part.More == (i < len(parts)-1), "part %d of %d says more: %v", i+1, len(parts), part.More)
+		positions = append(positions, part.Positions...)
+	}
+	w.check(len(parts) > 1 && slices.Contains(parts[0].Positions, backlog), "the calm root is not in the first part")
+	slices.Sort(positions)
+	w.check(len(positions) == backlog+1 && len(slices.Compact(positions)) == backlog+1, "%d results", len(positions))
+}
+
+func TestRootsThatLeavePermitsOpenLeaveRoomForOthers(t *testing.T) {
+	w := newWorld(t)
+	long := strings.Repeat("k", 240)
+	for hog := range 6 {
+		c := w.carrier(w.root(fmt.Sprint("hog", hog), 0, "mail"), "c", "mail")
+		var ops []sink.Op
+		for i := range 9000 {
+			op := admit(c, fmt.Sprint(long, i), long[:120])
+			op.Operation = []byte(long)
+			ops = append(ops, op)
+		}
+		got := w.startOps(ops...).results()
+		w.must(got[0].Err())
+		w.want(got[len(ops)-1].Err(), reason.Overloaded)
+	}
+	w.expect(admit(w.carrier(w.root("calm", 0, "mail"), "c", "mail"), "k", "h"), sink.Permitted)
 }
 
 func TestAFullDiskKeepsRoomForRevokes(t *testing.T) {

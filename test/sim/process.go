@@ -109,11 +109,11 @@ type actor struct {
 }
 
 func (a *actor) Post(priority replica.Priority, event func()) bool {
-	if priority >= replica.Urgent && a.process.w.hiccups() {
+	if priority >= replica.Consensus && a.process.w.hiccups() {
 		a.process.w.note("full mailbox", a.process.node.id)
 		return false
 	}
-	if priority == replica.Normal {
+	if priority >= replica.Normal {
 		a.normal = append(a.normal, event)
 	} else {
 		a.prompt = append(a.prompt, event)

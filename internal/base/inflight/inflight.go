@@ -1,12 +1,13 @@
 // Package inflight bounds the external effects that one process has under way for one service.
 //
-// No root may have more than a quarter of the places, so a runaway one leaves room for the rest.
+// No root may have more than a quarter of the places, or more than are free, so runaway ones leave room for the rest.
 package inflight
 
 import (
 	"sync"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/share"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -22,25 +23,25 @@ type Places struct {
 	mu      sync.Mutex
 	closed  bool
 	taken   int
-	inSlot  map[ident.Slot]int
+	byRoot  map[ident.Root]int
 	running sync.WaitGroup
 }
 
 // New returns that many places.
-func New(limit int) *Places { return &Places{limit: limit, inSlot: map[ident.Slot]int{}} }
+func New(limit int) *Places { return &Places{limit: limit, byRoot: map[ident.Root]int{}} }
 
 // Enter takes a place, or refuses at once.
 func (p *Places) Enter(carrier ident.Carrier) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
+	switch own := p.byRoot[carrier.Birth]; {
 	case p.closed:
 		return errClosed
-	case p.taken >= p.limit || p.inSlot[carrier.Home()] >= p.limit/4:
+	case own >= p.limit/4 || !share.Fits(1, own, p.taken, p.limit):
 		return errFull
 	}
 	p.taken++
-	p.inSlot[carrier.Home()]++
+	p.byRoot[carrier.Birth]++
 	p.running.Add(1)
 	return nil
 }
@@ -50,8 +51,9 @@ func (p *Places) Leave(carrier ident.Carrier) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.taken--
-	if p.inSlot[carrier.Home()]--; p.inSlot[carrier.Home()] == 0 {
-		delete(p.inSlot, carrier.Home())
+	p.byRoot[carrier.Birth]--
+	if p.byRoot[carrier.Birth] == 0 {
+		delete(p.byRoot, carrier.Birth)
 	}
 	p.running.Done()
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -37,11 +38,12 @@ type role struct {
 	// trimAt is when the feeds are next cut down to what is undelivered.
 	trimAt replica.Instant
 
-	spawns spawnQueue
+	births *schedule.Scheduler[waitingBirth]
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r := &role{machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{}, links: map[uint32]*link{}}
+	r.births = schedule.New(r.proposeBirths, shedBirths)
 	r.resume()
 	return r
 }
@@ -124,7 +126,7 @@ func (r *role) Step() replica.Instant {
 	now := r.leader.Now()
 	r.timers.fire(now)
 	r.advance(now)
-	wake := min(r.deliver(now), r.askHomes(now), r.proposeSpawns(now), r.trimAt)
+	wake := min(r.deliver(now), r.askHomes(now), r.births.Step(now), r.trimAt)
 	if len(r.timers) > 0 {
 		wake = min(wake, r.timers[0].at)
 	}

@@ -71,7 +71,8 @@ func (r *role) askAdoption(b *rebind) {
 		b.finish()
 		return
 	}
-	r.leader.Call(topology.GroupID(b.shard), adopt, replica.CallOptions{Timeout: callTimeout}, func(adopted proto.Message, err error) {
+	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
+	r.leader.Call(topology.GroupID(b.shard), adopt, options, func(adopted proto.Message, err error) {
 		for n, i := range b.remaining() {
 			if b.errs[i] = err; err == nil {
 				b.errs[i] = reason.FromProto(adopted.(*pb.CarrierResults).Errors[n])

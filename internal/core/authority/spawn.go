@@ -2,38 +2,24 @@ package authority
 
 import (
 	"errors"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// An entry is full with about this many children.
-	entryChildren = 4096
-
-	maxWaitingChildren = 128 << 10
-)
-
-// spawnQueue holds the births that wait for an entry. It is bounded, and no root can fill it.
-type spawnQueue struct {
-	waiting  []waitingBirth
-	children int
-	perRoot  map[string]int
-
-	pace replica.Pace
-}
-
 type waitingBirth struct {
-	birth    *pb.Birth
-	children int
-	done     func(born)
+	birth *pb.Birth
+	done  func(born)
 }
+
+var errTooManySpawns = reason.Overloaded.Errorf(
+	"too many spawns are waiting, for this root or in all; slow down and try again")
 
 func (r *role) takeSpawns(request *pb.Spawns, reply replica.Reply) {
 	out := &pb.SpawnReplies{Replies: make([]*pb.SpawnReply, len(request.Spawns))}
@@ -135,19 +121,18 @@ func (r *role) enter(root ident.Root, parent ident.Carrier, children []*apiv1.Ca
 		done(born{err: err})
 		return
 	}
-	q := &r.spawns
-	switch {
-	case r.leader.LowOnDisk():
+	if r.leader.LowOnDisk() {
 		done(born{err: errLowOnDisk})
-	case q.children >= maxWaitingChildren || q.perRoot[string(root)] >= entryChildren:
-		done(born{err: reason.Overloaded.Errorf("too many spawns are waiting, for this root or in all; slow down and try again")})
-	default:
-		if q.perRoot == nil {
-			q.perRoot = map[string]int{}
-		}
-		q.waiting, q.children = append(q.waiting, waitingBirth{birth, len(children), done}), q.children+len(children)
-		q.perRoot[string(root)] += len(children)
+		return
 	}
+	if !r.births.Add(root, birthCost(len(children), len(birth.Entries)), r.leader.Now(), waitingBirth{birth, done}) {
+		done(born{err: errTooManySpawns})
+	}
+}
+
+// birthCost counts a spawn as one operation, and each child as a further quarter of one.
+func birthCost(children, bytes int) int {
+	return schedule.Cost(1+children/4, bytes)
 }
 
 func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
@@ -174,28 +159,21 @@ func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []
 	return encoded, nil
 }
 
-// proposeSpawns turns waiting births into entries, and returns when it next has work.
-func (r *role) proposeSpawns(now replica.Instant) replica.Instant {
-	q := &r.spawns
-	for len(q.waiting) > 0 {
-		if due := q.pace.Due(q.children >= entryChildren); now < due {
-			return due
-		}
-		command := &pb.Births{}
-		for size := 0; len(command.Births) < len(q.waiting) && size < entryChildren; {
-			w := q.waiting[len(command.Births)]
-			command.Births, size, q.children = append(command.Births, w.birth), size+w.children, q.children-w.children
-			if q.perRoot[string(w.birth.Root)] -= w.children; q.perRoot[string(w.birth.Root)] == 0 {
-				delete(q.perRoot, string(w.birth.Root))
-			}
-		}
-		taken := slices.Clone(q.waiting[:len(command.Births)])
-		q.waiting = slices.Delete(q.waiting, 0, len(taken))
-		q.pace.Propose(r.leader, r.encode(&pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: command}}), func(result any) {
-			for i, b := range result.([]born) {
-				taken[i].done(b)
-			}
-		})
+func (r *role) proposeBirths(work []waitingBirth, done func()) {
+	command := &pb.Births{Births: make([]*pb.Birth, len(work))}
+	for i, w := range work {
+		command.Births[i] = w.birth
 	}
-	return replica.Never
+	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: command}}, func(result any) {
+		done()
+		for i, b := range result.([]born) {
+			work[i].done(b)
+		}
+	})
+}
+
+func shedBirths(work []waitingBirth) {
+	for _, w := range work {
+		w.done(born{err: errTooManySpawns})
+	}
 }

@@ -28,7 +28,7 @@ type delivery struct {
 	reply  replica.Reply
 }
 
-// deliver proposes fences at once, ahead of the effects that are waiting, which then share their sync.
+// deliver proposes the items at once, ahead of the effects that are waiting, which then share their sync.
 func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 	applied := func(any) {
 		r.view.catchUp()
@@ -38,13 +38,9 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 		applied(nil)
 		return
 	}
-	r.queue.feed = append(r.queue.feed, func() {
-		r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}), applied)
-	})
-	if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
-		r.proposeFeed()
-		r.queue.pace.Hurry()
-	}
+	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
+	r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, items), applied)
+	r.scheduler.Hurry()
 }
 
 // answerDeliveries makes a few leaves, and returns when it has more to do. It

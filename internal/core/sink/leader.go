@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -14,20 +15,24 @@ type role struct {
 	*machine
 	leader replica.Leader
 	view   *view
-	queue  queue
 	lists  lists
+
+	scheduler *schedule.Scheduler[waitingOp]
+	reserved  reservations
 
 	deliveries []*delivery
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	return &role{machine: m, leader: leader, view: newView(leader, m.names.Group, m.record), queue: queue{perRoot: map[ident.Root]int{}}}
+	r := &role{machine: m, leader: leader, view: newView(leader, m.names.Group, m.record)}
+	r.scheduler, r.reserved.byRoot = schedule.New(r.proposeOps, r.shedOps), map[ident.Root]int{}
+	return r
 }
 
 func (r *role) Request(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Ops:
-		r.takeOps(request.Data, reply)
+		r.takeOps(request, reply)
 	case *pb.Deliver:
 		r.deliver(request, reply)
 	case *pb.ListAcceptances:
@@ -46,5 +51,5 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
-	return min(r.view.step(r.names.Group.ID, now), r.propose(now), r.answerDeliveries(now), r.serveLists(now))
+	return min(r.view.step(r.names.Group.ID, now), r.scheduler.Step(now), r.answerDeliveries(now), r.serveLists(now))
 }

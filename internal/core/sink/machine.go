@@ -120,8 +120,9 @@ func (m *machine) Apply(entry replica.Entry) any {
 
 // applied is the outcome of one entry of operations.
 type applied struct {
-	// results has the encoded results of each request in the entry.
-	results [][]byte
+	// results has the encoded results, the i-th of them from ends[i] to ends[i+1].
+	results []byte
+	ends    []int
 	// drained has the fenced roots whose last permit the entry settled.
 	drained []ident.Root
 }
@@ -139,9 +140,8 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 	for len(in.Rest) > 0 {
 		count := in.Uvarint()
 		m.cursor.reset(in.Bytes(), m.ledger.Warm)
-		var results []byte
-		if entry.Awaited {
-			results = make([]byte, 0, count*typicalResultBytes)
+		if entry.Awaited && out.ends == nil {
+			out.results, out.ends = make([]byte, 0, count*typicalResultBytes), make([]int, 1, count+1)
 		}
 		for range count {
 			op, _ := m.cursor.next()
@@ -151,10 +151,10 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 			m.result = Result{}
 			m.result.Status = m.run(op, at, out)
 			if entry.Awaited {
-				results = m.result.append(results)
+				out.results = m.result.append(out.results)
+				out.ends = append(out.ends, len(out.results))
 			}
 		}
-		out.results = append(out.results, results)
 	}
 	return out
 }

@@ -8,43 +8,60 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 )
 
+// The queues of a mailbox, in the order in which a round serves them.
 const (
-	maxUrgent = 1 << 15
-	maxNormal = 1 << 13
-	// normalPerRound bounds how long an urgent event or a heartbeat waits behind a backlog.
-	normalPerRound = 256
-	// maxSleep keeps the arithmetic of an actor that never wants to wake within range.
-	maxSleep = time.Hour
+	ownQueue = iota
+	urgentQueue
+	normalQueue
+	backgroundQueue
+	queueCount
 )
+
+// queueOf has each priority's queue, and how long that may be for an event to be taken. Zero is no bound.
+var queueOf = [...]struct{ queue, limit int }{
+	replica.Internal:   {ownQueue, 0},
+	replica.Quiet:      {ownQueue, 0},
+	replica.Consensus:  {ownQueue, 1 << 15},
+	replica.Urgent:     {urgentQueue, 1 << 15},
+	replica.Normal:     {normalQueue, 1 << 13},
+	replica.Background: {backgroundQueue, 1 << 13},
+}
+
+// timePerRound is how long a round goes on with each queue. It runs at least one event of each, which
+// is that class's floor, and all of the first, since nothing may keep a replica from its heartbeats.
+var timePerRound = [queueCount]time.Duration{
+	urgentQueue: 2 * time.Millisecond, normalQueue: 2 * time.Millisecond, backgroundQueue: 500 * time.Microsecond,
+}
+
+// maxSleep keeps the arithmetic of an actor that never wants to wake within range.
+const maxSleep = time.Hour
 
 // mailbox is one actor's queues.
 type mailbox struct {
 	signal chan struct{}
 
-	mu sync.Mutex
-	// prompt has every event that is not Normal, and urgent counts those of them that may be refused.
-	prompt, normal []func()
-	urgent         int
+	mu     sync.Mutex
+	posted [queueCount][]func()
+	// waiting counts the posted events, and those that the actor has taken and not run.
+	waiting [queueCount]int
 	// asleep saves a Post the signal while the actor will look at the queues anyway.
 	asleep bool
+
+	// taken belongs to the actor.
+	taken [queueCount][]func()
 }
 
 func newMailbox() *mailbox { return &mailbox{signal: make(chan struct{}, 1)} }
 
 func (m *mailbox) Post(priority replica.Priority, event func()) bool {
+	to := queueOf[priority]
 	m.mu.Lock()
-	switch {
-	case priority == replica.Normal && len(m.normal) >= maxNormal, priority == replica.Urgent && m.urgent >= maxUrgent:
+	if to.limit > 0 && m.waiting[to.queue] >= to.limit {
 		m.mu.Unlock()
 		return false
-	case priority == replica.Normal:
-		m.normal = append(m.normal, event)
-	case priority == replica.Urgent:
-		m.urgent++
-		fallthrough
-	default:
-		m.prompt = append(m.prompt, event)
 	}
+	m.posted[to.queue] = append(m.posted[to.queue], event)
+	m.waiting[to.queue]++
 	wake := m.asleep && priority != replica.Quiet
 	m.asleep = m.asleep && !wake
 	m.mu.Unlock()
@@ -61,28 +78,47 @@ func (m *mailbox) wake() {
 	}
 }
 
-// take returns the events of one round, and reuses the slice of the last.
-func (m *mailbox) take(spent []func()) []func() {
-	clear(spent)
+func (m *mailbox) take() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	n := min(len(m.normal), normalPerRound)
-	events := append(m.prompt, m.normal[:n]...)
-	clear(m.normal[:n])
-	if n == len(m.normal) {
-		m.normal = m.normal[:0]
-	} else {
-		m.normal = m.normal[n:]
+	m.asleep = false
+	for queue, posted := range m.posted {
+		m.taken[queue] = append(m.taken[queue], posted...)
+		clear(posted)
+		m.posted[queue] = posted[:0]
 	}
-	m.prompt, m.urgent, m.asleep = spent[:0], 0, false
-	return events
+}
+
+// round runs some of the events of each queue.
+func (m *mailbox) round(now func() replica.Instant) {
+	m.take()
+	for queue, events := range m.taken {
+		if len(events) == 0 {
+			continue
+		}
+		ran, end := 0, now()+timePerRound[queue]
+		for ran == 0 || ran < len(events) && (queue == ownQueue || now() < end) {
+			events[ran]()
+			ran++
+		}
+		clear(events[:ran])
+		if ran == len(events) {
+			m.taken[queue] = events[:0]
+		} else {
+			m.taken[queue] = events[ran:]
+		}
+	}
 }
 
 // idle reports that nothing waits, and then the next Post signals.
 func (m *mailbox) idle() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.asleep = len(m.prompt) == 0 && len(m.normal) == 0
+	m.asleep = true
+	for queue := range queueCount {
+		m.waiting[queue] = len(m.posted[queue]) + len(m.taken[queue])
+		m.asleep = m.asleep && m.waiting[queue] == 0
+	}
 	return m.asleep
 }
 
@@ -91,12 +127,8 @@ func (m *mailbox) run(ctx context.Context, now, step func() replica.Instant) {
 	timer := time.AfterFunc(maxSleep, m.wake)
 	defer timer.Stop()
 	defer context.AfterFunc(ctx, m.wake)()
-	var events []func()
 	for ctx.Err() == nil {
-		events = m.take(events)
-		for _, event := range events {
-			event()
-		}
+		m.round(now)
 		wake := step()
 		if !m.idle() {
 			continue

@@ -2,41 +2,63 @@ package host
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
 )
 
 func TestABacklogIsBoundedAndDoesNotDelayUrgentEvents(t *testing.T) {
-	m := newMailbox()
+	m, limit := newMailbox(), queueOf[replica.Normal].limit
 	var ran []int
 	accepted := 0
 	for i := 0; m.Post(replica.Normal, func() { ran = append(ran, i) }); i++ {
 		accepted++
 	}
-	if accepted != maxNormal || !m.Post(replica.Urgent, func() { ran = append(ran, -1) }) {
+	if accepted != limit || !m.Post(replica.Urgent, func() { ran = append(ran, -1) }) {
 		t.Fatalf("it took %d normal events, or refused an urgent one", accepted)
 	}
-	for events := m.take(nil); len(events) > 0; events = m.take(events) {
-		if len(events) > normalPerRound+1 {
-			t.Fatalf("a round has %d events", len(events))
-		}
-		for _, event := range events {
-			event()
+	clock := func() replica.Instant { return time.Duration(len(ran)) * 10 * time.Microsecond }
+	for before := 0; !m.idle(); before = len(ran) {
+		m.round(clock)
+		if len(ran)-before > 257 {
+			t.Fatalf("a round has %d events", len(ran)-before)
 		}
 	}
-	if len(ran) != maxNormal+1 || !slices.IsSorted(ran) {
+	if len(ran) != limit+1 || !slices.IsSorted(ran) {
 		t.Fatalf("%d events ran, beginning with %v", len(ran), ran[:3])
 	}
 }
 
-func TestAQuietEventWakesNobody(t *testing.T) {
+func TestEachClassKeepsAFloorBehindRaft(t *testing.T) {
 	m := newMailbox()
+	var ran strings.Builder
+	for range 3 {
+		for name, priority := range map[string]replica.Priority{
+			"b": replica.Background, "n": replica.Normal, "u": replica.Urgent, "R": replica.Consensus,
+		} {
+			m.Post(priority, func() { ran.WriteString(name) })
+		}
+	}
+	for !m.idle() {
+		m.round(func() replica.Instant { return time.Duration(ran.Len()) * time.Second })
+	}
+	if ran.String() != "RRRunbunbunb" {
+		t.Fatalf("slow events ran as %s", &ran)
+	}
+}
+
+func TestAQuietEventWakesNobody(t *testing.T) {
+	m, ran := newMailbox(), 0
 	m.idle()
-	if m.Post(replica.Quiet, func() {}); len(m.signal) > 0 {
+	m.Post(replica.Quiet, func() { ran++ })
+	if len(m.signal) > 0 {
 		t.Fatal("a quiet event woke the actor")
 	}
-	if m.Post(replica.Internal, func() {}); len(m.signal) == 0 || len(m.take(nil)) != 2 {
+	m.Post(replica.Internal, func() { ran++ })
+	m.round(func() replica.Instant { return 0 })
+	if len(m.signal) == 0 || ran != 2 {
 		t.Fatal("an internal event did not wake the actor, or an event was lost")
 	}
 }

@@ -25,8 +25,8 @@ type question struct {
 	to      *topology.Group
 	request proto.Message
 	// writes says that an attempt without an answer may have changed something.
-	writes bool
-	urgent bool
+	writes             bool
+	urgent, background bool
 	// holds is how long the leader may rightly keep the request before it answers.
 	holds time.Duration
 	// uncertain is set once an attempt may have changed something.
@@ -50,7 +50,8 @@ func ask[Reply proto.Message](ctx context.Context, caller replica.Caller, q *que
 	var reply Reply
 	err := persist(ctx, q, func(timeout time.Duration) error {
 		answers := make(chan answer, 1)
-		caller.Call(q.to.ID, q.request, replica.CallOptions{Timeout: timeout, Urgent: q.urgent}, func(m proto.Message, err error) {
+		options := replica.CallOptions{Timeout: timeout, Urgent: q.urgent, Background: q.background}
+		caller.Call(q.to.ID, q.request, options, func(m proto.Message, err error) {
 			answers <- answer{m, err}
 		})
 		select {

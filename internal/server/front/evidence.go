@@ -57,7 +57,7 @@ func (a *authorityServer) ListAcceptances(ctx context.Context, r *apiv1.ListAcce
 	for len(partitions) > 0 && len(out.Acceptances) < fullPage && proto.Size(out) < fullPageBytes {
 		// Pages double, so that a glance costs a partition little, and a long list few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.number, Rows: max(fullPage, at.listed)}
-		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, &question{to: partitions[0], request: request})
+		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, &question{to: partitions[0], request: request, background: true})
 		if err != nil {
 			return nil, err
 		}

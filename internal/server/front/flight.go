@@ -35,16 +35,22 @@ type flight struct {
 	// whole asks for receipts with the fields that a stream leaves out.
 	whole bool
 
-	results []byte
-	err     error
+	// urgent says that it only checks and ends permits, which a revoke may be waiting for.
+	urgent bool
+
+	// These belong to whoever unpacks its replies.
+	answers  []apiv1.SinkAnswer
+	receipts []apiv1.Receipt
+	ended    bool
 }
 
 // sentOp is what is needed to spell an operation's answer.
 type sentOp struct {
-	id      uint64
-	kind    sink.OpKind
-	carrier ident.Carrier
-	key     []byte
+	id       uint64
+	kind     sink.OpKind
+	carrier  ident.Carrier
+	key      []byte
+	answered bool
 }
 
 func (f *Front) newFlight(partition *topology.Group, expectedOps int) flight {
@@ -52,7 +58,7 @@ func (f *Front) newFlight(partition *topology.Group, expectedOps int) flight {
 }
 
 func (f *flight) add(id uint64, op *sink.Op) {
-	f.data = op.Append(f.data)
+	f.data, f.urgent = op.Append(f.data), endsPermits(op.Kind)
 	sent := sentOp{id: id, kind: op.Kind, carrier: op.Carrier}
 	// A streamed commit's key would keep its whole batch in memory, and its answer has no use for it.
 	if f.whole || op.Kind != sink.Commit {
@@ -63,59 +69,89 @@ func (f *flight) add(id uint64, op *sink.Op) {
 
 func (f *flight) full() bool { return len(f.ops) >= opsPerFlight || len(f.data) >= bytesPerFlight }
 
-// launch calls landed once the flight has its results. It must not block.
-func (f *flight) launch(landed func()) {
-	options := replica.CallOptions{Timeout: flightTimeout}
-	f.front.config.Caller.Call(f.partition.ID, &pb.Ops{Data: f.data}, options, func(reply proto.Message, err error) {
+func endsPermits(kind sink.OpKind) bool { return kind != sink.Commit && kind != sink.Admit }
+
+// launch calls landed with the results or, if inParts, with each part of them. It must not block.
+func (f *flight) launch(inParts bool, landed func(*pb.Results, error)) {
+	options := replica.CallOptions{Timeout: flightTimeout, Urgent: f.urgent}
+	request := &pb.Ops{Data: f.data, InParts: inParts}
+	f.data = nil
+	f.front.config.Caller.Call(f.partition.ID, request, options, func(reply proto.Message, err error) {
 		results, _ := reply.(*pb.Results)
-		f.results, f.err = results.GetData(), err
-		landed()
+		landed(results, err)
 	})
 }
 
-// unpack appends an answer for each operation, in order.
-func (f *flight) unpack(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
-	answers, in := make([]apiv1.SinkAnswer, len(f.ops)), codec.Reader{Rest: f.results}
-	var receipts []apiv1.Receipt
-	var result sink.Result
+// unpack appends the answers that one reply has. After the last reply every operation has had one answer.
+func (f *flight) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure error) []*apiv1.SinkAnswer {
+	if f.ended {
+		return all
+	}
+	if f.answers == nil {
+		f.answers = make([]apiv1.SinkAnswer, len(f.ops))
+	}
 	tally := f.front.tally(f.partition.Service)
-	for i := range answers {
-		answer, op := &answers[i], &f.ops[i]
-		answer.Id, all = op.id, append(all, answer)
-		if result.Decode(&in); in.Failed {
-			result = sink.Result{}
+	var result sink.Result
+	answer := func(position int, failure error) {
+		if position < len(f.ops) && !f.ops[position].answered {
+			all = append(all, f.spell(position, &result, failure))
+			tally.add(&f.answers[position])
 		}
-		err := f.err
-		if err == nil {
-			err = result.Err()
-		}
+	}
+	in, positions := codec.Reader{Rest: reply.GetData()}, reply.GetPositions()
+	for i := 0; len(in.Rest) > 0; i++ {
+		result.Decode(&in)
 		switch {
-		case err != nil:
-			answer.Error = rpc.Detail(err)
-		case result.Status == sink.Recorded || result.Status == sink.Replayed:
-			if receipts == nil && !f.whole {
-				receipts = make([]apiv1.Receipt, len(f.ops))
-			}
-			answer.Receipt, answer.Replayed = f.receipt(receipts, i, &result), result.Status == sink.Replayed
-		case result.Status == sink.Permitted && op.kind == sink.Check:
-			answer.Proceed = true
-		case result.Status == sink.Permitted && op.kind == sink.Admit:
-			permit := permitid.ID{Cluster: f.front.cluster, Service: f.partition.Service, Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt}
-			answer.Permit, answer.AttemptId = permit.String(), f.names().AttemptID(permit.Attempt)
+		case in.Failed:
+		case len(positions) == 0:
+			answer(i, nil)
+		case i < len(positions):
+			answer(int(positions[i]), nil)
 		}
-		tally.add(answer)
+	}
+	f.ended = !reply.GetMore()
+	if f.ended {
+		result = sink.Result{}
+		for position := range f.ops {
+			answer(position, failure)
+		}
 	}
 	tally.flush()
 	return all
 }
 
+func (f *flight) spell(position int, result *sink.Result, err error) *apiv1.SinkAnswer {
+	answer, op := &f.answers[position], &f.ops[position]
+	answer.Id, op.answered = op.id, true
+	if err == nil {
+		err = result.Err()
+	}
+	switch {
+	case err != nil:
+		answer.Error = rpc.Detail(err)
+	case result.Status == sink.Recorded || result.Status == sink.Replayed:
+		answer.Receipt, answer.Replayed = f.receipt(position, result), result.Status == sink.Replayed
+	case result.Status == sink.Permitted && op.kind == sink.Check:
+		answer.Proceed = true
+	case result.Status == sink.Permitted && op.kind == sink.Admit:
+		permit := permitid.ID{
+			Cluster: f.front.cluster, Service: f.partition.Service, Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt,
+		}
+		answer.Permit, answer.AttemptId = permit.String(), f.names().AttemptID(permit.Attempt)
+	}
+	return answer
+}
+
 func (f *flight) names() sink.Names { return sink.Names{Cluster: f.front.cluster, Group: f.partition} }
 
-func (f *flight) receipt(receipts []apiv1.Receipt, i int, result *sink.Result) *apiv1.Receipt {
+func (f *flight) receipt(i int, result *sink.Result) *apiv1.Receipt {
 	if f.whole {
 		result.Row.Carrier, result.Row.Key = f.ops[i].carrier, f.ops[i].key
 		return f.names().Receipt(result.Root, &result.Row)
 	}
-	f.names().FillReceipt(&receipts[i], result.Root, &result.Row)
-	return &receipts[i]
+	if f.receipts == nil {
+		f.receipts = make([]apiv1.Receipt, len(f.ops))
+	}
+	f.names().FillReceipt(&f.receipts[i], result.Root, &result.Row)
+	return &f.receipts[i]
 }

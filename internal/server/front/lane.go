@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -79,9 +80,14 @@ func (l *lane) fly(shared *sharedFlight) {
 	l.lastSize = len(shared.ops)
 	l.mu.Unlock()
 	landed := make(chan struct{})
-	shared.launch(func() { close(landed) })
+	var results *pb.Results
+	var failure error
+	shared.launch(false, func(reply *pb.Results, err error) {
+		results, failure = reply, err
+		close(landed)
+	})
 	<-landed
-	shared.answers = shared.unpack(make([]*apiv1.SinkAnswer, 0, len(shared.ops)))
+	shared.answers = shared.unpack(make([]*apiv1.SinkAnswer, 0, len(shared.ops)), results, failure)
 	if shared.embedded {
 		l.announce(shared)
 	}

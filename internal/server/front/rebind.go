@@ -34,7 +34,7 @@ func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*
 		for _, carrier := range c.items {
 			request.Carriers = append(request.Carriers, carrier.Key())
 		}
-		q := &question{to: c.shard, request: request, writes: true, holds: grantWait}
+		q := &question{to: c.shard, request: request, writes: true, urgent: true, holds: grantWait}
 		results, err := ask[*pb.CarrierResults](ctx, a.config.Caller, q)
 		err = cmp.Or(err, checkAnswers(c.shard, len(results.GetErrors()), len(c.items)))
 		for i, place := range c.places {

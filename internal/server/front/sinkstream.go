@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -76,8 +77,7 @@ func (t *intake) take(call *apiv1.SinkCall, left int) error {
 		return t.act(h.external, partition.ID, op.Carrier, call)
 	}
 	at := slices.IndexFunc(t.filling, func(f *flight) bool {
-		// Checks need no entry, and on a shared flight would wait for the others'.
-		return f.partition == partition && (f.ops[0].kind == sink.Check) == (op.Kind == sink.Check)
+		return f.partition == partition && f.urgent == endsPermits(op.Kind)
 	})
 	if at < 0 {
 		// Clients route by leader, so the first partition of a batch is often its only one.
@@ -93,9 +93,17 @@ func (t *intake) take(call *apiv1.SinkCall, left int) error {
 }
 
 func (t *intake) launch(f *flight) {
-	out, p := t.out, parcel[*apiv1.SinkAnswer]{weight: weigh(len(f.ops), len(f.data)), via: f.partition.ID, unpack: f.unpack}
-	out.owe(p.weight)
-	f.launch(func() { out.post(p) })
+	out, weight := t.out, weigh(len(f.ops), len(f.data))
+	out.owe(weight)
+	f.launch(true, func(reply *pb.Results, err error) {
+		p := parcel[*apiv1.SinkAnswer]{via: f.partition.ID, unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
+			return f.unpack(all, reply, err)
+		}}
+		if !reply.GetMore() {
+			p.weight = weight
+		}
+		out.post(p)
+	})
 }
 
 // act gives an external effect a goroutine, since its upstream may block.

@@ -24,8 +24,10 @@ const (
 
 // Operations encoded by sink.Op.Append. Reply: Results.
 type Ops struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The caller takes the results in several replies, as they come.
+	InParts       bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,10 +69,21 @@ func (x *Ops) GetData() []byte {
 	return nil
 }
 
-// One result for each operation, in order. Read it with sink.Result.Decode.
+func (x *Ops) GetInParts() bool {
+	if x != nil {
+		return x.InParts
+	}
+	return false
+}
+
+// Results of operations, one after another. Read them with sink.Result.Decode.
 type Results struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The place of each one's operation in the request. Empty if these are all of them, in order.
+	Positions []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// Another reply follows.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +123,20 @@ func (x *Results) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Results) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Results) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // A linearizable read of the acceptances under one epoch. Reply: AcceptancePage.
@@ -495,11 +522,14 @@ var File_rootfence_internal_v1_partition_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\n" +
-	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\"\x19\n" +
+	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\"4\n" +
 	"\x03Ops\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x1d\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
+	"\bin_parts\x18\x02 \x01(\bR\ainParts\"O\n" +
 	"\aResults\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"O\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"O\n" +
 	"\x0fListAcceptances\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +

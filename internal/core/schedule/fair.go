@@ -1,0 +1,157 @@
+package schedule
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/share"
+)
+
+const (
+	// quantum is the cost that a root earns in each turn.
+	quantum = 4 << 10
+	// Items above largeCost have an allowance of their own in each entry, beside the small ones.
+	// Otherwise a few roots that each have one ready would fill several entries in a row.
+	largeCost      = 64 << 10
+	largeAllowance = entryCost / 4
+	sweepInterval  = MaxWait / 10
+)
+
+// fairQueue serves roots by deficit round robin. While all that waits fits in
+// one entry there is nothing to share out, and it keeps no account of roots.
+type fairQueue[T any] struct {
+	len, cost int
+	// Either unsorted or backlogs has every item.
+	unsorted fifo[T]
+	backlogs map[ident.Root]*backlog[T]
+	// turns has the backlogs in the order in which they will be served.
+	turns   []*backlog[T]
+	sweepAt time.Duration
+}
+
+// backlog is one root's items. It exists only while it has any.
+type backlog[T any] struct {
+	fifo[T]
+	root   ident.Root
+	credit int
+	// limit is set once an item has been shed, to what was then left. So the rest of
+	// a root's excess is refused at once, and not after it has waited in vain.
+	limit int
+}
+
+func (q *fairQueue[T]) add(it item[T]) bool {
+	if len(q.turns) == 0 && q.cost+it.cost <= entryCost {
+		q.unsorted.push(it)
+	} else {
+		for q.unsorted.len() > 0 {
+			earlier := q.unsorted.pop()
+			q.backlogOf(earlier.root).push(earlier)
+		}
+		b := q.backlogs[it.root]
+		if !q.hasRoom(b, it.cost) {
+			return false
+		}
+		if b == nil {
+			b = q.backlogOf(it.root)
+		}
+		b.push(it)
+	}
+	q.len, q.cost = q.len+1, q.cost+it.cost
+	return true
+}
+
+func (q *fairQueue[T]) hasRoom(b *backlog[T], cost int) bool {
+	if b == nil {
+		return share.Fits(cost, 0, q.cost, maxWaitingCost)
+	}
+	return share.Fits(cost, b.cost, q.cost, maxWaitingCost) && (b.limit == 0 || b.cost+cost <= b.limit)
+}
+
+func (q *fairQueue[T]) backlogOf(root ident.Root) *backlog[T] {
+	b := q.backlogs[root]
+	if b == nil {
+		if q.backlogs == nil {
+			q.backlogs = map[ident.Root]*backlog[T]{}
+		}
+		// The root may point into a request, which a lasting backlog must not keep in memory.
+		b = &backlog[T]{root: ident.Root(strings.Clone(string(root)))}
+		q.backlogs[b.root], q.turns = b, append(q.turns, b)
+	}
+	return b
+}
+
+func (q *fairQueue[T]) pop(from *fifo[T]) item[T] {
+	it := from.pop()
+	q.len, q.cost = q.len-1, q.cost-it.cost
+	return it
+}
+
+// take appends items that cost about room in all, and perhaps some large ones.
+func (q *fairQueue[T]) take(work []T, room int) []T {
+	for q.unsorted.len() > 0 {
+		work = append(work, q.pop(&q.unsorted).work)
+	}
+	largeRoom := largeAllowance
+	// postponed backlogs have earned a large item, for which this entry has no more room.
+	var postponed []*backlog[T]
+	for room > 0 && len(q.turns) > 0 {
+		b := q.turns[0]
+		q.turns[0], q.turns = nil, q.turns[1:]
+		if b.credit < b.head().cost {
+			b.credit += quantum
+		}
+		for b.len() > 0 && b.head().cost <= b.credit && (b.head().cost <= largeCost || largeRoom > 0) {
+			it := q.pop(&b.fifo)
+			work, b.credit = append(work, it.work), b.credit-it.cost
+			if it.cost > largeCost {
+				largeRoom -= it.cost
+			} else {
+				room -= it.cost
+			}
+		}
+		switch {
+		case b.len() == 0:
+			delete(q.backlogs, b.root)
+		case b.head().cost <= b.credit:
+			postponed = append(postponed, b)
+		default:
+			q.turns = append(q.turns, b)
+		}
+	}
+	q.turns = slices.Insert(q.turns, 0, postponed...)
+	return work
+}
+
+func (q *fairQueue[T]) nextSweep() time.Duration {
+	if q.len == 0 {
+		return never
+	}
+	return q.sweepAt
+}
+
+// removeLate returns the work that has waited too long. It looks only now and then, since it visits every root.
+func (q *fairQueue[T]) removeLate(now time.Duration) (late []T) {
+	if now < q.sweepAt {
+		return nil
+	}
+	q.sweepAt = now + sweepInterval
+	sweep := func(f *fifo[T]) {
+		for f.len() > 0 && now-f.head().arrived > MaxWait {
+			late = append(late, q.pop(f).work)
+		}
+	}
+	sweep(&q.unsorted)
+	for _, b := range q.turns {
+		before := b.cost
+		sweep(&b.fifo)
+		if b.len() == 0 {
+			delete(q.backlogs, b.root)
+		} else if b.cost < before {
+			b.limit = b.cost
+		}
+	}
+	q.turns = slices.DeleteFunc(q.turns, func(b *backlog[T]) bool { return b.len() == 0 })
+	return late
+}

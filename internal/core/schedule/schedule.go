@@ -1,0 +1,114 @@
+// Package schedule decides which waiting work goes into a group's next entry, and which is refused.
+//
+// Invariants:
+//   - Work that is added is later either proposed or shed, exactly once.
+//   - Urgent work goes first and is never shed, but leaves a quarter of each entry to live work.
+//   - Live work that does not fit in one entry is served in equal shares of cost to each root.
+//   - Live work waits at most about MaxWait, and what waits has a bounded cost.
+//
+// Like the cores that use it, it has no clock or goroutine of its own.
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+)
+
+const (
+	// MaxWait is the time in the queue after which live work is shed. It outlasts a disk's usual stalls.
+	MaxWait = 250 * time.Millisecond
+
+	// operationCost is the number of bytes that take about as long to replicate as an operation takes to apply.
+	operationCost = 512
+	entryCost     = 1 << 20
+	// maxWaitingCost bounds the live work, and separately the urgent work.
+	maxWaitingCost = 64 << 20
+
+	// maxInFlight bounds how many entries a fence or a cut can find ahead of it.
+	maxInFlight = 3
+	// overlapAfter is how long an entry that is not full waits for those in flight, which on a slow link take long.
+	overlapAfter = 6 * time.Millisecond
+
+	never time.Duration = math.MaxInt64
+)
+
+// Cost returns what a number of operations cost, which together have that many bytes.
+func Cost(operations, bytes int) int { return operations*operationCost + bytes }
+
+// Scheduler gathers one leader's work into entries. Its times are on any one clock that never goes back.
+//
+// An entry costs a sync and several wake-ups on each replica, whatever its size. So one that is
+// not full waits for the last to be applied: a lone caller is never delayed, and the busier the
+// group is, the larger its entries are.
+type Scheduler[T any] struct {
+	propose func(work []T, applied func())
+	shed    func(work []T)
+
+	urgent fifo[T]
+	live   fairQueue[T]
+
+	inFlight  int
+	overlapAt time.Duration
+}
+
+// New returns an empty scheduler. Both functions are called only by Step, and own the slice.
+// The first makes one entry of the work, and calls applied once that has been applied.
+func New[T any](propose func(work []T, applied func()), shed func(work []T)) *Scheduler[T] {
+	return &Scheduler[T]{propose: propose, shed: shed}
+}
+
+// Add queues a root's live work. It returns false if the root has no room, and the work must be refused.
+func (s *Scheduler[T]) Add(root ident.Root, cost int, now time.Duration, work T) bool {
+	return s.live.add(item[T]{root: root, cost: cost, arrived: now, work: work})
+}
+
+// AddUrgent queues work that a revoke may wait for. It returns false if there is no room.
+func (s *Scheduler[T]) AddUrgent(cost int, work T) bool {
+	if s.urgent.cost+cost > maxWaitingCost {
+		return false
+	}
+	s.urgent.push(item[T]{cost: cost, work: work})
+	return true
+}
+
+// Hurry lets the next entry go at once. It is for when a revoke waits for it, or a sync is about to happen anyway.
+func (s *Scheduler[T]) Hurry() { s.overlapAt = 0 }
+
+// Step sheds and proposes what is due. It returns when it should run again, if nothing is added or applied before.
+func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
+	if late := s.live.removeLate(now); len(late) > 0 {
+		s.shed(late)
+	}
+	for s.urgent.cost+s.live.cost > 0 {
+		if due := s.due(); now < due {
+			return min(due, s.live.nextSweep())
+		}
+		s.inFlight++
+		s.overlapAt = now + overlapAfter
+		s.propose(s.take(), func() { s.inFlight-- })
+	}
+	return never
+}
+
+func (s *Scheduler[T]) due() time.Duration {
+	switch {
+	case s.inFlight >= maxInFlight:
+		return never
+	case s.inFlight > 0 && s.urgent.cost+s.live.cost < entryCost:
+		return s.overlapAt
+	}
+	return 0
+}
+
+// take removes the work of one entry.
+func (s *Scheduler[T]) take() []T {
+	work := make([]T, 0, min(s.urgent.len()+s.live.len, entryCost/operationCost+1))
+	room := entryCost
+	for s.urgent.len() > 0 && room > min(s.live.cost, entryCost/4) {
+		next := s.urgent.pop()
+		work, room = append(work, next.work), room-next.cost
+	}
+	return s.live.take(work, max(room, entryCost/4))
+}

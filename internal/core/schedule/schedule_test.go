@@ -1,0 +1,163 @@
+package schedule
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+)
+
+type job struct {
+	root    string
+	cost    int
+	arrived time.Duration
+}
+
+// group applies one entry after another, at a fixed cost per millisecond.
+type group struct {
+	*Scheduler[job]
+	now       time.Duration
+	entries   [][]job
+	applying  []func()
+	owed      []int
+	served    map[string]int
+	shed      map[string]int
+	refused   map[string]int
+	worstWait map[string]time.Duration
+}
+
+func newGroup() *group {
+	g := &group{
+		served: map[string]int{}, shed: map[string]int{}, refused: map[string]int{},
+		worstWait: map[string]time.Duration{},
+	}
+	g.Scheduler = New(func(work []job, applied func()) {
+		cost := 0
+		for _, j := range work {
+			cost += j.cost
+			g.served[j.root] += j.cost
+			g.worstWait[j.root] = max(g.worstWait[j.root], g.now-j.arrived)
+		}
+		g.entries, g.applying, g.owed = append(g.entries, work), append(g.applying, applied), append(g.owed, cost)
+	}, func(work []job) {
+		for _, j := range work {
+			g.shed[j.root] += j.cost
+		}
+	})
+	return g
+}
+
+func (g *group) offer(root string, count, bytes int) {
+	for range count {
+		j := job{root, Cost(1, bytes), g.now}
+		if !g.Add(ident.NewRoot(root, 1), j.cost, g.now, j) {
+			g.refused[root] += j.cost
+		}
+	}
+}
+
+const capacity = 300 << 10
+
+func (g *group) millisecond() {
+	g.Step(g.now)
+	g.now += time.Millisecond
+	for left := capacity; left > 0 && len(g.owed) > 0; {
+		paid := min(left, g.owed[0])
+		left, g.owed[0] = left-paid, g.owed[0]-paid
+		if g.owed[0] == 0 {
+			g.applying[0]()
+			g.applying, g.owed = g.applying[1:], g.owed[1:]
+		}
+	}
+}
+
+func TestALoneCallerGoesAtOnceAndLaterOnesShareAnEntry(t *testing.T) {
+	g := newGroup()
+	g.offer("a", 1, 10)
+	g.Step(0)
+	g.offer("b", 2, 10)
+	if wake := g.Step(0); len(g.entries) != 1 || wake > overlapAfter {
+		t.Fatalf("%d entries, and it wakes at %v", len(g.entries), wake)
+	}
+	g.offer("c", 1, 10)
+	g.Hurry()
+	if wake := g.Step(0); len(g.entries) != 2 || len(g.entries[1]) != 3 || wake != never {
+		t.Fatalf("the entries are %v, and it wakes at %v", g.entries, wake)
+	}
+}
+
+func TestFloodsCostOtherRootsNothingButAFewEntries(t *testing.T) {
+	for _, flood := range []struct{ count, bytes int }{{500, 100}, {1, 1 << 20}, {10, 60 << 10}} {
+		g := newGroup()
+		for ms := range 3000 {
+			for i := range 5 {
+				g.offer(fmt.Sprint("flood", i), flood.count, flood.bytes)
+			}
+			g.offer("busy", 10, 100)
+			if ms%500 == 0 {
+				g.offer("large", 1, 1<<20)
+			}
+			g.millisecond()
+		}
+		if lost := g.shed["busy"] + g.refused["busy"] + g.shed["large"] + g.refused["large"]; lost > 0 {
+			t.Errorf("%v: other roots lost work: shed %v, refused %v", flood, g.shed, g.refused)
+		}
+		if wait := g.worstWait["busy"]; wait > 8*time.Millisecond {
+			t.Errorf("%v: a small effect waited %v", flood, wait)
+		}
+		total := 0
+		for _, cost := range g.served {
+			total += cost
+		}
+		if least, most := g.served["flood4"], g.served["flood0"]; total < 2950*capacity || least < most*9/10 {
+			t.Errorf("%v: capacity was unused or unequally shared: %v", flood, g.served)
+		}
+		if g.shed["flood0"] > g.refused["flood0"]/10 {
+			t.Errorf("%v: too little was refused at once: shed %v, refused %v", flood, g.shed, g.refused)
+		}
+	}
+}
+
+func TestUrgentWorkGoesFirstAndLeavesAFloor(t *testing.T) {
+	g := newGroup()
+	for range 2000 {
+		g.offer("live", 1000, 100)
+		for range 1000 {
+			g.AddUrgent(Cost(1, 100), job{"urgent", Cost(1, 100), g.now})
+		}
+		g.millisecond()
+	}
+	live, urgent := g.served["live"], g.served["urgent"]
+	if g.entries[0][0].root != "urgent" || urgent < 2*live || urgent > 4*live || g.shed["urgent"] > 0 {
+		t.Fatalf("served %v, shed %v", g.served, g.shed)
+	}
+}
+
+func TestEveryJobEndsOnceAndInTime(t *testing.T) {
+	g, random := newGroup(), rand.New(rand.NewPCG(1, 2))
+	offered := map[string]int{}
+	for ms := range 3000 {
+		for range random.IntN(1500) * (1 - ms/2000) {
+			root, bytes := fmt.Sprint(random.IntN(1+random.IntN(3000))), 1<<random.IntN(1+random.IntN(1+random.IntN(21)))
+			g.offer(root, 1, bytes)
+			offered[root] += Cost(1, bytes)
+		}
+		if g.live.cost > maxWaitingCost {
+			t.Fatalf("%d waits", g.live.cost)
+		}
+		g.millisecond()
+	}
+	for root, cost := range offered {
+		if ended := g.served[root] + g.shed[root] + g.refused[root]; ended != cost {
+			t.Fatalf("root %s offered %d, and %d ended", root, cost, ended)
+		}
+		if g.worstWait[root] > MaxWait+sweepInterval {
+			t.Fatalf("root %s was served after %v", root, g.worstWait[root])
+		}
+	}
+	if len(g.shed) == 0 || len(g.live.backlogs) > 0 || g.live.len != 0 {
+		t.Fatalf("%d roots were shed, and %d are left", len(g.shed), len(g.live.backlogs))
+	}
+}
