@@ -164,7 +164,20 @@ type Revocation struct {
 	// RFC 3339, by the deciding node's clock. Times prove nothing about order.
 	RevokedAt string `protobuf:"bytes,10,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	// The services that the manifest reaches, and so must be fenced.
-	Services      []string `protobuf:"bytes,11,rep,name=services,proto3" json:"services,omitempty"`
+	Services []string `protobuf:"bytes,11,rep,name=services,proto3" json:"services,omitempty"`
+	// How many carriers the final certificate places in these two buckets. Until then, those known so far:
+	// a carrier that only waits for a fence, a permit or a release is in neither.
+	Rebound       uint32 `protobuf:"varint,12,opt,name=rebound,proto3" json:"rebound,omitempty"`
+	Indeterminate uint32 `protobuf:"varint,13,opt,name=indeterminate,proto3" json:"indeterminate,omitempty"`
+	// The first 10 of each. The certificate has them all.
+	Survivors []*Survivor `protobuf:"bytes,14,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// Until the revoke is final: how many more carriers are shared with another root, and so may outlive this one.
+	Shared uint32 `protobuf:"varint,15,opt,name=shared,proto3" json:"shared,omitempty"`
+	// While it is pending: the services that start no new effect of this epoch.
+	FencedServices []string `protobuf:"bytes,16,rep,name=fenced_services,json=fencedServices,proto3" json:"fenced_services,omitempty"`
+	// While it is pending: how many calls are known to have begun before a fence, and may still land.
+	// waiting_on names about 64 of them, and ListPermits all.
+	OpenPermits   uint32 `protobuf:"varint,17,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +289,136 @@ func (x *Revocation) GetServices() []string {
 	return nil
 }
 
+func (x *Revocation) GetRebound() uint32 {
+	if x != nil {
+		return x.Rebound
+	}
+	return 0
+}
+
+func (x *Revocation) GetIndeterminate() uint32 {
+	if x != nil {
+		return x.Indeterminate
+	}
+	return 0
+}
+
+func (x *Revocation) GetSurvivors() []*Survivor {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *Revocation) GetShared() uint32 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+func (x *Revocation) GetFencedServices() []string {
+	if x != nil {
+		return x.FencedServices
+	}
+	return nil
+}
+
+func (x *Revocation) GetOpenPermits() uint32 {
+	if x != nil {
+		return x.OpenPermits
+	}
+	return 0
+}
+
+// A carrier that a revoke has not stopped, or not provably.
+type Survivor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Carrier string                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// "rebound" or "indeterminate", as in the certificate.
+	Bucket string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The epoch that held it when this one let it go. An indeterminate carrier may have one too.
+	ReboundTo      string `protobuf:"bytes,4,opt,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	ReboundToEpoch uint32 `protobuf:"varint,5,opt,name=rebound_to_epoch,json=reboundToEpoch,proto3" json:"rebound_to_epoch,omitempty"`
+	// What makes it indeterminate, for people.
+	Why           string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survivor) Reset() {
+	*x = Survivor{}
+	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survivor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survivor) ProtoMessage() {}
+
+func (x *Survivor) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
+func (*Survivor) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Survivor) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *Survivor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Survivor) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Survivor) GetReboundTo() string {
+	if x != nil {
+		return x.ReboundTo
+	}
+	return ""
+}
+
+func (x *Survivor) GetReboundToEpoch() uint32 {
+	if x != nil {
+		return x.ReboundToEpoch
+	}
+	return 0
+}
+
+func (x *Survivor) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // One thing that a revoke waits for.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +442,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +454,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +467,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Wait) GetStep() string {
@@ -412,7 +555,7 @@ type Declarations struct {
 
 func (x *Declarations) Reset() {
 	*x = Declarations{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +567,7 @@ func (x *Declarations) String() string {
 func (*Declarations) ProtoMessage() {}
 
 func (x *Declarations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +580,7 @@ func (x *Declarations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declarations.ProtoReflect.Descriptor instead.
 func (*Declarations) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Declarations) GetFinalStatuses() []int32 {
@@ -498,7 +641,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +653,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +666,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetId() string {
@@ -679,7 +822,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +834,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +847,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Permit) GetPermit() string {
@@ -861,7 +1004,7 @@ type ListPermitsRequest struct {
 
 func (x *ListPermitsRequest) Reset() {
 	*x = ListPermitsRequest{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1016,7 @@ func (x *ListPermitsRequest) String() string {
 func (*ListPermitsRequest) ProtoMessage() {}
 
 func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1029,7 @@ func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsRequest.ProtoReflect.Descriptor instead.
 func (*ListPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPermitsRequest) GetService() string {
@@ -950,7 +1093,7 @@ type ListPermitsResponse struct {
 
 func (x *ListPermitsResponse) Reset() {
 	*x = ListPermitsResponse{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[8]
+	mi := &file_rootfence_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1105,7 @@ func (x *ListPermitsResponse) String() string {
 func (*ListPermitsResponse) ProtoMessage() {}
 
 func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[8]
+	mi := &file_rootfence_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1118,7 @@ func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsResponse.ProtoReflect.Descriptor instead.
 func (*ListPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPermitsResponse) GetPermits() []*Permit {
@@ -1011,7 +1154,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xc9\x02\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xa3\x04\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1028,7 +1171,21 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"revoked_at\x18\n" +
 	" \x01(\tR\trevokedAt\x12\x1a\n" +
-	"\bservices\x18\v \x03(\tR\bservices\"\x9b\x02\n" +
+	"\bservices\x18\v \x03(\tR\bservices\x12\x18\n" +
+	"\arebound\x18\f \x01(\rR\arebound\x12$\n" +
+	"\rindeterminate\x18\r \x01(\rR\rindeterminate\x124\n" +
+	"\tsurvivors\x18\x0e \x03(\v2\x16.rootfence.v1.SurvivorR\tsurvivors\x12\x16\n" +
+	"\x06shared\x18\x0f \x01(\rR\x06shared\x12'\n" +
+	"\x0ffenced_services\x18\x10 \x03(\tR\x0efencedServices\x12!\n" +
+	"\fopen_permits\x18\x11 \x01(\rR\vopenPermits\"\xab\x01\n" +
+	"\bSurvivor\x12\x18\n" +
+	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\x12\x1d\n" +
+	"\n" +
+	"rebound_to\x18\x04 \x01(\tR\treboundTo\x12(\n" +
+	"\x10rebound_to_epoch\x18\x05 \x01(\rR\x0ereboundToEpoch\x12\x10\n" +
+	"\x03why\x18\x06 \x01(\tR\x03why\"\x9b\x02\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -1118,27 +1275,29 @@ func file_rootfence_v1_common_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_common_proto_rawDescData
 }
 
-var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rootfence_v1_common_proto_goTypes = []any{
 	(*RootEpoch)(nil),           // 0: rootfence.v1.RootEpoch
 	(*Error)(nil),               // 1: rootfence.v1.Error
 	(*Revocation)(nil),          // 2: rootfence.v1.Revocation
-	(*Wait)(nil),                // 3: rootfence.v1.Wait
-	(*Declarations)(nil),        // 4: rootfence.v1.Declarations
-	(*Receipt)(nil),             // 5: rootfence.v1.Receipt
-	(*Permit)(nil),              // 6: rootfence.v1.Permit
-	(*ListPermitsRequest)(nil),  // 7: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 8: rootfence.v1.ListPermitsResponse
+	(*Survivor)(nil),            // 3: rootfence.v1.Survivor
+	(*Wait)(nil),                // 4: rootfence.v1.Wait
+	(*Declarations)(nil),        // 5: rootfence.v1.Declarations
+	(*Receipt)(nil),             // 6: rootfence.v1.Receipt
+	(*Permit)(nil),              // 7: rootfence.v1.Permit
+	(*ListPermitsRequest)(nil),  // 8: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil), // 9: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_common_proto_depIdxs = []int32{
 	2, // 0: rootfence.v1.Error.revocations:type_name -> rootfence.v1.Revocation
-	3, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
-	6, // 2: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
+	3, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
+	7, // 3: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }
@@ -1152,7 +1311,7 @@ func file_rootfence_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_common_proto_rawDesc), len(file_rootfence_v1_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

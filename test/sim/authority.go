@@ -136,7 +136,9 @@ func (w *world) certify(root *history.Root) bool {
 	if err != nil {
 		history.Violate(history.P4, "the certificate of %s cannot be issued: %v", root.ID, err)
 	}
-	w.note("certificate: " + string(answered(issued.Envelope).Verdict))
+	verified := answered(issued.Envelope)
+	history.CheckSurvivors(root, dossier.Root.Revocation, verified)
+	w.note("certificate: " + string(verified.Verdict))
 	return true
 }
 

@@ -18,3 +18,11 @@ func SomeOf[T any](items []T, spell func(T) string) string {
 	}
 	return strings.Join(parts, ", ")
 }
+
+// Count writes a number with its noun.
+func Count[N int | uint32](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

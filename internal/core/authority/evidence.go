@@ -143,6 +143,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 		}
 	}
 	e.Final, record.Final, record.Forced = true, true, e.Forced
+	m.recordSurvivors(root, record, e)
 	m.save(root, record)
 	m.pending.Delete(string(root))
 	m.manifests.retire(root)

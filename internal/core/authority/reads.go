@@ -17,6 +17,8 @@ const (
 	// A page reads and returns a bounded number of roots, since revokes wait while it is made.
 	pageReads = 2048
 	pageRoots = 500
+	// pageEvidenceReads bounds the roots on a page whose survivors must be found in their stored evidence.
+	pageEvidenceReads = 32
 )
 
 // read answers a request that changes nothing, once the leadership is confirmed.
@@ -59,12 +61,16 @@ func (r *role) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb
 	if wanted := int(filter.GetPageSize()); wanted > 0 {
 		size = min(size, wanted)
 	}
-	page := &pb.RootPage{}
+	page, evidenceReads := &pb.RootPage{}, 0
 	for i, root := range candidates {
 		if record := r.root(root); r.matches(root, record, filter) {
 			page.Roots = append(page.Roots, r.describe(root, record))
+			if mustReadEvidence(record) {
+				evidenceReads++
+			}
 		}
-		if len(page.Roots) == size && i+1 < len(candidates) || i+1 == pageReads {
+		full := len(page.Roots) == size || evidenceReads == pageEvidenceReads
+		if full && i+1 < len(candidates) || i+1 == pageReads {
 			page.Next = []byte(root)
 			break
 		}

@@ -38,7 +38,8 @@ func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Reply) {
 			return
 		}
 		for _, root := range roots {
-			if r.waiters[root] = slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w }); len(r.waiters[root]) == 0 {
+			r.waiters[root] = slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w })
+			if len(r.waiters[root]) == 0 {
 				delete(r.waiters, root)
 			}
 		}
@@ -48,7 +49,8 @@ func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Reply) {
 
 func (r *role) wake(root ident.Root) {
 	for _, w := range r.waiters[root] {
-		if w.left--; w.left == 0 {
+		w.left--
+		if w.left == 0 {
 			r.answerWaiter(w)
 		}
 	}
@@ -81,7 +83,8 @@ func (r *role) state(root ident.Root, record *pb.RootRecord) string {
 
 func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
 	out := &apiv1.Revocation{
-		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record), Acknowledged: record.Final && !record.Forced, Forced: record.Forced,
+		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
+		Acknowledged: record.Final && !record.Forced, Forced: record.Forced,
 	}
 	var partitions []uint32
 	out.Carriers, partitions = r.extent(root, record)
@@ -94,10 +97,33 @@ func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocat
 	if cut := record.Cut; cut != nil {
 		out.RevokedBy, out.Reason, out.RevokedAt = cut.Actor, cut.Reason, formatTime(cut.TimeMs)
 	}
-	if v := r.revokes[root]; v != nil {
-		out.WaitingOn = r.waits(v, record)
+	survivors, v := record.Survivors, r.revokes[root]
+	switch {
+	case record.Cut == nil:
+		out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted))
+	case v != nil && !record.Final:
+		survivors = r.findSurvivors(root, record, v.evidence)
+		r.describePending(out, v, record)
+	case mustReadEvidence(record):
+		survivors = r.findSurvivors(root, record, r.evidenceOf(root))
 	}
+	out.Rebound, out.Indeterminate = survivors.GetRebound(), survivors.GetIndeterminate()
+	out.Survivors = survivors.GetFirst()
 	return out
+}
+
+// describePending adds what is already fenced, and what may still land.
+func (r *role) describePending(out *apiv1.Revocation, v *revoke, record *pb.RootRecord) {
+	out.WaitingOn = r.waits(v, record)
+	out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted) - len(v.Releases))
+	out.FencedServices = slices.DeleteFunc(slices.Clone(out.Services), func(service string) bool {
+		return slices.ContainsFunc(out.WaitingOn, func(w *apiv1.Wait) bool {
+			return w.Step == "fence" && w.Service == service
+		})
+	})
+	for _, leaf := range v.Leaves {
+		out.OpenPermits += uint32(len(leaf.Open))
+	}
 }
 
 // waits names every partition that the revoke waits for, and as many permits and releases as fit.
@@ -110,14 +136,17 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 		}
 		for i, p := range leaf.GetOpen() {
 			if i == 0 || len(waits) < maxWaits {
-				waits = append(waits, &apiv1.Wait{Step: "permit", Service: group.Service, Group: group.Name, Carrier: p.Carrier, AttemptId: p.AttemptId})
+				waits = append(waits, &apiv1.Wait{
+					Step: "permit", Service: group.Service, Group: group.Name, Carrier: p.Carrier, AttemptId: p.AttemptId,
+				})
 			}
 		}
 	}
 	for i, adoption := range record.Adopted {
 		if len(waits) < maxWaits && v.asked[i] && !v.released(adoption.Carrier) {
 			carrier := ident.CarrierFromKey(adoption.Carrier)
-			waits = append(waits, &apiv1.Wait{Step: "release", Group: r.leader.Map().Shard(carrier.Home()).Name, Carrier: carrier.String()})
+			home := r.leader.Map().Shard(carrier.Home())
+			waits = append(waits, &apiv1.Wait{Step: "release", Group: home.Name, Carrier: carrier.String()})
 		}
 	}
 	return waits

@@ -23,12 +23,15 @@ func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
 		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name, FirstSlot: uint32(group.First), LastSlot: uint32(group.Last),
 		Root: root.Name(), Epoch: root.Epoch(), ManifestDigest: fence.ManifestDigest, FenceIndex: fence.FenceIndex, FenceTerm: fence.FenceTerm,
 	}
-	out := &pb.PartitionLeaf{Root: []byte(root), Partition: uint32(group.ID)}
+	out := &pb.PartitionLeaf{Root: []byte(root), Partition: uint32(group.ID), Unknown: &pb.UnknownOutcomes{}}
 	tallies := m.ledger.Book(root).Tallies()
 	for i := range tallies {
 		t := &tallies[i]
 		id := t.Carrier.String()
 		leaf.Tallies = append(leaf.Tallies, &leafv1.Tally{Carrier: id, Committed: t.Committed, Unknown: t.Unknown, Abandoned: t.Abandoned, Digest: t.Digest[:]})
+		if t.Unknown > 0 {
+			out.Unknown.Carriers = append(out.Unknown.Carriers, id)
+		}
 		if t.Abandoned > 0 {
 			out.Abandoned = append(out.Abandoned, id)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -181,12 +182,12 @@ func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeR
 func spellEpoch(state *apiv1.Revocation) string { return fmt.Sprintf("%s/%d", state.Root, state.Epoch) }
 
 func spellWaits(state *apiv1.Revocation) string {
-	if len(state.WaitingOn) == 0 {
-		return spellEpoch(state) + " (waiting for its evidence to be committed)"
-	}
-	return spellEpoch(state) + " (waiting for " + phrase.SomeOf(state.WaitingOn, func(w *apiv1.Wait) string {
-		return strings.Join(strings.Fields(fmt.Sprintf("%s %s at %s", w.Step, cmp.Or(w.AttemptId, w.Carrier), cmp.Or(w.Service, w.Group))), " ")
-	}) + ")"
+	waits := phrase.SomeOf(state.WaitingOn, func(w *apiv1.Wait) string {
+		wait := fmt.Sprintf("%s %s at %s", w.Step, cmp.Or(w.AttemptId, w.Carrier), cmp.Or(w.Service, w.Group))
+		return strings.Join(strings.Fields(wait), " ")
+	})
+	return fmt.Sprintf("%s (waiting for %s) is %s",
+		spellEpoch(state), cmp.Or(waits, "its evidence to be committed"), revocation.Describe(state))
 }
 
 // shorten keeps every epoch of a large revoke, but only its state and its first waits: over gRPC, details travel in a header.
@@ -200,6 +201,7 @@ func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 		short[i] = &apiv1.Revocation{
 			Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
 			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), waits)],
+			Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared, OpenPermits: s.OpenPermits,
 		}
 	}
 	return short

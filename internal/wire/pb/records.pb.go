@@ -728,11 +728,13 @@ type RootRecord struct {
 	// Ascending by ordinal.
 	Holdings []*Holding `protobuf:"bytes,6,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// The rest is set from the cut on.
-	Cut           *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
-	Carriers      uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
-	Partitions    []uint32   `protobuf:"varint,9,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
-	Final         bool       `protobuf:"varint,10,opt,name=final,proto3" json:"final,omitempty"`
-	Forced        bool       `protobuf:"varint,11,opt,name=forced,proto3" json:"forced,omitempty"`
+	Cut        *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
+	Carriers   uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	Partitions []uint32   `protobuf:"varint,9,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Final      bool       `protobuf:"varint,10,opt,name=final,proto3" json:"final,omitempty"`
+	Forced     bool       `protobuf:"varint,11,opt,name=forced,proto3" json:"forced,omitempty"`
+	// Set when it becomes final, unless it has no leaf or one of version 1.
+	Survivors     *Survivors `protobuf:"bytes,15,opt,name=survivors,proto3" json:"survivors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +846,74 @@ func (x *RootRecord) GetForced() bool {
 	return false
 }
 
+func (x *RootRecord) GetSurvivors() *Survivors {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+// As in Revocation.
+type Survivors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rebound       uint32                 `protobuf:"varint,1,opt,name=rebound,proto3" json:"rebound,omitempty"`
+	Indeterminate uint32                 `protobuf:"varint,2,opt,name=indeterminate,proto3" json:"indeterminate,omitempty"`
+	First         []*apiv1.Survivor      `protobuf:"bytes,3,rep,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survivors) Reset() {
+	*x = Survivors{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survivors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survivors) ProtoMessage() {}
+
+func (x *Survivors) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survivors.ProtoReflect.Descriptor instead.
+func (*Survivors) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Survivors) GetRebound() uint32 {
+	if x != nil {
+		return x.Rebound
+	}
+	return 0
+}
+
+func (x *Survivors) GetIndeterminate() uint32 {
+	if x != nil {
+		return x.Indeterminate
+	}
+	return 0
+}
+
+func (x *Survivors) GetFirst() []*apiv1.Survivor {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
 // What a home shard knows about a carrier that other roots have had to do with.
 type Holding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -863,7 +933,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +945,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +958,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holding) GetOrdinal() uint32 {
@@ -944,7 +1014,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1026,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1039,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Feed) GetOffset() uint64 {
@@ -995,7 +1065,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1077,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1090,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1045,7 +1115,7 @@ type SinkRoot struct {
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1127,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1140,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1112,7 +1182,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1194,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1207,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -1168,7 +1238,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1250,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1263,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -1237,7 +1307,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1319,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1332,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -1297,7 +1367,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\"\x88\x05\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x88\x05\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1349,7 +1419,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb6\x04\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1366,10 +1436,15 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"partitions\x12\x14\n" +
 	"\x05final\x18\n" +
 	" \x01(\bR\x05final\x12\x16\n" +
-	"\x06forced\x18\v \x01(\bR\x06forced\x1a9\n" +
+	"\x06forced\x18\v \x01(\bR\x06forced\x12>\n" +
+	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\tSurvivors\x12\x18\n" +
+	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
+	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
+	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xd2\x01\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
@@ -1422,7 +1497,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Route)(nil),             // 1: rootfence.internal.v1.Route
@@ -1434,62 +1509,66 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Hold)(nil),              // 7: rootfence.internal.v1.Hold
 	(*Progress)(nil),          // 8: rootfence.internal.v1.Progress
 	(*RootRecord)(nil),        // 9: rootfence.internal.v1.RootRecord
-	(*Holding)(nil),           // 10: rootfence.internal.v1.Holding
-	(*Feed)(nil),              // 11: rootfence.internal.v1.Feed
-	(*Counter)(nil),           // 12: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 13: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 14: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 15: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 16: rootfence.internal.v1.PermitRecord
-	nil,                       // 17: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 18: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 19: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 20: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	(*Authorize)(nil),         // 21: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 22: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 23: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 24: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 25: rootfence.internal.v1.Pin
-	(*apiv1.CarrierSpec)(nil), // 26: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 27: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 28: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 29: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 30: rootfence.internal.v1.CutRecord
-	(*FeedItem)(nil),          // 31: rootfence.internal.v1.FeedItem
+	(*Survivors)(nil),         // 10: rootfence.internal.v1.Survivors
+	(*Holding)(nil),           // 11: rootfence.internal.v1.Holding
+	(*Feed)(nil),              // 12: rootfence.internal.v1.Feed
+	(*Counter)(nil),           // 13: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 14: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 15: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 16: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 17: rootfence.internal.v1.PermitRecord
+	nil,                       // 18: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 19: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 20: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 21: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	(*Authorize)(nil),         // 22: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 23: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 24: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 25: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 26: rootfence.internal.v1.Pin
+	(*apiv1.CarrierSpec)(nil), // 27: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 28: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 29: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 30: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 31: rootfence.internal.v1.CutRecord
+	(*apiv1.Survivor)(nil),    // 32: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 33: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	21, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	22, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	3,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	5,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	22, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	23, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	7,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	23, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	24, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	24, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	25, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	8,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	25, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	26, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
 	2,  // 10: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
 	4,  // 11: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
 	6,  // 12: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	26, // 13: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	27, // 14: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	28, // 15: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	17, // 16: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	18, // 17: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	29, // 18: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	10, // 19: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	30, // 20: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	28, // 21: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	31, // 22: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	19, // 23: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	20, // 24: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	16, // 25: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	14, // 26: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	27, // 13: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	28, // 14: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	29, // 15: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	18, // 16: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	19, // 17: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	30, // 18: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	11, // 19: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	31, // 20: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	10, // 21: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	32, // 22: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	29, // 23: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	33, // 24: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	20, // 25: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	21, // 26: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	17, // 27: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	15, // 28: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1516,7 +1595,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

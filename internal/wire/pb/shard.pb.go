@@ -1242,7 +1242,9 @@ type PartitionLeaf struct {
 	Signed    *leafv1.SignedLeaf     `protobuf:"bytes,3,opt,name=signed,proto3" json:"signed,omitempty"`
 	Open      []*leafv1.OpenPermit   `protobuf:"bytes,4,rep,name=open,proto3" json:"open,omitempty"`
 	// Ids of carriers with an abandoned permit.
-	Abandoned     []string `protobuf:"bytes,5,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned []string `protobuf:"bytes,5,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Absent from a leaf of version 1, whose tallies must be decoded instead.
+	Unknown       *UnknownOutcomes `protobuf:"bytes,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,58 @@ func (x *PartitionLeaf) GetAbandoned() []string {
 	return nil
 }
 
+func (x *PartitionLeaf) GetUnknown() *UnknownOutcomes {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
+type UnknownOutcomes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ids of carriers with an effect whose outcome is unknown.
+	Carriers      []string `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnknownOutcomes) Reset() {
+	*x = UnknownOutcomes{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnknownOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnknownOutcomes) ProtoMessage() {}
+
+func (x *UnknownOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnknownOutcomes.ProtoReflect.Descriptor instead.
+func (*UnknownOutcomes) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UnknownOutcomes) GetCarriers() []string {
+	if x != nil {
+		return x.Carriers
+	}
+	return nil
+}
+
 // A home shard's answer, given once and for good, when a root lets a shared carrier go.
 type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1326,7 +1380,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1392,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1405,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1386,7 +1440,7 @@ type ListAudit struct {
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1452,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1465,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1431,7 +1485,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1497,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1510,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -1566,13 +1620,16 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x05final\x18\x03 \x01(\bR\x05final\x12\x16\n" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x15\n" +
-	"\x06key_id\x18\x06 \x01(\tR\x05keyId\"\xc9\x01\n" +
+	"\x06key_id\x18\x06 \x01(\tR\x05keyId\"\x8b\x02\n" +
 	"\rPartitionLeaf\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x125\n" +
 	"\x06signed\x18\x03 \x01(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06signed\x121\n" +
 	"\x04open\x18\x04 \x03(\v2\x1d.rootfence.leaf.v1.OpenPermitR\x04open\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x03(\tR\tabandoned\"Z\n" +
+	"\tabandoned\x18\x05 \x03(\tR\tabandoned\x12@\n" +
+	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\"-\n" +
+	"\x0fUnknownOutcomes\x12\x1a\n" +
+	"\bcarriers\x18\x01 \x03(\tR\bcarriers\"Z\n" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +
@@ -1595,7 +1652,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
@@ -1618,49 +1675,51 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*CutRecord)(nil),              // 18: rootfence.internal.v1.CutRecord
 	(*Evidence)(nil),               // 19: rootfence.internal.v1.Evidence
 	(*PartitionLeaf)(nil),          // 20: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 21: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 22: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 23: rootfence.internal.v1.AuditPage
-	nil,                            // 24: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 25: rootfence.internal.v1.SelectRoots.LabelsEntry
-	(*apiv1.CarrierSpec)(nil),      // 26: rootfence.v1.CarrierSpec
-	(*apiv1.Error)(nil),            // 27: rootfence.v1.Error
-	(*apiv1.RootEpoch)(nil),        // 28: rootfence.v1.RootEpoch
-	(*apiv1.Revocation)(nil),       // 29: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 30: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 31: rootfence.v1.Root
-	(*leafv1.SignedLeaf)(nil),      // 32: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 33: rootfence.leaf.v1.OpenPermit
-	(*apiv1.AuditEvent)(nil),       // 34: rootfence.v1.AuditEvent
+	(*UnknownOutcomes)(nil),        // 21: rootfence.internal.v1.UnknownOutcomes
+	(*Release)(nil),                // 22: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 23: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 24: rootfence.internal.v1.AuditPage
+	nil,                            // 25: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 26: rootfence.internal.v1.SelectRoots.LabelsEntry
+	(*apiv1.CarrierSpec)(nil),      // 27: rootfence.v1.CarrierSpec
+	(*apiv1.Error)(nil),            // 28: rootfence.v1.Error
+	(*apiv1.RootEpoch)(nil),        // 29: rootfence.v1.RootEpoch
+	(*apiv1.Revocation)(nil),       // 30: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 31: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 32: rootfence.v1.Root
+	(*leafv1.SignedLeaf)(nil),      // 33: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 34: rootfence.leaf.v1.OpenPermit
+	(*apiv1.AuditEvent)(nil),       // 35: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	24, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	25, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	3,  // 1: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	26, // 2: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	27, // 2: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
 	5,  // 3: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	27, // 4: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
-	27, // 5: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	28, // 6: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	29, // 7: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	25, // 8: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	30, // 9: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	31, // 10: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	28, // 11: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	31, // 12: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
+	28, // 4: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	28, // 5: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	29, // 6: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	30, // 7: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	26, // 8: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	31, // 9: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	32, // 10: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	29, // 11: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	32, // 12: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
 	17, // 13: rootfence.internal.v1.Dossier.adopted:type_name -> rootfence.internal.v1.Adoption
 	18, // 14: rootfence.internal.v1.Dossier.cut:type_name -> rootfence.internal.v1.CutRecord
 	19, // 15: rootfence.internal.v1.Dossier.evidence:type_name -> rootfence.internal.v1.Evidence
-	26, // 16: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	27, // 16: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
 	20, // 17: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	21, // 18: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	32, // 19: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	33, // 20: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	34, // 21: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 18: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	33, // 19: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	34, // 20: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	21, // 21: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	35, // 22: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -1674,7 +1733,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

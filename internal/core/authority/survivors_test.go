@@ -1,0 +1,40 @@
+package authority
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/leafv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+func TestALeafOfVersionOneStillShowsItsUnknownOutcomes(t *testing.T) {
+	body, err := proto.Marshal(&leafv1.Leaf{Tallies: []*leafv1.Tally{
+		{Carrier: "run/1/1", Committed: 2}, {Carrier: "run/1/2", Unknown: 1},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf := &pb.PartitionLeaf{Signed: &leafv1.SignedLeaf{Body: body}}
+	if got := unknownCarriers(leaf); len(got) != 1 || got[0] != "run/1/2" {
+		t.Errorf("got %q, want run/1/2", got)
+	}
+	record := &pb.RootRecord{Final: true, Carriers: 2}
+	stored := evidence{&pb.Evidence{Leaves: []*pb.PartitionLeaf{leaf}}}
+	new(machine).recordSurvivors(ident.NewRoot("run", 1), record, stored)
+	if !mustReadEvidence(record) {
+		t.Errorf("replaying version 1 recorded the survivors %v", record.Survivors)
+	}
+}
+
+// The machine has no tables and the leaf has no body, so reading either would panic.
+func TestARevokeWithoutSurvivorsReadsNeitherTalliesNorManifest(t *testing.T) {
+	record := &pb.RootRecord{Final: true, Carriers: 300}
+	gathered := evidence{&pb.Evidence{Leaves: []*pb.PartitionLeaf{{Unknown: &pb.UnknownOutcomes{}}}}}
+	new(machine).recordSurvivors(ident.NewRoot("run", 1), record, gathered)
+	if mustReadEvidence(record) || proto.Size(record.Survivors) != 0 {
+		t.Errorf("it recorded %v, want an empty list", record.Survivors)
+	}
+}

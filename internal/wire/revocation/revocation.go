@@ -1,0 +1,46 @@
+// Package revocation puts the state of a revoke into words, so that the API's errors and the command line agree.
+package revocation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+)
+
+// Describe says how far a revoke has come and what it has not stopped, as in
+// "fenced, with 3 calls that may still land".
+func Describe(r *apiv1.Revocation) string {
+	var left []string
+	add := func(n uint32, noun, rest string) {
+		if n > 0 {
+			left = append(left, phrase.Count(n, noun)+rest)
+		}
+	}
+	add(r.GetOpenPermits(), "call", " that may still land")
+	add(r.GetRebound(), "rebound carrier", "")
+	add(r.GetIndeterminate(), "indeterminate carrier", "")
+	add(r.GetShared(), "shared carrier", " that may go on under another root")
+	if len(left) == 0 {
+		return stage(r)
+	}
+	return stage(r) + ", with " + strings.Join(left, " and ")
+}
+
+func stage(r *apiv1.Revocation) string {
+	var unfenced []string
+	for _, w := range r.GetWaitingOn() {
+		if w.Step == "fence" && !slices.Contains(unfenced, w.Service) {
+			unfenced = append(unfenced, w.Service)
+		}
+	}
+	some := func(services []string) string { return phrase.SomeOf(services, func(s string) string { return s }) }
+	switch {
+	case len(unfenced) == 0:
+		return r.GetState()
+	case len(r.FencedServices) == 0:
+		return "cut, but effects may still land at " + some(unfenced)
+	}
+	return "fenced at " + some(r.FencedServices) + ", but effects may still land at " + some(unfenced)
+}
