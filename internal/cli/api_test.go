@@ -53,7 +53,7 @@ func aRootsLife(s *shift) {
 	commit(children[1], "late", deposit).ends(0, "root +heir")
 
 	s.run("root", "reauthorize", "life", "--after-epoch", "1", "--json").ends(0, `"epoch":2`)
-	s.run("root", "list", "--contains", "lif").ends(0, `life +1 +acknowledged +3 .*team=a,b\nlife +2 +live +0`)
+	s.run("root", "list", "--contains", "lif").ends(0, `life +1 +acknowledged +3 .*team=a,b +1 rebound carrier\nlife +2 +live +0`)
 	s.run("root", "show", "life", "--epoch", "1").ends(0, "revoked .* by operator", "reason +done")
 	s.run("revocation", "life").ends(3, "live")
 	s.run("certificate", "life", "--epoch", "1").ends(0, "payer .*accepted-before-cut, 1 effect")

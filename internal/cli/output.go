@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/phrase"
 )
 
 // say prints one line for people. Its arguments may be users' text.
@@ -66,12 +67,7 @@ func ageText(ms uint64) string {
 }
 
 // count writes a number with its noun.
-func count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}
+func count(n int, noun string) string { return phrase.Count(n, noun) }
 
 func labelsText(labels map[string]string) string {
 	var pairs []string

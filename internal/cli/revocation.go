@@ -10,7 +10,8 @@ func newRevocationCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revocation [ROOT...]",
 		Short: "Show how far revokes have come, and what they wait for",
-		Long: `Show how far revokes have come, and what they wait for. It changes nothing.
+		Long: `Show how far revokes have come, what they wait for, and which carriers they have not stopped.
+It changes nothing.
 
 Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced; 1 otherwise.`,
 		Example: `  rootfence revocation run-42
@@ -24,6 +25,7 @@ Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced; 1 o
 			return err
 		}
 		report := newRevokeReport(set)
+		report.Next = cluster.nextSteps(set)
 		err = output.print(command, report, func(w io.Writer) error {
 			rows := newTable(w, "ROOT", "EPOCH", "STATE", "CARRIERS", "REVOKED", "BY", "REASON")
 			for _, r := range set {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,7 +77,13 @@ Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending o
 func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	c, plan, err := r.plan(command, ids)
 	if err == nil && r.dryRun {
-		return r.output.print(command, newRevokeReport(plan.Epochs), func(w io.Writer) error { return writePreview(w, plan, len(plan.Epochs)) })
+		return r.output.print(command, newRevokeReport(plan.Epochs), func(w io.Writer) error {
+			err := writePreview(w, plan, len(plan.Epochs))
+			for _, line := range survivorLines(plan.Epochs) {
+				say(w, "  %s", line)
+			}
+			return err
+		})
 	}
 	if err == nil {
 		err = r.confirm(command, plan)
@@ -89,7 +96,8 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	if failure == nil && report.Live+report.Pending == 0 {
 		failure = plan.Finish(r.folder.Dir != "")
 	}
-	report.LeftOut, report.Certificates, report.dir = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs), r.folder.Dir
+	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
+	report.dir, report.reason, report.Next = r.folder.Dir, r.reason, r.cluster.nextSteps(plan.Epochs)
 	return errors.Join(r.output.print(command, report, report.writeText), report.conclude(plan, failure))
 }
 
@@ -100,7 +108,7 @@ func (r *revokeCommand) plan(command *cobra.Command, ids []string) (*client.Clie
 	if request.Selection, err = r.selection.read(command, r.cluster, ids); err != nil {
 		return nil, nil, err
 	}
-	if err := limits.Text("--reason", r.reason, limits.Reason); err != nil && !r.dryRun {
+	if err := checkReason(r.reason); err != nil && !r.dryRun {
 		return nil, nil, err
 	}
 	c, err := r.cluster.connect(command.Context())
@@ -118,7 +126,15 @@ func (r *revokeCommand) plan(command *cobra.Command, ids []string) (*client.Clie
 		return nil, nil, err
 	}
 	plan, err := incident.NewPlan(command.Context(), c, request)
+	writeListNotes(command, request.List)
 	return c, plan, err
+}
+
+func checkReason(text string) error {
+	if text != "" && strings.TrimSpace(text) == "" {
+		return errors.New("--reason is blank; say why, since it goes into the certificates")
+	}
+	return limits.Text("--reason", text, limits.Reason)
 }
 
 func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) error {

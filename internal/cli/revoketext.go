@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 const (
@@ -30,12 +31,12 @@ func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
 		say(w, "Going on with the set that was confirmed at %s.", timeText(plan.ConfirmedAt.UnixMilli()))
 	}
 	epochs := newTable(w, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES")
-	carriers, services := 0, map[string]bool{}
+	carriers, shared, services := 0, 0, map[string]bool{}
 	for i, r := range set {
 		if i < rows {
 			epochs.row(r.Root, r.Epoch, r.State, r.Carriers, r.Services)
 		}
-		carriers += int(r.Carriers)
+		carriers, shared = carriers+int(r.Carriers), shared+int(r.Shared)
 		for _, service := range r.Services {
 			services[service] = true
 		}
@@ -45,13 +46,31 @@ func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
 		say(w, "and %d more; --dry-run lists them all", len(set)-rows)
 	}
 	live := len(set.Where(incident.IsLive))
-	say(w, "%s (%d live, %d already revoked) with %s, reaching %s.", count(len(set), "root"), live, len(set)-live,
-		count(carriers, "carrier"), cmp.Or(strings.Join(slices.Sorted(maps.Keys(services)), ", "), "no service"))
+	say(w, "%s (%d live, %d already revoked) with %s, reaching %s.",
+		count(len(set), "root"), live, len(set)-live, count(carriers, "carrier"),
+		cmp.Or(strings.Join(slices.Sorted(maps.Keys(services)), ", "), "no service"))
+	if shared > 0 {
+		say(w, "%s will go on if a live root outside this set holds them.", count(shared, "shared carrier"))
+	}
 	return err
 }
 
 func waitText(w *apiv1.Wait) string {
-	return certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
+	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
+	var facts []string
+	add := func(known bool, fact string) {
+		if known {
+			facts = append(facts, fact)
+		}
+	}
+	add(w.Operation != "", w.Operation)
+	add(w.HolderState != "", "its holder is "+w.HolderState)
+	add(w.Voidable, "a resolver can decide it")
+	add(w.EndsInMs > 0, "it ends by itself within the declared time")
+	if len(facts) == 0 {
+		return text
+	}
+	return text + " (" + strings.Join(facts, "; ") + ")"
 }
 
 // waitLines names each thing that the set waits for: the services first, then every permit and release.
@@ -74,6 +93,24 @@ func waitLines(set incident.Epochs) []string {
 	return append(lines, others...)
 }
 
+// pendingLines says what is already fenced, and what may still land.
+func pendingLines(set incident.Epochs) []string {
+	return groupedLines(set.Where(incident.IsPending), revocation.Describe)
+}
+
+// groupedLines has one line for all the epochs with the same description.
+func groupedLines(set incident.Epochs, describe func(*apiv1.Revocation) string) (lines []string) {
+	groups := map[string]incident.Epochs{}
+	for _, r := range set {
+		text := describe(r)
+		groups[text] = append(groups[text], r)
+	}
+	for _, text := range slices.Sorted(maps.Keys(groups)) {
+		lines = append(lines, groups[text].Some()+": "+text)
+	}
+	return lines
+}
+
 // progress writes whole lines, so that it reads the same on a terminal and in a log.
 type progress struct {
 	out           io.Writer
@@ -84,7 +121,7 @@ type progress struct {
 func newProgress(out io.Writer) *progress { return &progress{out: out, began: time.Now()} }
 
 func (p *progress) report(set incident.Epochs) {
-	lines := append([]string{newRevokeReport(set).tally()}, waitLines(set)...)
+	lines := slices.Concat([]string{newRevokeReport(set).tally()}, waitLines(set), pendingLines(set))
 	if slices.Equal(lines, p.said) && time.Since(p.saidAt) < progressSilence {
 		return
 	}
@@ -101,10 +138,16 @@ func (p *progress) report(set incident.Epochs) {
 
 // revokeReport is the state of a set of epochs, and the output of --json.
 type revokeReport struct {
-	Acknowledged int                         `json:"acknowledged"`
-	Forced       int                         `json:"forced"`
-	Pending      int                         `json:"pending"`
-	Live         int                         `json:"live"`
+	Acknowledged int `json:"acknowledged"`
+	Forced       int `json:"forced"`
+	Pending      int `json:"pending"`
+	Live         int `json:"live"`
+	// Rebound and Indeterminate count carriers, and OpenPermits the calls that may still land.
+	Rebound       int        `json:"rebound"`
+	Indeterminate int        `json:"indeterminate"`
+	OpenPermits   int        `json:"openPermits"`
+	Next          []nextStep `json:"next,omitempty"`
+
 	Revocations  messages[*apiv1.Revocation] `json:"revocations"`
 	Certificates []*incident.Saved           `json:"certificates,omitempty"`
 	// LeftOut has the live epochs that match, and that began after the set was confirmed.
@@ -112,11 +155,16 @@ type revokeReport struct {
 
 	set incident.Epochs
 	dir string
+	// reason is the one that this command gave, if it revokes.
+	reason string
 }
 
 func newRevokeReport(set incident.Epochs) *revokeReport {
 	report := &revokeReport{set: set, Revocations: messages[*apiv1.Revocation](set)}
 	for _, r := range set {
+		report.Rebound += int(r.Rebound)
+		report.Indeterminate += int(r.Indeterminate)
+		report.OpenPermits += int(r.OpenPermits)
 		switch {
 		case r.Acknowledged:
 			report.Acknowledged++
@@ -141,12 +189,15 @@ func (r *revokeReport) tally() string {
 	add(r.Pending, "cut and pending")
 	add(r.Forced, "forced")
 	add(r.Live, "not known to be cut")
+	if survivors := survivorCounts(r.Rebound, r.Indeterminate); survivors != "" {
+		text += "; " + survivors
+	}
 	return text
 }
 
 func (r *revokeReport) writeText(w io.Writer) error {
 	say(w, "%s.", r.tally())
-	for _, line := range waitLines(r.set) {
+	for _, line := range slices.Concat(pendingLines(r.set), waitLines(r.set), survivorLines(r.set), r.earlierLines()) {
 		say(w, "  %s", line)
 	}
 	for _, epoch := range r.set {
@@ -163,7 +214,18 @@ func (r *revokeReport) writeText(w io.Writer) error {
 	if len(r.LeftOut) > 0 {
 		say(w, "To revoke those too, add --afresh.")
 	}
+	writeAdvice(w, r.Next)
 	return nil
+}
+
+// earlierLines names the epochs that another revoke cut first, since only the first reason is kept.
+func (r *revokeReport) earlierLines() []string {
+	earlier := r.set.Where(func(epoch *apiv1.Revocation) bool {
+		return r.reason != "" && epoch.RevokedBy != "" && epoch.Reason != r.reason
+	})
+	return groupedLines(earlier, func(epoch *apiv1.Revocation) string {
+		return fmt.Sprintf("already revoked by %s for %q, so your reason is not recorded", epoch.RevokedBy, epoch.Reason)
+	})
 }
 
 // writeSaved sums certificates up, and names those under which something may still act or is unknown.
@@ -171,13 +233,15 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
 	var carriers certificate.Counts
 	provisional := 0
 	for _, s := range saved {
-		if carriers.Add(s.Counts); !s.Final {
+		carriers.Add(s.Counts)
+		if !s.Final {
 			provisional++
 		}
 	}
 	say(w, "%s, verified, in %s.", count(len(saved)-provisional, "final certificate"), dir)
 	if provisional > 0 {
-		say(w, "Also wrote %s, as *.provisional.json: not proof of a stop.", count(provisional, "provisional certificate"))
+		say(w, "Also wrote %s, as *.provisional.json: not proof of a stop.",
+			count(provisional, "provisional certificate"))
 	}
 	say(w, "Carriers: %s.", carriers)
 	for _, s := range saved {
@@ -197,11 +261,14 @@ func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
 	case failure != nil && (r.Pending == 0 || !errors.Is(failure, errInterrupted)):
 		return fmt.Errorf("%w\nevery root is cut; %s", failure, again)
 	case len(r.LeftOut) > 0 && !plan.Resumes:
-		return fmt.Errorf("an earlier run fixed this command's epochs, so newer ones are still live (%s); add --afresh to revoke them", plan.LeftOut.Some())
+		return fmt.Errorf("an earlier run fixed this command's epochs, so newer ones are still live (%s); "+
+			"add --afresh to revoke them", plan.LeftOut.Some())
 	case r.Pending > 0:
-		return ExitError{exitNotAcknowledged, fmt.Errorf("%s cut and not yet acknowledged; the revoke goes on in the cluster, so %s", count(r.Pending, "root"), again)}
+		return ExitError{exitNotAcknowledged, fmt.Errorf(
+			"%s cut and not yet acknowledged; the revoke goes on in the cluster, so %s", count(r.Pending, "root"), again)}
 	case r.Forced > 0:
-		return ExitError{exitNotAcknowledged, fmt.Errorf("%s forced, and so not acknowledged; see the indeterminate carriers in the certificates", count(r.Forced, "root"))}
+		return ExitError{exitNotAcknowledged, fmt.Errorf(
+			"%s forced, and so not acknowledged; see the indeterminate carriers", count(r.Forced, "root"))}
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 func newRootsCommand() *cobra.Command {
@@ -80,7 +81,8 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List the epochs of roots",
-		Long:  "List the epochs that match every filter. With --json it prints one to a line.\n`rootfence revoke --from` reads what --csv prints, and then takes exactly those epochs.",
+		Long: "List the epochs that match every filter. With --json it prints one to a line.\n" +
+			"`rootfence revoke --from` reads what --csv prints, and then takes exactly those epochs.",
 		Example: `  rootfence root list --issuer ci-bot --state live
   rootfence root list --label team=billing --csv > billing.csv`,
 		Args: cobra.NoArgs,
@@ -96,8 +98,10 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 				return writeRootSheet(command.OutOrStdout(), roots)
 			}
 			return printList(command, output, roots, func(rows *table, r *apiv1.Root) {
-				rows.row(r.Root, r.Epoch, r.Revocation.GetState(), r.Revocation.GetCarriers(), r.Services, r.Issuer, r.CreatedAt, labelsText(r.Labels))
-			}, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES", "ISSUER", "CREATED", "LABELS")
+				state := r.Revocation
+				rows.row(r.Root, r.Epoch, state.GetState(), state.GetCarriers(), r.Services, r.Issuer, r.CreatedAt,
+					labelsText(r.Labels), revocation.Remainder(state))
+			}, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES", "ISSUER", "CREATED", "LABELS", "NOT STOPPED")
 		},
 	}
 	flags := command.Flags()
@@ -120,16 +124,22 @@ func listRoots(command *cobra.Command, cluster *clusterFlags, filter *apiv1.List
 		roots = append(roots, r)
 		return nil
 	})
-	slices.SortFunc(roots, func(a, b *apiv1.Root) int { return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch)) })
+	slices.SortFunc(roots, func(a, b *apiv1.Root) int {
+		return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch))
+	})
 	return roots, err
 }
 
 func writeRootSheet(w io.Writer, roots []*apiv1.Root) error {
 	number := func(n uint32) string { return strconv.FormatUint(uint64(n), 10) }
 	sheet := incident.NewSheet(w)
-	sheet.Row("root", "epoch", "state", "carriers", "services", "issuer", "created", "labels")
+	sheet.Row("root", "epoch", "state", "carriers", "services", "issuer", "created", "labels",
+		"rebound", "indeterminate", "openPermits")
 	for _, r := range roots {
-		sheet.Row(r.Root, number(r.Epoch), r.Revocation.GetState(), number(r.Revocation.GetCarriers()), strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, labelsText(r.Labels))
+		state := r.Revocation
+		sheet.Row(r.Root, number(r.Epoch), state.GetState(), number(state.GetCarriers()),
+			strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, labelsText(r.Labels),
+			number(state.GetRebound()), number(state.GetIndeterminate()), number(state.GetOpenPermits()))
 	}
 	return sheet.Flush()
 }
@@ -155,7 +165,7 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			state := root.Revocation
 			facts := newTable(w, "root", root.Root)
 			facts.row("epoch", root.Epoch)
-			facts.row("state", state.GetState())
+			facts.row("state", revocation.Describe(state))
 			facts.row("created", root.CreatedAt+" by "+root.Issuer)
 			facts.row("services", root.Services)
 			facts.row("labels", labelsText(root.Labels))
@@ -167,7 +177,14 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			for _, wait := range state.GetWaitingOn() {
 				facts.row("waits for", waitText(wait))
 			}
-			return facts.flush()
+			for _, survivor := range state.GetSurvivors() {
+				facts.row("not stopped", survivorText(survivor, nil))
+			}
+			if err := facts.flush(); err != nil {
+				return err
+			}
+			writeAdvice(w, cluster.nextSteps(incident.Epochs{state}))
+			return nil
 		})
 	})
 }

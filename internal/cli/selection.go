@@ -51,15 +51,17 @@ func (o *onceFlag) Set(value string) error {
 
 // selectionFlags name a set of roots: by arguments, by a list, or by labels and issuer.
 type selectionFlags struct {
-	from, issuer onceFlag
-	labels       labelsFlag
-	epoch        *uint32
+	from, column, issuer onceFlag
+	labels               labelsFlag
+	epoch                *uint32
 }
 
 func addSelectionFlags(command *cobra.Command, cluster *clusterFlags) *selectionFlags {
 	f := &selectionFlags{labels: labelsFlag{}, epoch: addEpochFlag(command)}
 	flags := command.Flags()
-	flags.Var(&f.from, "from", "the roots in this `list`: a file with an id on each line or a CSV column \"root\", a revoke's --out directory, or - for standard input")
+	flags.Var(&f.from, "from", "the roots in this `list`: a file with an id on each line or a CSV column \"root\", "+
+		"a revoke's --out directory, or - for standard input")
+	flags.Var(&f.column, "column", "the `heading` of the list's column that holds the roots")
 	flags.Var(f.labels, "label", "the roots with this label; repeat it, and all must match")
 	flags.Var(&f.issuer, "issuer", "the roots that the API key with this `name` created")
 	command.ValidArgsFunction = cluster.completeRoots
@@ -79,13 +81,16 @@ func (f *selectionFlags) read(command *cobra.Command, cluster *clusterFlags, ids
 	}
 	switch {
 	case ways != 1:
-		err = fmt.Errorf("name the roots in one way: as arguments, with --from, or with --label and --issuer; see %s --help", command.CommandPath())
+		err = fmt.Errorf("name the roots in one way: as arguments, with --from, or with --label and --issuer; "+
+			"see %s --help", command.CommandPath())
+	case f.column != "" && f.from == "":
+		err = errors.New("--column goes with --from")
 	case len(ids) > 0:
 		s.List = incident.Named(ids, *f.epoch)
 	case *f.epoch != 0:
 		err = errors.New(`--epoch goes with roots that are given as arguments; in a list, add a column "epoch"`)
 	case f.from != "":
-		s.List, err = readList(command, cluster, string(f.from))
+		s.List, err = readList(command, cluster, string(f.from), string(f.column))
 	default:
 		s.Labels, s.Issuer = f.labels, string(f.issuer)
 	}
@@ -103,11 +108,25 @@ func (f *selectionFlags) find(command *cobra.Command, cluster *clusterFlags, ids
 		return nil, nil, err
 	}
 	set, err := selection.Find(command.Context(), c, states...)
+	writeListNotes(command, selection.List)
 	return c, set, err
 }
 
-func readList(command *cobra.Command, cluster *clusterFlags, path string) (*incident.List, error) {
+// writeListNotes says which column of a list was read, and which lines were not.
+func writeListNotes(command *cobra.Command, list *incident.List) {
+	if list == nil {
+		return
+	}
+	for _, note := range list.Notes {
+		say(command.ErrOrStderr(), "%s", note)
+	}
+}
+
+func readList(command *cobra.Command, cluster *clusterFlags, path, column string) (*incident.List, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		if column != "" {
+			return nil, fmt.Errorf("%s is a directory, which has no columns; leave --column out", path)
+		}
 		c, err := cluster.connect(command.Context())
 		if err != nil {
 			return nil, err
@@ -118,7 +137,7 @@ func readList(command *cobra.Command, cluster *clusterFlags, path string) (*inci
 	if err != nil {
 		return nil, err
 	}
-	return incident.ParseList(inputName(path), text)
+	return incident.ParseList(inputName(path), text, column)
 }
 
 // readInput reads the text of a file, or of standard input.

@@ -2,15 +2,12 @@ package incident
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
@@ -24,21 +21,19 @@ const (
 	headerLines = 20
 )
 
-var (
-	// separatorHint is the first line that some programs write for Excel.
-	separatorHint = regexp.MustCompile(`^"?sep=[,;\t|]"?$`)
-	// wholeNumber leaves out "1,000", which is one in some places and a thousand in others.
-	wholeNumber = regexp.MustCompile(`^(\d+)(?:[.,]00?|(?:[.,]0+)?[eE][+-]?0+)?$`)
-)
+// separatorHint is the first line that some programs write for Excel.
+var separatorHint = regexp.MustCompile(`^"?sep=[,;\t|]"?$`)
 
 // List is roots as a person named them. Resolve finds what they mean.
 type List struct {
+	// Notes say which columns were read and, after Resolve, which lines were taken for no root.
+	Notes []string
 	// source is the file's name, or empty for ids that were given one by one.
-	source  string
-	entries []entry
-	// loneHeader is the header of a single column. It may just as well be a root.
-	loneHeader *entry
-	problems   []problem
+	source   string
+	entries  []entry
+	problems []problem
+	// unread has text that is passed over. If it names a root, the list has two meanings.
+	unread []unread
 	// meant has each entry with the id that Resolve took it for.
 	meant []string
 }
@@ -50,6 +45,14 @@ type entry struct {
 	epoch uint32
 	// exact text has no other reading.
 	exact bool
+	// A remark or a title need not name a root. first marks a plain list's first line, which may be either.
+	remark, title, first bool
+}
+
+type unread struct {
+	entry
+	// cause is the complaint if it does name a root.
+	cause string
 }
 
 type problem struct {
@@ -66,12 +69,13 @@ func Named(ids []string, epoch uint32) *List {
 	return l
 }
 
-// ParseList reads decoded text: one root to a line, or a table whose header row
-// has a column "root" and perhaps one "epoch". What is wrong with single lines is kept for Resolve to report.
-func ParseList(source string, content []byte) (*List, error) {
+// ParseList reads decoded text: one root to a line, or a table with a header row. The column, if it is given,
+// is the heading of the roots. What is wrong with single lines is kept for Resolve to report.
+func ParseList(source string, content []byte, column string) (*List, error) {
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
 	if strings.ContainsRune(text, 0) {
-		return nil, fmt.Errorf("%s is not plain text: it may be a workbook, or UTF-16 without a byte-order mark; save it as CSV UTF-8", source)
+		return nil, fmt.Errorf("%s is not plain text: it may be a workbook, or UTF-16 without a byte-order mark; "+
+			"save it as CSV UTF-8", source)
 	}
 	if strings.Count(text, "\n") > maxEntries {
 		return nil, fmt.Errorf("%s has more than %d lines; split it", source, maxEntries)
@@ -80,16 +84,15 @@ func ParseList(source string, content []byte) (*List, error) {
 	if separatorHint.MatchString(lines[0]) {
 		lines[0] = ""
 	}
-	if h := findHeader(lines); h != nil {
+	h, heading := findHeader(lines, column), findLoneHeader(lines, column)
+	switch {
+	case h != nil && (heading == 0 || h.line <= heading || h.line == heading+1):
 		l.readTable(lines, h)
-	} else {
-		l.readLines(lines)
-	}
-	if len(l.entries) == 0 && len(l.problems) == 0 {
-		if l.loneHeader == nil {
-			return nil, fmt.Errorf("%s names no root; write one id on each line", source)
-		}
-		l.entries, l.loneHeader = []entry{*l.loneHeader}, nil
+	case column != "" && heading == 0:
+		return nil, fmt.Errorf("%s has no column %q in its first %d rows; give --column a heading as the file spells it",
+			source, column, headerLines)
+	default:
+		l.readLines(lines, heading, column)
 	}
 	return l, nil
 }
@@ -98,139 +101,79 @@ func (l *List) complain(line int, format string, args ...any) {
 	l.problems = append(l.problems, problem{line, fmt.Sprintf(format, args...)})
 }
 
-func (l *List) readLines(lines []string) {
-	for i, line := range lines {
-		switch e := (entry{line: i + 1, text: line}); {
-		case isEmptyRow(line):
-		case len(l.entries) == 0 && l.loneHeader == nil && isLoneHeader(line):
-			l.loneHeader = &e
-		default:
-			l.entries = append(l.entries, e)
-		}
+// addTitle passes over a line that seems to be a title, unless it is a root, or may be a row of roots.
+func (l *List) addTitle(e entry) {
+	e.title = true
+	l.entries = append(l.entries, e)
+	cause := fmt.Sprintf("%.80q seems to be a title, yet names a root; "+
+		"move the root below the header row, or put \"# \" before the line", e.text)
+	for _, cell := range strings.FieldsFunc(e.text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
+		l.unread = append(l.unread, unread{entry{line: e.line, text: cell}, cause})
 	}
 }
 
-// header is the first row of a table of several columns.
-type header struct {
-	line      int
-	separator rune
-	// names are as columnName gives them.
-	names []string
+// isRemark reports that a line looks like a comment, or like the rule under a heading.
+func isRemark(line string) bool {
+	return strings.HasPrefix(strings.TrimLeftFunc(line, isBlankOrQuote), "#") || isRule(line)
 }
 
-// columnName makes "Root ID", "root_id" and "roots" the same.
-func columnName(cell string) string {
-	name := strings.Map(func(r rune) rune {
-		if isBlankOrQuote(r) || strings.ContainsRune("_-:'“”", r) {
-			return -1
+func isRule(line string) bool {
+	return (strings.Contains(line, "--") || strings.Contains(line, "==")) && strings.Trim(line, "-=+|:,; \t") == ""
+}
+
+// findLoneHeader returns the number of the line that heads a single column, or 0.
+func findLoneHeader(lines []string, column string) int {
+	for i := range topLines(lines) {
+		name := columnName(trimEmptyCells(lines[i]))
+		if column != "" && name == columnName(column) || column == "" && (isRootName(name) || name == "id") {
+			return i + 1
 		}
-		return unicode.ToLower(r)
-	}, cell)
-	if slices.Contains([]string{"roots", "rootid", "rootids", "rootname"}, name) {
-		return "root"
 	}
-	return name
+	return 0
 }
 
-func isLoneHeader(line string) bool {
-	name := columnName(trimEmptyCells(line))
-	return name == "root" || name == "id"
-}
-
-func findHeader(lines []string) *header {
-	for i, seen := 0, 0; i < len(lines) && seen < headerLines; i++ {
-		if isEmptyRow(lines[i]) {
-			continue
-		}
-		seen++
-		for _, separator := range separators {
-			cells, _ := newRowReader(lines[i], separator).Read()
-			h := &header{line: i + 1, separator: separator, names: columnNames(cells)}
-			if strings.ContainsRune(trimEmptyCells(lines[i]), separator) && h.rootColumn() >= 0 {
-				return h
+// topLines yields the places of the first lines that are neither empty nor remarks.
+func topLines(lines []string) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, seen := 0, 0; i < len(lines) && seen < headerLines; i++ {
+			if isEmptyRow(lines[i]) || isRemark(lines[i]) {
+				continue
+			}
+			seen++
+			if !yield(i) {
+				return
 			}
 		}
 	}
-	return nil
 }
 
-func columnNames(cells []string) []string {
-	names := make([]string, len(cells))
-	for i, cell := range cells {
-		names[i] = columnName(cell)
-	}
-	return names
-}
-
-// rootColumn prefers "root", since a ledger export's "id" is something else.
-func (h *header) rootColumn() int {
-	if at := slices.Index(h.names, "root"); at >= 0 {
-		return at
-	}
-	return slices.Index(h.names, "id")
-}
-
-// newRowReader is strict about quotes: a lenient reader would let an unclosed one swallow the rows below.
-func newRowReader(text string, separator rune) *csv.Reader {
-	rows := csv.NewReader(strings.NewReader(text))
-	rows.Comma, rows.FieldsPerRecord = separator, -1
-	return rows
-}
-
-func (l *List) readTable(lines []string, h *header) {
-	for i, line := range lines[:h.line-1] {
-		if !isEmptyRow(line) {
-			l.complain(i+1, "%.80q stands above the header row on line %d; delete it, or move it below if it is a root", line, h.line)
-		}
-	}
-	for _, name := range []string{h.names[h.rootColumn()], "epoch"} {
-		if first := slices.Index(h.names, name); slices.Contains(h.names[first+1:], name) {
-			l.complain(h.line, "two columns are headed %q; rename the one that is not meant", name)
-			return
-		}
-	}
-	body := strings.Join(lines[h.line:], "\n")
-	rows := newRowReader(body, h.separator)
-	unended := !isEmptyRow(lines[len(lines)-1])
-	for cells, err := rows.Read(); !errors.Is(err, io.EOF); cells, err = rows.Read() {
-		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
-			l.complain(h.line+broken.StartLine, "a quote is not closed, or stands inside a cell; put the whole cell in quotes, and double those inside it")
+// readLines reads one root to a line. heading is the number of the header's line, or 0.
+func (l *List) readLines(lines []string, heading int, column string) {
+	first := true
+	for i, line := range lines {
+		e := entry{line: i + 1, text: line}
+		underlined := i+1 < len(lines) && isRule(lines[i+1])
+		switch {
+		case isEmptyRow(line):
 			continue
-		}
-		line, _ := rows.FieldPos(0)
-		if unended && rows.InputOffset() == int64(len(body)) && len(cells) < len(h.names) {
-			// What is left of "run-12" may well be another root.
-			l.complain(h.line+line, "the file ends inside this row, so it may have been cut short; save it again, or end the row with a line break")
+		case isRemark(line):
+			e.remark = true
+			l.entries = append(l.entries, e)
 			continue
+		case e.line == heading && column != "":
+			l.Notes = append(l.Notes, fmt.Sprintf("%s: the roots are in the column %q.", l.source, column))
+		case e.line == heading && isEmptyRow(strings.Join(lines[heading:], "")):
+			l.entries = append(l.entries, e)
+		case e.line == heading:
+			l.unread = append(l.unread, unread{e, fmt.Sprintf(
+				`%q may be a header, or the root of that name; make the header "root,epoch", with every root below it`, line)})
+		case e.line < heading, first && (underlined || strings.HasSuffix(trimEmptyCells(line), ":")):
+			l.addTitle(e)
+		default:
+			e.first = first
+			l.entries = append(l.entries, e)
 		}
-		l.readRow(h, h.line+line, cells)
-	}
-}
-
-func (l *List) readRow(h *header, line int, cells []string) {
-	for len(cells) > 0 && trimBlanks(cells[len(cells)-1]) == "" {
-		cells = cells[:len(cells)-1]
-	}
-	cell := func(column int) string {
-		if column < 0 || column >= len(cells) {
-			return ""
-		}
-		return cells[column]
-	}
-	root, epochText := cell(h.rootColumn()), trimBlanks(cell(slices.Index(h.names, "epoch")))
-	epoch, err := strconv.ParseUint(wholeNumber.ReplaceAllString(epochText, "$1"), 10, 32)
-	switch {
-	case len(cells) == 0:
-	case len(cells) > len(h.names):
-		l.complain(line, "it has %d cells, and the header has %d; put a cell that holds %q in quotes", len(cells), len(h.names), h.separator)
-	case columnName(root) == h.names[h.rootColumn()] && len(cells) > 1 && slices.Equal(columnNames(cells), h.names[:len(cells)]):
-		// Exports that were joined repeat their header.
-	case trimBlanks(root) == "":
-		l.complain(line, "its root cell is empty; fill it in, or delete the row")
-	case epochText != "" && (err != nil || epoch == 0):
-		l.complain(line, "the epoch %.40q is not a whole number from 1; correct it, or leave it empty for the newest", epochText)
-	default:
-		l.entries = append(l.entries, entry{line: line, text: root, epoch: uint32(epoch)})
+		first = false
 	}
 }
 

@@ -16,7 +16,7 @@ const separators = ",;\t|"
 var quotes = [][2]string{{`"`, `"`}, {`="`, `"`}, {"'", "'"}, {"`", "`"}, {"“", "”"}, {"‘", "’"}}
 
 // cleanings are applied one after another, and the text after each is a reading.
-var cleanings = []func(string) string{trimBlanks, trimEmptyCells, unquote, trimBlanks, plainSpaces}
+var cleanings = []func(string) string{trimBlanks, trimComment, trimEmptyCells, unquote, trimBlanks, plainSpaces}
 
 // readings returns the ids that a line or a cell may stand for, the text itself among them.
 // An id may hold spaces, quotes and commas, so only the cluster can say which is meant.
@@ -53,6 +53,12 @@ func cleanest(text string) string {
 func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
 
 func trimBlanks(text string) string { return strings.TrimFunc(text, isBlank) }
+
+// trimComment needs a space on both sides of the mark, since "job #12" is a likely id.
+func trimComment(text string) string {
+	before, _, _ := strings.Cut(text, " # ")
+	return trimBlanks(before)
+}
 
 func trimEmptyCells(text string) string {
 	return strings.TrimFunc(text, func(r rune) bool { return isBlank(r) || strings.ContainsRune(separators, r) })

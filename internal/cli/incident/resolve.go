@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -22,6 +25,16 @@ type Ref struct {
 	Epoch uint32 `json:"epoch"`
 }
 
+// String describes it for a message.
+func (r Ref) String() string {
+	if r.Epoch == 0 {
+		return fmt.Sprintf("the root %q", r.Root)
+	}
+	return fmt.Sprintf("epoch %d of the root %q", r.Epoch, r.Root)
+}
+
+var hashedID = regexp.MustCompile(`^#[^\s#]\S*$`)
+
 // Resolve returns the epochs that the list names, sorted and distinct. Unless
 // every line has exactly one meaning, it returns an error that names each that has not.
 func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
@@ -32,34 +45,71 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 	var set Epochs
 	var meant []string
 	var problems []problem
-	if h := l.loneHeader; h != nil && len(known.meanings(*h)) > 0 {
-		problems = append(problems, problem{h.line, fmt.Sprintf(`%q may be a header, or the root of that name; make the header "root,epoch", with every root below it`, h.text)})
-	}
+	var passedOver []entry
 	for _, e := range l.entries {
-		switch meanings := known.meanings(e); len(meanings) {
-		case 1:
-			set, meant = append(set, meanings[0]), append(meant, fmt.Sprintf("%s/%d", meanings[0].Root, e.epoch))
-		case 0:
-			problems = append(problems, problem{e.line, e.whyUnknown()})
+		switch meanings := known.meanings(e); {
+		case len(meanings) == 1:
+			set = append(set, known[meanings[0]])
+			meant = append(meant, fmt.Sprintf("%s/%d", meanings[0].Root, meanings[0].Epoch))
+		case len(meanings) > 1:
+			problems = append(problems, problem{e.line, fmt.Sprintf(
+				"it may mean %s or %s; take it off the list, and give that id as an argument", meanings[0], meanings[1])})
+		case e.remark || e.title:
+			passedOver = append(passedOver, e)
 		default:
-			problems = append(problems, problem{e.line, fmt.Sprintf("it may mean the root %q or the root %q; take it off the list, and give that id as an argument", meanings[0].Root, meanings[1].Root)})
+			problems = append(problems, problem{e.line, e.whyUnknown()})
 		}
 	}
+	problems = slices.Concat(problems, l.checkUnread(known, set), l.passOver(passedOver, set))
 	if err := l.refusal(problems); err != nil {
 		return nil, err
+	}
+	if len(set) == 0 {
+		return nil, fmt.Errorf("%s names no root; write one id on each line", l.source)
 	}
 	slices.Sort(meant)
 	set, l.meant = set.distinct(), slices.Compact(meant)
 	return set, limits.Count("roots", len(set), limits.RootsPerRevoke)
 }
 
+// checkUnread complains of text that was not read as a root, yet names one that the set lacks.
+func (l *List) checkUnread(known directory, set Epochs) (problems []problem) {
+	listed, said := map[string]bool{}, map[string]bool{}
+	for _, r := range set {
+		listed[r.Root] = true
+	}
+	for _, u := range l.unread {
+		missing := slices.ContainsFunc(known.meanings(u.entry), func(ref Ref) bool { return !listed[ref.Root] })
+		if missing && !said[u.cause] {
+			said[u.cause], problems = true, append(problems, problem{u.line, u.cause})
+		}
+	}
+	return problems
+}
+
+// passOver notes the titles and comments. Among ids that begin with #, a comment may be a misspelt one.
+func (l *List) passOver(entries []entry, set Epochs) (problems []problem) {
+	idsHaveHashes := slices.ContainsFunc(set, func(r *apiv1.Revocation) bool { return strings.HasPrefix(r.Root, "#") })
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return isRule(e.text) })
+	for _, e := range entries {
+		if idsHaveHashes && hashedID.MatchString(cleanest(e.text)) {
+			problems = append(problems, problem{e.line, e.whyUnknown() + `, or begin a comment with "# "`})
+		}
+	}
+	if len(entries) > 0 {
+		l.Notes = append(l.Notes, l.source+": passed over as a title or a comment: "+
+			phrase.SomeOf(entries, func(e entry) string { return fmt.Sprintf("line %d (%.40q)", e.line, e.text) })+".")
+	}
+	return problems
+}
+
 // directory has each reading of a list, with nil for those that name nothing.
 type directory map[Ref]*apiv1.Revocation
 
 func (l *List) lookUp(ctx context.Context, lookup Lookup) (directory, error) {
-	entries := l.entries
-	if l.loneHeader != nil {
-		entries = append(slices.Clip(entries), *l.loneHeader)
+	entries := slices.Clip(l.entries)
+	for _, u := range l.unread {
+		entries = append(entries, u.entry)
 	}
 	known, refs, distinct := directory{}, []Ref{}, 0
 	for _, e := range entries {
@@ -89,30 +139,42 @@ func (l *List) lookUp(ctx context.Context, lookup Lookup) (directory, error) {
 	return known, err
 }
 
-func (d directory) meanings(e entry) (found Epochs) {
-	for _, ref := range e.refs() {
-		if state := d[ref]; state != nil {
-			found = append(found, state)
-		}
+// meanings returns the readings that name a root.
+func (d directory) meanings(e entry) []Ref {
+	found := slices.DeleteFunc(e.refs(), func(ref Ref) bool { return d[ref] == nil })
+	// Beside an epoch of its own, as in this program's CSV, "a/1" is an id before it is an epoch of "a".
+	if e.epoch != 0 && len(found) > 1 && found[0].Root == fmt.Sprintf("%s/%d", found[1].Root, e.epoch) {
+		return slices.Delete(found, 1, 2)
 	}
 	return found
 }
 
-func (e entry) readings() []string {
-	if e.exact {
-		return []string{e.text}
-	}
-	return readings(e.text)
-}
-
-// refs returns the readings that could be a root's id.
-func (e entry) refs() (refs []Ref) {
-	for _, id := range e.readings() {
-		if checkID(id) == nil {
+// refs returns the readings that could name a root.
+func (e entry) refs() []Ref {
+	refs := []Ref{{e.text, e.epoch}}
+	if !e.exact {
+		refs = nil
+		for _, id := range readings(e.text) {
 			refs = append(refs, Ref{id, e.epoch})
 		}
+		for _, ref := range refs {
+			split, ok := splitEpoch(ref.Root)
+			if ok && (e.epoch == 0 || e.epoch == split.Epoch) && !slices.Contains(refs, split) {
+				refs = append(refs, split)
+			}
+		}
 	}
-	return refs
+	return slices.DeleteFunc(refs, func(ref Ref) bool { return checkID(ref.Root) != nil })
+}
+
+// splitEpoch reads "ROOT/EPOCH", which is how this program prints an epoch.
+func splitEpoch(text string) (Ref, bool) {
+	at := strings.LastIndexByte(text, '/')
+	epoch, err := strconv.ParseUint(text[at+1:], 10, 32)
+	if at <= 0 || err != nil || text[at+1] == '0' {
+		return Ref{}, false
+	}
+	return Ref{text[:at], uint32(epoch)}, true
 }
 
 func checkID(id string) error { return limits.Text("the id", id, limits.RootName) }
@@ -122,19 +184,27 @@ func (e entry) whyUnknown() string {
 	if !e.exact {
 		id = cleanest(id)
 	}
+	split, hasEpoch := splitEpoch(id)
 	switch {
 	case !utf8.ValidString(id):
 		return fmt.Sprintf("%.160q is not UTF-8; save the file as CSV UTF-8", id)
 	case !e.exact && strings.HasPrefix(id, "{"):
 		return fmt.Sprintf("%.160q is not a root; a list is plain lines or CSV, not JSON", id)
 	case !e.exact && strings.ContainsAny(id, separators):
-		return fmt.Sprintf(`%.160q is not a root; write one root on each line, or head their column "root" in a first row`, id)
+		return fmt.Sprintf(`%.160q is not a root; write one root on each line, `+
+			`or head their column "root" in a first row, or name its heading with --column`, id)
 	case checkID(id) != nil:
 		return fmt.Sprintf("%.160q is not a root: %s", id, reason.ToProto(checkID(id)).Message)
 	case e.epoch > 0:
 		return fmt.Sprintf("there is no root %q with an epoch %d; check both", id, e.epoch)
-	case e.line == 1:
-		return fmt.Sprintf(`there is no root %q; check its spelling or, if this is a header, change it to "root"`, id)
+	case hasEpoch && e.exact:
+		return fmt.Sprintf("there is no root %q; for an epoch of %q, give that id with --epoch %d",
+			id, split.Root, split.Epoch)
+	case hasEpoch:
+		return fmt.Sprintf("there is no root %q, and no epoch %d of %q; check its spelling", id, split.Epoch, split.Root)
+	case e.first:
+		return fmt.Sprintf(`there is no root %q; check its spelling or, if this is a header or a title, `+
+			`put "# " before it`, id)
 	}
 	return fmt.Sprintf("there is no root %q; check its spelling", id)
 }

@@ -12,6 +12,14 @@ import (
 // Describe says how far a revoke has come and what it has not stopped, as in
 // "fenced, with 3 calls that may still land".
 func Describe(r *apiv1.Revocation) string {
+	if left := Remainder(r); left != "" {
+		return stage(r) + ", with " + left
+	}
+	return stage(r)
+}
+
+// Remainder counts the calls and carriers that a revoke has not stopped. It is empty if there are none.
+func Remainder(r *apiv1.Revocation) string {
 	var left []string
 	add := func(n uint32, noun, rest string) {
 		if n > 0 {
@@ -22,10 +30,7 @@ func Describe(r *apiv1.Revocation) string {
 	add(r.GetRebound(), "rebound carrier", "")
 	add(r.GetIndeterminate(), "indeterminate carrier", "")
 	add(r.GetShared(), "shared carrier", " that may go on under another root")
-	if len(left) == 0 {
-		return stage(r)
-	}
-	return stage(r) + ", with " + strings.Join(left, " and ")
+	return strings.Join(left, " and ")
 }
 
 func stage(r *apiv1.Revocation) string {

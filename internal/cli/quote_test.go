@@ -1,0 +1,18 @@
+package cli
+
+import "testing"
+
+func TestUsersTextStaysOneWordOfACommand(t *testing.T) {
+	for operand, want := range map[string]string{
+		"run-1":        `run-1`,
+		"a b; rm -r ~": `'a b; rm -r ~'`,
+		"it's $(id)":   `'it'\''s $(id)'`,
+		"--yes":        `-- --yes`,
+		"\u202e1'":     `$'\342\200\256\61\47'`,
+	} {
+		got := (&clusterFlags{cluster: "my cluster.json", key: "rfk_secret"}).commandLine("certificate", operand)
+		if want = "rootfence certificate --cluster 'my cluster.json' " + want; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
