@@ -39,13 +39,23 @@ type Config struct {
 	Authorities *x509.CertPool
 	// Proxy is the address of an HTTP CONNECT proxy for every dial, or empty.
 	Proxy string
+	Moved []Move
 	Log   *slog.Logger
+}
+
+// Move says where a node is while the map still has its old address. The control
+// group needs it when its own members move, since it cannot change the map until they meet.
+type Move struct {
+	Node string `json:"node"`
+	From string `json:"from"`
+	To   string `json:"to"`
 }
 
 // Transport is a replica.Network. It is safe for concurrent use.
 type Transport struct {
 	self       topology.NodeID
 	proxy      string
+	moved      []Move
 	tls        *tls.Config
 	log        *slog.Logger
 	clusterMap atomic.Pointer[topology.Map]
@@ -69,7 +79,7 @@ type route struct {
 // New returns a Transport that can send at once. It receives once Serve is called.
 func New(c Config) *Transport {
 	t := &Transport{
-		self: c.Self, proxy: c.Proxy, tls: newTLSConfig(c), log: c.Log,
+		self: c.Self, proxy: c.Proxy, moved: c.Moved, tls: newTLSConfig(c), log: c.Log,
 		links: map[route]*link{}, incoming: map[*tls.Conn]topology.NodeID{},
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
@@ -102,18 +112,24 @@ func (t *Transport) Send(to topology.NodeID, lane replica.Lane, frame []byte) {
 func (t *Transport) addLink(r route) *link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	address := addressOf(t.clusterMap.Load(), r.to)
+	address := t.addressOf(t.clusterMap.Load(), r.to)
 	if t.links[r] == nil && address != "" && t.ctx.Err() == nil {
 		t.links[r] = t.startLink(r, address)
 	}
 	return t.links[r]
 }
 
-func addressOf(m *topology.Map, id topology.NodeID) string {
-	if m.Node(id).GetRemoved() {
+func (t *Transport) addressOf(m *topology.Map, id topology.NodeID) string {
+	node := m.Node(id)
+	if node == nil || node.Removed {
 		return ""
 	}
-	return m.Node(id).GetPeerAddress()
+	for _, move := range t.moved {
+		if move.Node == node.Name && move.From == node.PeerAddress {
+			return move.To
+		}
+	}
+	return node.PeerAddress
 }
 
 // SetMap follows a newer map: it leaves addresses that have changed, and hangs up on nodes that were removed.
@@ -122,7 +138,7 @@ func (t *Transport) SetMap(m *topology.Map) {
 	defer t.mu.Unlock()
 	t.clusterMap.Store(m)
 	for r, l := range t.links {
-		if l.address != addressOf(m, r.to) {
+		if l.address != t.addressOf(m, r.to) {
 			l.stop()
 			delete(t.links, r)
 		}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rootfence/rootfence/internal/base/textfile"
+	"github.com/rootfence/rootfence/internal/replica/peer"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -42,6 +43,8 @@ type Settings struct {
 	PeerListen string `json:"peerListen"`
 	// PeerProxy is the address of an HTTP CONNECT proxy for every connection to another node.
 	PeerProxy string `json:"peerProxy,omitempty"`
+	// MovedPeers has the nodes whose address in the cluster map is out of date.
+	MovedPeers []peer.Move `json:"movedPeers,omitempty"`
 	// TLS protects the client port and the services' own. Without it they must be on loopback.
 	TLS *ClientTLS `json:"tls,omitzero"`
 	// Authority says that the node serves Authority calls and may hold shards.
@@ -191,6 +194,9 @@ func (s *Settings) check() error {
 	}
 	if s.PeerProxy != "" {
 		problems = append(problems, checkAddress("peerProxy", s.PeerProxy))
+	}
+	for _, move := range s.MovedPeers {
+		problems = append(problems, checkAddress("the new address of "+move.Node+" in movedPeers", move.To))
 	}
 	for _, service := range s.Services {
 		if service.Listen != "" {

@@ -83,7 +83,10 @@ func (n *node) startPeers() (err error) {
 	if err != nil {
 		return err
 	}
-	n.peers = peer.New(peer.Config{Self: c.ID, Map: n.cache.Map(), Certificate: identity, Authorities: authorities, Proxy: c.PeerProxy, Log: n.log})
+	n.peers = peer.New(peer.Config{
+		Self: c.ID, Map: n.cache.Map(), Certificate: identity, Authorities: authorities,
+		Proxy: c.PeerProxy, Moved: c.MovedPeers, Log: n.log,
+	})
 	return nil
 }
 

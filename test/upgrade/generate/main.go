@@ -1,0 +1,87 @@
+// Command generate runs a released rootfence, and packs what it stored for the tests in package upgrade.
+//
+//	go run ./test/upgrade/generate -program PATH -out test/upgrade/testdata/378a15c
+//
+// It writes OUT-stopped.tar.gz, where the work is checkpointed and the nodes got SIGTERM, and OUT-killed.tar.gz,
+// where more work is only in the log and the nodes got SIGKILL under load.
+package main
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/upgrade"
+)
+
+// checkpointAge is the longest that a replica goes without a checkpoint, and a little more.
+const checkpointAge = 40 * time.Second
+
+const description = `{"version": 1, "dataDir": "data", "firstPort": %d, "shards": 2,
+ "machines": [{"host": "127.0.0.1", "cores": 2}],
+ "services": [{"name": "payments", "handler": "payments", "partitions": 2},
+              {"name": "jobs", "external": true, "partitions": 1}]}`
+
+func main() {
+	program := flag.String("program", "", "the released `program`")
+	out := flag.String("out", "", "the `prefix` of the files to write")
+	flag.Parse()
+	if *program == "" || *out == "" {
+		log.Fatal("give -program and -out")
+	}
+	generate(must.Get(filepath.Abs(*program)), *out)
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func generate(program, out string) {
+	scratch := must.Get(os.MkdirTemp("", "rootfence-upgrade"))
+	defer os.RemoveAll(scratch)
+	ports, claim, err := local.ClaimPorts(64)
+	check(err)
+	defer claim.Close()
+	check(os.WriteFile(filepath.Join(scratch, "description.json"), fmt.Appendf(nil, description, ports.First), 0o600))
+	must.Get((&upgrade.Cluster{Dir: scratch, Program: program}).Run("init", "description.json", "--out", "cluster"))
+	cluster := must.Get(upgrade.Open(filepath.Join(scratch, "cluster"), program))
+	defer cluster.Stop(syscall.SIGKILL)
+	for _, node := range cluster.File.Nodes {
+		must.Get(cluster.Run("bootstrap", "--config", cluster.SettingsPath(node.Name)))
+	}
+	w := &work{cluster: cluster, record: upgrade.Record{Rounds: map[string]upgrade.Round{}}}
+
+	check(cluster.Start())
+	w.round("early")
+	time.Sleep(checkpointAge)
+	cluster.Stop(syscall.SIGTERM)
+	check(w.pack(out + "-stopped.tar.gz"))
+
+	check(cluster.Start())
+	w.round("late")
+	w.killUnderLoad()
+	check(w.pack(out + "-killed.tar.gz"))
+}
+
+func (w *work) pack(path string) error {
+	for _, node := range w.cluster.File.Nodes {
+		check(os.Remove(w.cluster.LogPath(node.Name)))
+	}
+	check(os.WriteFile(filepath.Join(w.cluster.Dir, upgrade.RecordFile), must.Get(json.Marshal(w.record)), 0o600))
+	file := must.Get(os.Create(path))
+	compressed := must.Get(gzip.NewWriterLevel(file, gzip.BestCompression))
+	archive := tar.NewWriter(compressed)
+	return errors.Join(archive.AddFS(os.DirFS(w.cluster.Dir)), archive.Close(), compressed.Close(), file.Close())
+}

@@ -1,0 +1,198 @@
+package upgrade_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/upgrade"
+)
+
+const waitMs = 60_000
+
+func TestAStoppedReleaseIsTakenOver(t *testing.T) { takeOver(t, "testdata/378a15c-stopped.tar.gz") }
+
+func TestAKilledReleaseIsTakenOver(t *testing.T) { takeOver(t, "testdata/378a15c-killed.tar.gz") }
+
+func takeOver(t *testing.T, fixture string) {
+	t.Parallel()
+	s := startSite(t, fixture)
+	s.repeatExchanges()
+	// The second start replays the release's entries and this program's from one log.
+	s.restart()
+	s.repeatExchanges()
+
+	var certified []string
+	for prefix, round := range s.record.Rounds {
+		must.Get(s.Run("verify", prefix+".zip", "--trust", "trust.json"))
+		s.finishLiveRoot(prefix+"-live", round)
+		s.finishPendingRevoke(prefix+"-pending", round)
+		s.finishRebound(prefix, round)
+		s.finishSecondEpoch(prefix+"-again", round)
+		certified = append(certified, prefix+"-done", prefix+"-forced", prefix+"-live", prefix+"-pending", prefix+"-heir")
+	}
+	if s.record.BusyToken != "" {
+		s.finishBusyRoot()
+	}
+
+	envelopes := map[string]string{}
+	for _, root := range certified {
+		envelopes[root] = s.envelope(root, 1)
+	}
+	s.restart()
+	for root, envelope := range envelopes {
+		if s.envelope(root, 1) != envelope {
+			t.Errorf("the certificate of %s changed with a restart", root)
+		}
+	}
+}
+
+func (s *site) restart() {
+	s.Stop(syscall.SIGKILL)
+	must.Do(s.t, s.Start())
+}
+
+func (s *site) repeatExchanges() {
+	if len(s.record.Exchanges) == 0 || len(s.record.Rounds) == 0 {
+		s.t.Fatal("the record is empty")
+	}
+	for _, exchange := range s.record.Exchanges {
+		got := s.expect(exchange.Call, exchange.Answer.Reason)
+		if difference := missing(exchange.Call.Method, exchange.Answer.Reply, got); difference != "" {
+			s.t.Errorf("%s %v: %s", exchange.Call.Method, exchange.Call.Request, difference)
+		}
+	}
+}
+
+// missing describes the first part of an old reply that a new one lacks. The new one may have more fields.
+func missing(method string, old, now any) string {
+	switch old := old.(type) {
+	case upgrade.Object:
+		for name, value := range old {
+			if mayChange(method, old, name) {
+				continue
+			}
+			if difference := missing(method, value, upgrade.Find(now, name)); difference != "" {
+				return name + "." + difference
+			}
+		}
+	case []any:
+		if list, _ := now.([]any); len(list) != len(old) {
+			return fmt.Sprintf("was %v, and is %v", old, now)
+		}
+		for i, value := range old {
+			if difference := missing(method, value, upgrade.Find(now, i)); difference != "" {
+				return fmt.Sprint(i, ".", difference)
+			}
+		}
+	default:
+		if old != now {
+			return fmt.Sprintf("was %v, and is %v", old, now)
+		}
+	}
+	return ""
+}
+
+// mayChange excuses a permit's age, and an outside service's answer in an export. Replays still check that answer.
+func mayChange(method string, object upgrade.Object, field string) bool {
+	exportedAnswer := method == "Authority/ListAcceptances" && field == "result" && object["service"] == upgrade.Jobs
+	return field == "ageMs" || field == "overdue" || exportedAnswer
+}
+
+func (s *site) expect(call upgrade.Call, reason string) upgrade.Object {
+	s.t.Helper()
+	answer, err := s.Ask(call)
+	if err != nil || answer.Reason != reason {
+		s.t.Fatalf("%s %v got %+v, %v; want the reason %q", call.Method, call.Request, answer, err, reason)
+	}
+	return answer.Reply
+}
+
+func (s *site) do(call upgrade.Call) upgrade.Object {
+	s.t.Helper()
+	return s.expect(call, "")
+}
+
+// pay checks the balance, and so the service's own state, and returns the epoch's root that the effect used.
+func (s *site) pay(token, key string, cents, balance int) (root string) {
+	s.t.Helper()
+	receipt := s.do(upgrade.Pay(token, key, cents))["receipt"]
+	if got := must.Get(base64.StdEncoding.DecodeString(upgrade.Text(receipt, "result"))); string(got) != fmt.Sprint(balance) {
+		s.t.Errorf("the payment %s left the balance %q, and not %d", key, got, balance)
+	}
+	return upgrade.Text(receipt, "root")
+}
+
+func (s *site) envelope(root string, epoch int) string {
+	return upgrade.Text(s.do(upgrade.AtAuthority("GetCertificate", upgrade.Epoch(root, epoch))), "envelope")
+}
+
+// certify revokes an epoch, and compares its certificate's counts of effects with those wanted, in the manifest's order.
+func (s *site) certify(root string, epoch int, accepted ...uint64) {
+	s.t.Helper()
+	s.do(upgrade.Revoke(root, epoch, waitMs))
+	trust := must.Get(certificate.ReadTrust(filepath.Join(s.Dir, "trust.json")))
+	c, err := certificate.Verify([]byte(s.envelope(root, epoch)), trust)
+	must.Do(s.t, err)
+	var got []uint64
+	for _, carrier := range c.Carriers {
+		got = append(got, carrier.Accepted)
+	}
+	if !c.Final || c.Verdict != certificate.VerdictQuiescent || !slices.Equal(got, accepted) {
+		s.t.Errorf("the certificate of %s is final: %t, %s, and counts %v; want %v", root, c.Final, c.Verdict, got, accepted)
+	}
+}
+
+// finishLiveRoot gives one root, and one carrier, rows from before and after the upgrade at both services.
+func (s *site) finishLiveRoot(root string, round upgrade.Round) {
+	s.pay(round.Worker, "new", 1, 71)
+	check := upgrade.Call{To: upgrade.Jobs, Method: "Sink/CheckPermit", Request: upgrade.Object{"permit": round.Permit}}
+	if s.do(check)["proceed"] != true {
+		s.t.Errorf("the open permit of %s may not proceed", root)
+	}
+	s.do(upgrade.Settle(round.Permit, "committed"))
+	s.do(upgrade.Settle(upgrade.Text(s.do(upgrade.Admit(round.Worker, "new", "first")), "permit"), "committed"))
+	newcomer := upgrade.Text(s.do(upgrade.Spawn(round.RootToken, "newcomer")), "carriers", 0, "token")
+	s.pay(newcomer, "new", 1, 72)
+	s.certify(root, 1, 6, 1)
+	s.expect(upgrade.Pay(round.Worker, "too late", 1), "REVOKED")
+}
+
+func (s *site) finishPendingRevoke(root string, round upgrade.Round) {
+	s.expect(upgrade.Revoke(root, 1, 1), "PENDING")
+	s.do(upgrade.Settle(round.HeldPermit, "committed"))
+	s.certify(root, 1, 4)
+}
+
+func (s *site) finishRebound(prefix string, round upgrade.Round) {
+	if root := s.pay(round.Rebound, "new", 1, 11); root != prefix+"-heir" {
+		s.t.Errorf("the rebound carrier acted under %s", root)
+	}
+	s.certify(prefix+"-heir", 1, 1, 2)
+	s.expect(upgrade.Pay(round.Rebound, "too late", 1), "REVOKED")
+}
+
+func (s *site) finishSecondEpoch(root string, round upgrade.Round) {
+	s.pay(round.Returned, "new", 1, 201)
+	s.certify(root, 2, 2)
+	reauthorize := upgrade.AtAuthority("Reauthorize", upgrade.Object{"root": root, "afterEpoch": 2})
+	reauthorize.Key = round.IssuerKey
+	spawned := s.do(upgrade.Spawn(upgrade.Text(s.do(reauthorize), "token"), "worker"))
+	s.pay(upgrade.Text(spawned, "carriers", 0, "token"), "new", 1, 202)
+	s.certify(root, 3, 1)
+}
+
+// finishBusyRoot sends every key again. Each has then happened once, whether or not the kill lost its answer.
+func (s *site) finishBusyRoot() {
+	for _, key := range s.record.BusyKeys {
+		s.do(upgrade.Pay(s.record.BusyToken, key, 1))
+	}
+	total := len(s.record.BusyKeys) + 1
+	s.pay(s.record.BusyToken, "new", 1, total)
+	s.certify("busy", 1, uint64(total))
+}
