@@ -26,7 +26,8 @@ func newKeyCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comm
 		Short: "Create a key, and print its secret once",
 		Long: `Create a key, and print its secret once: the cluster keeps only a hash. A name is never reused.
 
-  issuer        creates roots, reauthorizes them and rebinds carriers
+  issuer        creates roots, reauthorizes its own, and rebinds carriers between them
+  issuer:KEY    is an issuer that may also use the roots of KEY, which it replaces
   revoker       revokes roots
   auditor       reads roots, certificates, the ledger and the audit log
   service:NAME  admits and settles the effects of one service

@@ -144,10 +144,12 @@ func TestNoRootSettlesACarrierThatStillActsUnderAnother(t *testing.T) {
 	settle := w.permit(c, "k", ident.Abandoned)
 	w.must(w.rebind(c, q))
 	w.revoke(r)
-	w.acknowledge(q)
-	w.certified(q, c, certificate.Rebound, 0)
+	w.check(!w.revoke(q).Acknowledged, "acknowledged while the carrier may act under a root that is cut")
+	w.certified(q, c, certificate.Indeterminate, 0)
 	w.expect(settle, sink.Recorded)
 	w.check(w.revoke(r).Forced, "not forced")
+	w.acknowledge(q)
+	w.certified(q, c, certificate.Indeterminate, 0)
 	w.certified(r, c, certificate.Indeterminate, 0)
 }
 
@@ -163,7 +165,7 @@ func TestAnAbandonedPermitTaintsLaterCertificates(t *testing.T) {
 func TestAGrantedRootNeedsItsOwnShardsView(t *testing.T) {
 	w, r, q, c := rebindWorld(t)
 	w.must(w.rebind(c, q))
-	w.hold = func(_, to *topology.Group, _ proto.Message) bool { return to == w.shard(q) }
+	w.hold = func(from, to *topology.Group, _ proto.Message) bool { return to == w.shard(q) && from != w.shard(r) }
 	w.run(lease)
 	w.check(w.expect(commit(c, "a"), sink.Recorded).Root == r, "accepted under a root that is out of view")
 	w.acknowledge(r)

@@ -139,7 +139,8 @@ func TestEpochsAreNeverRevived(t *testing.T) {
 	w := newWorld(t)
 	r := w.root("r", 0, "pay")
 	authorize := func(after uint32) error {
-		_, err := w.send(w.shard(r), &pb.Authorize{Root: r.Name(), AfterEpoch: after, Services: []string{"pay"}}).wait()
+		request := &pb.Authorize{Root: r.Name(), AfterEpoch: after, Services: []string{"pay"}, Actor: "issuer"}
+		_, err := w.send(w.shard(r), request).wait()
 		return err
 	}
 	w.must(authorize(0))

@@ -69,6 +69,8 @@ type world struct {
 	intercept func(request proto.Message, deliver func()) bool
 	// largestEntry is the size of the largest proposal so far.
 	largestEntry int
+	// entries counts the proposals so far.
+	entries int
 }
 
 func newWorld(t *testing.T) *world {
@@ -232,6 +234,7 @@ func (g *group) Version() topology.Version { return topology.HighestVersion }
 
 func (g *group) Propose(data []byte, applied func(any)) {
 	g.w.largestEntry = max(g.w.largestEntry, len(data))
+	g.w.entries++
 	g.later(func() {
 		g.index++
 		applied(g.machine.Apply(replica.Entry{Index: g.index, Term: 1, Version: g.Version(), Data: data, Awaited: true}))

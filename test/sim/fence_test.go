@@ -13,6 +13,8 @@ func TestFenceScripts(t *testing.T) {
 	runScripts(t, []script{
 		{"holder sleeps through a revoke", three, holderSleepsThroughARevoke},
 		{"holder sleeps through two revokes", three, holderSleepsThroughTwoRevokes},
+		{"holder sleeps under its birth root", three, holderSleepsUnderItsBirthRoot},
+		{"revoked parent names a rebound child", three, revokedParentNamesAReboundChild},
 		{"rebind lands after its release", three, rebindLandsAfterItsRelease},
 		{"grant is late and a fence is not", three, grantIsLate},
 		{"rebind lands between a fence and its release", three, rebindLandsBeforeTheRelease},
@@ -52,6 +54,26 @@ func holderSleepsThroughTwoRevokes(w *world) {
 	w.revoke(second)
 	w.revoke(first)
 	w.sleep(2 * time.Second)
+}
+
+// The permit is under the first root, which is cut. The second must not say that the first holds the carrier.
+func holderSleepsUnderItsBirthRoot(w *world) {
+	first, carrier := w.agent()
+	second := w.rootIn(1)
+	w.send(7, carrier, mail, habits{dawdle: 2 * time.Second})
+	w.sleep(50 * ms)
+	w.rebind(second, carrier)
+	w.revoke(first)
+	w.revoke(second)
+	w.sleep(2 * time.Second)
+}
+
+func revokedParentNamesAReboundChild(w *world) {
+	first, parent := w.agent()
+	w.rebind(w.rootIn(1), w.child(parent, "worker"))
+	w.revoke(first)
+	w.sleep(ms)
+	_, _ = w.spawnChildren(parent, "worker") // The history judges the answer.
 }
 
 // The new root adopts the carrier and is revoked, all before the home shard hears of the adoption.

@@ -18,7 +18,7 @@ import (
 // Role is a set of calls that a key may make.
 type Role string
 
-// The roles, besides one for each service.
+// The roles, besides those that name a service or a key.
 const (
 	Issuer   Role = "issuer"
 	Revoker  Role = "revoker"
@@ -26,7 +26,22 @@ const (
 	Operator Role = "operator"
 )
 
-const servicePrefix = "service:"
+const (
+	servicePrefix = "service:"
+	issuerPrefix  = "issuer:"
+)
+
+// IssuerFor returns the role of an issuer that may also use the roots of the named key, as its successor does.
+func IssuerFor(key string) Role { return Role(issuerPrefix + key) }
+
+// IssuerFor returns the key whose roots the role may use, if there is one.
+func (r Role) IssuerFor() (key string, ok bool) { return strings.CutPrefix(string(r), issuerPrefix) }
+
+// includes reports whether a key with this role may make the calls of the other.
+func (r Role) includes(other Role) bool {
+	_, succeeds := r.IssuerFor()
+	return r == other || succeeds && other == Issuer
+}
 
 // Service returns the role that admits and settles the effects of one service.
 func Service(name string) Role { return Role(servicePrefix + name) }
@@ -39,6 +54,8 @@ type Authorizer interface {
 	// Authorize returns the name of a key that has one of the roles. Its error is
 	// UNAUTHENTICATED or FORBIDDEN, or STALE_VIEW if it cannot tell whether the key is revoked.
 	Authorize(key string, anyOf ...Role) (actor string, err error)
+	// Rights says whose roots a key that Authorize has accepted may use, besides its own.
+	Rights(key string) *pb.Rights
 }
 
 // Prefix starts every secret, so that a scanner can find one that has leaked.
@@ -98,12 +115,24 @@ func (keys Keys) Authorize(secret string, anyOf ...Role) (actor string, err erro
 		return "", reason.Unauthenticated.Errorf("the API key %q was revoked; ask an operator for a new one", key.Name)
 	}
 	for _, role := range key.Roles {
-		if Role(role) == Operator || slices.Contains(anyOf, Role(role)) {
+		if Role(role) == Operator || slices.ContainsFunc(anyOf, Role(role).includes) {
 			return key.Name, nil
 		}
 	}
 	return "", reason.Forbidden.Errorf("the API key %q has the roles %s; this call needs a key with the role %s",
 		key.Name, strings.Join(key.Roles, ", "), alternatives(anyOf))
+}
+
+// Rights implements Authorizer.
+func (keys Keys) Rights(secret string) *pb.Rights {
+	rights := &pb.Rights{}
+	for _, role := range keys[Hash(secret)].GetKey().GetRoles() {
+		rights.Operator = rights.Operator || Role(role) == Operator
+		if name, ok := Role(role).IssuerFor(); ok {
+			rights.Issuers = append(rights.Issuers, name)
+		}
+	}
+	return rights
 }
 
 func alternatives(roles []Role) string {

@@ -29,12 +29,29 @@ func (m *machine) births(command *pb.Births) []born {
 	return out
 }
 
-// birth enters all of one parent's new children in a manifest, or none. The
-// parent is either at home under that root, or has been rebound to it.
+// birth enters all of one parent's new children in a manifest, or none.
 func (m *machine) birth(b *pb.Birth) born {
+	out, writes := m.planBirth(b)
+	if !writes {
+		return out
+	}
+	root := ident.Root(b.Root)
+	f := m.manifests.get(root, m.root(root))
+	for i, data := 0, b.Entries; len(data) > 0; i++ {
+		var e entry
+		e, data = nextEntry(data)
+		if out.carriers[i] == nil {
+			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: m.manifests.add(root, f, e)}.Key()
+		}
+	}
+	return out
+}
+
+// planBirth finds the children that exist, and reports whether the others are to be entered.
+// The parent is either at home under that root, or has been rebound to it.
+func (m *machine) planBirth(b *pb.Birth) (out born, writes bool) {
 	root := ident.Root(b.Root)
 	record := m.root(root)
-	f := m.manifests.get(root, record)
 	first, _ := nextEntry(b.Entries)
 	parent := first.parent(root)
 	var holding *pb.Holding
@@ -42,38 +59,32 @@ func (m *machine) birth(b *pb.Birth) born {
 		holding = holdingOf(record, parent.Ordinal)
 	}
 
-	var out born
 	missing, weight := 0, 0
 	for data := b.Entries; len(data) > 0; {
 		var e entry
 		e, data = nextEntry(data)
 		key, err := m.existingChild(root, record, holding.GetGrants() > 0, e)
 		if err != nil {
-			return born{err: err}
+			return born{err: err}, false
 		}
-		if out.carriers = append(out.carriers, key); key == nil {
+		out.carriers = append(out.carriers, key)
+		if key == nil {
 			missing, weight = missing+1, weight+e.weight(root)
 		}
 	}
 	switch {
 	case missing == 0:
-		return out
+		return out, false
 	case len(holding.GetHolders()) > 0 && !b.LastResort:
 		out.elsewhere = slices.Clone(holding.Holders)
-		return out
+		return out, false
 	case record.Cut != nil:
-		return born{err: cannotSpawn(root, record, holding)}
+		return born{err: cannotSpawn(root, record, holding)}, false
 	}
 	if err := m.roomFor(missing, weight, root, record); err != nil {
-		return born{err: err}
+		return born{err: err}, false
 	}
-	for i, data := 0, b.Entries; len(data) > 0; i++ {
-		var e entry
-		if e, data = nextEntry(data); out.carriers[i] == nil {
-			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: m.manifests.add(root, f, e)}.Key()
-		}
-	}
-	return out
+	return out, true
 }
 
 // cannotSpawn is final only once no rebind can revive the parent.

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // evidence is what has been gathered about one revoked root. The machine and its
@@ -79,10 +80,10 @@ func (e evidence) drained(carrier ident.Carrier, partitions []uint32) (drained, 
 	return true, abandoned
 }
 
-// complete reports that nothing is missing but the releases that the shard makes itself.
+// complete reports that no leaf and no release is missing.
 func (e evidence) complete(record *pb.RootRecord) bool {
 	return !slices.ContainsFunc(record.Partitions, func(p uint32) bool { return !e.closed(p) }) &&
-		!slices.ContainsFunc(record.Adopted, func(a *pb.Adoption) bool { return !e.released(a.Carrier) })
+		len(e.Releases) == len(sharedOrdinals(record))+len(record.Adopted)
 }
 
 // progress commits what the leader has gathered, and returns the roots that became final.
@@ -107,7 +108,9 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) []ident.Root {
 		if record.Final {
 			continue
 		}
-		m.releaseBorn(root, record, e)
+		if m.version == topology.FirstVersion {
+			m.releaseBorn(root, record, e)
+		}
 		if e.complete(record) {
 			e.TimeMs, e.KeyId = timeMs, p.KeyId
 			m.finish(root, record, e)
@@ -119,11 +122,12 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) []ident.Root {
 }
 
 // releaseBorn releases the shared carriers that have drained and whose home is this shard.
+// Only version 1 does so here. Since then the leader asks for them, as for adopted carriers.
 func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence) {
 	for _, ordinal := range sharedOrdinals(record) {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
 		if drained, abandoned := e.drained(carrier, m.bornPartitions(carrier, record)); drained {
-			e.addRelease(m.release(carrier, root, abandoned))
+			e.addRelease(m.release(carrier, root, abandoned, nil))
 		}
 	}
 }

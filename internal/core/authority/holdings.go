@@ -56,16 +56,6 @@ func wasRebound(h *pb.Holding, root []byte) bool {
 	return holds(h, root) || names(h.GetReboundTo(), root)
 }
 
-// releaseBy returns the answer that a root's release got, or nil.
-func releaseBy(h *pb.Holding, root ident.Root) *pb.Release {
-	for _, r := range h.GetReleased() {
-		if ident.Root(r.Root) == root {
-			return r.Release
-		}
-	}
-	return nil
-}
-
 // ended reports that the carrier can never be rebound again.
 func ended(birth *pb.RootRecord, h *pb.Holding) bool {
 	return birth.Cut != nil && len(h.GetHolders()) == 0
@@ -87,40 +77,67 @@ func revokedTarget(root ident.Root) error {
 	return reason.Revoked.Errorf("epoch %d of root %q is revoked; rebind to a live root", root.Epoch(), root.Name())
 }
 
-// adopt is step 1 of a rebind. The new root lists the carrier before it can hold
-// it, so that its fence reaches every partition where the carrier might act.
-func (m *machine) adopt(a *pb.Adopt) any {
+// planAdopt reports whether step 1 of a rebind changes anything, and otherwise returns its result.
+func (m *machine) planAdopt(a *pb.Adopt) (result any, writes bool) {
 	root := ident.Root(a.Root)
 	record := m.root(root)
 	if record == nil {
-		return m.unknown(root)
+		return m.unknown(root), false
+	}
+	if err := m.mayUse(a, root, record); err != nil {
+		return err, false
 	}
 	errs := make([]error, len(a.Carriers))
 	for i, adoption := range a.Carriers {
-		errs[i] = m.adoptOne(root, record, adoption)
+		var missing bool
+		missing, errs[i] = m.checkAdoption(root, record, adoption)
+		writes = writes || missing || errs[i] == nil && m.isNewIssuer(a, record)
+	}
+	return carrierResults(errs), writes
+}
+
+// adopt is step 1 of a rebind. The new root lists the carrier before it can hold
+// it, so that its fence reaches every partition where the carrier might act.
+func (m *machine) adopt(a *pb.Adopt, timeMs int64) any {
+	if result, writes := m.planAdopt(a); !writes {
+		return result
+	}
+	root := ident.Root(a.Root)
+	record := m.root(root)
+	if m.isNewIssuer(a, record) {
+		m.addIssuer(a, root, record, timeMs, "rebinds to it")
+	}
+	errs := make([]error, len(a.Carriers))
+	for i, adoption := range a.Carriers {
+		var missing bool
+		missing, errs[i] = m.checkAdoption(root, record, adoption)
+		if missing {
+			at, _ := findAdoption(record, adoption.Carrier)
+			m.manifests.get(root, record).weight += adoptionWeight(adoption)
+			record.Adopted = slices.Insert(record.Adopted, at, adoption)
+			m.save(root, record)
+		}
 	}
 	return carrierResults(errs)
 }
 
-func (m *machine) adoptOne(root ident.Root, record *pb.RootRecord, a *pb.Adoption) error {
-	at, listed := findAdoption(record, a.Carrier)
+// checkAdoption reports whether the carrier is to be added to the root's manifest.
+func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Adoption) (missing bool, err error) {
+	_, listed := findAdoption(record, a.Carrier)
 	carrier := ident.CarrierFromKey(a.Carrier)
 	switch {
 	case listed, carrier.Birth == root: // An earlier try may have got further, so the home shard must decide.
-		return nil
+		return false, nil
 	case record.Cut != nil:
-		return revokedTarget(root)
+		return false, revokedTarget(root)
 	}
 	if _, lacking := scopeOf(a.Spec.Services, record.Services); lacking != "" {
-		return reason.Forbidden.Errorf("root %q does not cover the service %q of carrier %s; rebind to a root that does", root.Name(), lacking, carrier)
+		return false, reason.Forbidden.Errorf(
+			"root %q does not cover the service %q of carrier %s; rebind to a root that does",
+			root.Name(), lacking, carrier)
 	}
-	if err := m.roomFor(1, adoptionWeight(a), root, record); err != nil {
-		return err
-	}
-	m.manifests.get(root, record).weight += adoptionWeight(a)
-	record.Adopted = slices.Insert(record.Adopted, at, a)
-	m.save(root, record)
-	return nil
+	err = m.roomFor(1, adoptionWeight(a), root, record)
+	return err == nil, err
 }
 
 // mayHold checks that a root can be added to a carrier, or has been. A refusal is for good,
@@ -138,16 +155,34 @@ func mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error
 	return nil
 }
 
+// planHold reports whether step 2 of a rebind changes anything, and otherwise returns its result.
+func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
+	for _, key := range command.Carriers {
+		missing, err := m.checkHold(ident.CarrierFromKey(key), ident.Root(command.Root))
+		errs, writes = append(errs, err), writes || missing
+	}
+	return errs, writes
+}
+
+// checkHold reports whether the root is to be added to the carrier.
+func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing bool, err error) {
+	birth := m.root(carrier.Birth)
+	err = mayHold(carrier, birth, root)
+	return err == nil && !wasRebound(holdingOf(birth, carrier.Ordinal), []byte(root)), err
+}
+
 // hold is step 2 of a rebind, which decides it.
 func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 	root := ident.Root(command.Root)
 	errs := make([]error, len(command.Carriers))
 	for i, key := range command.Carriers {
 		carrier := ident.CarrierFromKey(key)
-		birth := m.root(carrier.Birth)
-		if errs[i] = mayHold(carrier, birth, root); errs[i] != nil || wasRebound(holdingOf(birth, carrier.Ordinal), command.Root) {
+		var missing bool
+		missing, errs[i] = m.checkHold(carrier, root)
+		if !missing {
 			continue
 		}
+		birth := m.root(carrier.Birth)
 		h := m.editHolding(carrier, birth)
 		if root == carrier.Birth {
 			h.ReboundTo = append(h.ReboundTo, command.Root)
@@ -159,40 +194,4 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
 	}
 	return errs
-}
-
-func (m *machine) releases(command *pb.Releases) *pb.Releases {
-	out := &pb.Releases{}
-	for _, r := range command.Releases {
-		answer := m.release(ident.CarrierFromKey(r.Release.Carrier), ident.Root(r.Root), r.Release.Abandoned)
-		out.Releases = append(out.Releases, &pb.RootRelease{Root: r.Root, Release: answer})
-	}
-	return out
-}
-
-// release takes a drained root from a carrier whose home is here, and says who
-// still holds it. The record also turns away a first rebind to that root that comes late.
-func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool) *pb.Release {
-	birth := m.root(carrier.Birth)
-	if answer := releaseBy(holdingOf(birth, carrier.Ordinal), root); answer != nil {
-		return answer
-	}
-	h := m.editHolding(carrier, birth)
-	granted := holds(h, []byte(root))
-	if granted {
-		h.ReboundTo = append(h.ReboundTo, []byte(root))
-	}
-	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
-	h.Abandoned = h.Abandoned || abandoned
-	answer := &pb.Release{Carrier: carrier.Key(), Abandoned: h.Abandoned}
-	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root), Release: answer})
-	switch {
-	case len(h.Holders) > 0:
-		answer.HeldBy = h.Holders[len(h.Holders)-1]
-	case !birth.Final && releaseBy(h, carrier.Birth) == nil:
-		answer.HeldBy = []byte(carrier.Birth)
-	case granted || root == carrier.Birth:
-		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Ended: answer.Carrier})
-	}
-	return answer
 }

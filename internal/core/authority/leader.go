@@ -43,6 +43,7 @@ type role struct {
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r := &role{machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{}, links: map[uint32]*link{}}
+	m.version = leader.Version()
 	r.births = schedule.New(r.proposeBirths, shedBirths)
 	r.resume()
 	return r
@@ -63,9 +64,9 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Rebind:
 		r.takeRebind(request, reply)
 	case *pb.Adopt:
-		r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: request}}, reply)
+		r.takeAdopt(request, reply)
 	case *pb.Releases:
-		r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: request}}, reply)
+		r.takeReleases(request, reply)
 	case *pb.Cut:
 		r.takeCut(request, reply)
 	case *pb.Renew:
@@ -106,6 +107,8 @@ func (r *role) owns(request proto.Message) bool {
 		return root(request.Root)
 	case *pb.Releases:
 		return all(request.Releases, func(r *pb.RootRelease) bool { return carrier(r.GetRelease().GetCarrier()) })
+	case *pb.GetEnded:
+		return all(request.Carriers, carrier)
 	case *pb.Cut:
 		return all(request.Roots, root)
 	}
@@ -142,6 +145,27 @@ func (r *role) propose(entry *pb.ShardEntry, applied func(result any)) {
 	r.leader.Propose(r.encode(entry), applied)
 }
 
+// decide keeps a request that changes nothing out of the log. Plan returns its result, and whether it
+// would change state. If so, write proposes it. If not, done gets the result once the leadership is
+// confirmed, since a newer leader could know otherwise.
+func decide[T any](r *role, plan func() (result T, writes bool), done func(T), write func()) {
+	planNow := func() (T, bool) {
+		r.manifestLimit = int(r.leader.Map().Proto.ManifestLimit)
+		return plan()
+	}
+	if _, writes := planNow(); writes {
+		write()
+		return
+	}
+	r.leader.Read(func() {
+		if result, writes := planNow(); writes {
+			write()
+		} else {
+			done(result)
+		}
+	})
+}
+
 // commit proposes a command whose result is the reply.
 func (r *role) commit(entry *pb.ShardEntry, reply replica.Reply) {
 	r.propose(entry, func(result any) { answer(reply, result) })
@@ -157,9 +181,14 @@ func answer(reply replica.Reply, result any) {
 
 var errLowOnDisk = reason.Overloaded.Errorf("a disk of the authority is nearly full; try again once an operator has freed space")
 
-// takeAuthorize sends along the routes that the shard lacks, because a replica's
-// own copy of the map may be older than the entry.
 func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Reply) {
+	plan := func() (any, bool) { return r.planAuthorize(a) }
+	decide(r, plan, func(result any) { answer(reply, result) }, func() { r.proposeAuthorize(a, reply) })
+}
+
+// proposeAuthorize sends along the routes that the shard lacks, because a replica's
+// own copy of the map may be older than the entry.
+func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Reply) {
 	if r.leader.LowOnDisk() {
 		reply(nil, errLowOnDisk)
 		return

@@ -8,7 +8,10 @@
 //   - Grants, fences and ends enter a partition's feed in the order in which
 //     they were decided, and stay until the partition has applied them.
 //   - A root releases a carrier only once it has drained in all of the carrier's
-//     partitions, and the answer to a release never changes.
+//     partitions. The answer names a live holder, or waits until every holder has
+//     drained. It never changes.
+//   - A parent that no live root holds gets no token that may still act.
+//   - A request that is refused, or that changes nothing, writes nothing.
 //   - Evidence only grows, and is final only with every leaf closed and every
 //     shared carrier released.
 //
@@ -64,7 +67,8 @@ type machine struct {
 	feeds    *store.Table[*pb.Feed]
 	audit    *audit.Log
 
-	// manifestLimit is that of the entry being applied.
+	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
+	version       topology.Version
 	manifestLimit int
 }
 
@@ -119,7 +123,7 @@ func (m *machine) Apply(entry replica.Entry) any {
 		panic(fmt.Sprintf("authority: entry %d, of format %d, is unreadable: %v", entry.Index, entry.Data[0], err))
 	}
 	m.trim()
-	m.manifestLimit = int(e.ManifestLimit)
+	m.version, m.manifestLimit = entry.Version, int(e.ManifestLimit)
 	for _, route := range e.Routes {
 		m.routes.Put(route.Service, route)
 	}
@@ -131,13 +135,14 @@ func (m *machine) Apply(entry replica.Entry) any {
 	case *pb.ShardEntry_Naming:
 		return m.name(c.Naming)
 	case *pb.ShardEntry_Adopt:
-		return m.adopt(c.Adopt)
+		return m.adopt(c.Adopt, e.TimeMs)
 	case *pb.ShardEntry_Hold:
 		return m.hold(c.Hold, e.TimeMs)
 	case *pb.ShardEntry_Cut:
 		return m.cut(c.Cut, entry, e.TimeMs)
 	case *pb.ShardEntry_Releases:
-		return m.releases(c.Releases)
+		m.releases(c.Releases)
+		return nil
 	case *pb.ShardEntry_Progress:
 		return m.progress(c.Progress, e.TimeMs)
 	case *pb.ShardEntry_Pin:

@@ -36,6 +36,8 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 		r.await(roots, request.WaitMs, reply)
 	case *pb.Inspect:
 		r.inspect(request, reply)
+	case *pb.GetEnded:
+		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
 		reply(r.page(keysAfter(r.unacknowledged.Scan, request.After), &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer}), nil)
 	case *pb.ListRoots:
@@ -84,7 +86,7 @@ func (r *role) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.Lis
 			return false
 		}
 	}
-	return (filter.GetIssuer() == "" || filter.Issuer == record.Issuer) &&
+	return (filter.GetIssuer() == "" || issuedBy(record, filter.Issuer)) &&
 		strings.Contains(root.Name(), filter.GetContains()) &&
 		(len(filter.GetStates()) == 0 || slices.Contains(filter.States, r.state(root, record)))
 }

@@ -60,10 +60,11 @@ func (r *role) knows(carrier ident.Carrier) bool {
 }
 
 func (r *role) askAdoption(b *rebind) {
-	adopt := &pb.Adopt{Root: b.To}
+	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
 	for i, key := range b.Carriers {
 		var adoption *pb.Adoption
-		if adoption, b.errs[i] = r.adoption(ident.CarrierFromKey(key), ident.Root(b.To)); adoption != nil {
+		adoption, b.errs[i] = r.adoption(ident.CarrierFromKey(key), b.Rebind)
+		if adoption != nil {
 			adopt.Carriers = append(adopt.Carriers, adoption)
 		}
 	}
@@ -74,7 +75,8 @@ func (r *role) askAdoption(b *rebind) {
 	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
 	r.leader.Call(topology.GroupID(b.shard), adopt, options, func(adopted proto.Message, err error) {
 		for n, i := range b.remaining() {
-			if b.errs[i] = err; err == nil {
+			b.errs[i] = err
+			if err == nil {
 				b.errs[i] = reason.FromProto(adopted.(*pb.CarrierResults).Errors[n])
 			}
 		}
@@ -84,16 +86,25 @@ func (r *role) askAdoption(b *rebind) {
 
 // adoption describes a carrier to the root that is to adopt it. It refuses one
 // that step 2 is sure to refuse, which would only clutter that root's manifest.
-func (r *role) adoption(carrier ident.Carrier, to ident.Root) (*pb.Adoption, error) {
+func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption, error) {
 	if !r.knows(carrier) {
 		return nil, reason.NotFound.Errorf("there is no carrier %s; send an id that Spawn returned", carrier)
 	}
 	birth := r.root(carrier.Birth)
-	if err := mayHold(carrier, birth, to); err != nil {
+	if err := r.mayUse(request, carrier.Birth, birth); err != nil {
+		return nil, err
+	}
+	if err := mayHold(carrier, birth, ident.Root(request.To)); err != nil {
 		return nil, err
 	}
 	e := r.manifests.get(carrier.Birth, birth).at(carrier.Ordinal)
 	return &pb.Adoption{Carrier: carrier.Key(), Parent: e.parent(carrier.Birth).Key(), Spec: e.spec(birth.Services)}, nil
+}
+
+func (r *role) takeAdopt(a *pb.Adopt, reply replica.Reply) {
+	decide(r, func() (any, bool) { return r.planAdopt(a) }, func(result any) { answer(reply, result) }, func() {
+		r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}, reply)
+	})
 }
 
 func (r *role) proposeHold(b *rebind) {
@@ -106,11 +117,14 @@ func (r *role) proposeHold(b *rebind) {
 		b.finish()
 		return
 	}
-	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}, func(result any) {
-		for n, err := range result.([]error) {
+	done := func(errs []error) {
+		for n, err := range errs {
 			b.errs[positions[n]] = err
 		}
 		r.awaitGrants(b)
+	}
+	decide(r, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
+		r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}, func(result any) { done(result.([]error)) })
 	})
 }
 
@@ -125,13 +139,15 @@ func (r *role) awaitGrants(b *rebind) {
 		waiting = append(waiting, reached[i]...)
 	}
 	slices.Sort(waiting)
-	if waiting = slices.Compact(waiting); len(waiting) == 0 {
+	waiting = slices.Compact(waiting)
+	if len(waiting) == 0 {
 		b.finish()
 		return
 	}
 	for _, partition := range slices.Clone(waiting) {
 		r.whenDelivered(partition, grantWait, func() {
-			if waiting = slices.DeleteFunc(waiting, func(p uint32) bool { return p == partition }); len(waiting) == 0 {
+			waiting = slices.DeleteFunc(waiting, func(p uint32) bool { return p == partition })
+			if len(waiting) == 0 {
 				b.finish()
 			}
 		})

@@ -17,18 +17,41 @@ import (
 const (
 	trimEvery       = time.Second
 	releasesPerCall = 1024
+	// A release without an answer is asked for again after a pause that doubles between these.
+	firstReleasePause = 2 * time.Millisecond
+	lastReleasePause  = 250 * time.Millisecond
 )
 
 // revoke is what the leader has gathered for one root, committed or not.
 type revoke struct {
 	root ident.Root
 	evidence
-	// asked is set for each adopted carrier whose home shard has been asked to release it.
-	asked []bool
+	shared []sharedCarrier
 	// queued: it is in role.changed. finishing: its last evidence has been proposed.
 	queued, finishing bool
 	// uncommitted: it holds something that no entry has.
 	uncommitted bool
+}
+
+// sharedCarrier is a carrier that a revoked root must release: one that it adopted, or that was rebound from it.
+type sharedCarrier struct {
+	ident.Carrier
+	partitions []uint32
+	// asked is set once it has drained, and its home shard is being asked.
+	asked bool
+}
+
+func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier {
+	var shared []sharedCarrier
+	for _, ordinal := range sharedOrdinals(record) {
+		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
+		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.bornPartitions(carrier, record)})
+	}
+	for _, a := range record.Adopted {
+		carrier := ident.CarrierFromKey(a.Carrier)
+		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.adoptedPartitions(a)})
+	}
+	return shared
 }
 
 // resume takes up the feeds and revokes that earlier leaders left.
@@ -53,7 +76,7 @@ func (r *role) resume() {
 }
 
 func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
-	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, func(result any) {
+	done := func(result any) {
 		if err, refused := result.(error); refused {
 			reply(nil, err)
 			return
@@ -66,12 +89,15 @@ func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
 			roots[i] = ident.Root(key)
 		}
 		r.await(roots, c.WaitMs, reply)
+	}
+	decide(r, func() (any, bool) { return r.planCut(c) }, done, func() {
+		r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, done)
 	})
 }
 
 func (r *role) begin(root ident.Root) {
 	record := r.root(root)
-	v := &revoke{root: root, evidence: r.evidenceOf(root), asked: make([]bool, len(record.Adopted))}
+	v := &revoke{root: root, evidence: r.evidenceOf(root), shared: r.sharedCarriers(root, record)}
 	r.revokes[root] = v
 	for _, partition := range record.Partitions {
 		l := r.link(partition)
@@ -101,7 +127,7 @@ func (r *role) advance(now replica.Instant) {
 	for _, v := range r.changed {
 		v.queued = false
 		record := r.root(v.root)
-		r.queueReleases(v, record)
+		r.queueReleases(v)
 		if v.finishing || !v.complete(record) {
 			continue
 		}
@@ -122,29 +148,40 @@ func (r *role) advance(now replica.Instant) {
 	}
 }
 
-// home asks one shard to release adopted carriers, one call at a time.
+// home asks one shard, which may be this one, to release carriers, one call at a time.
 type home struct {
 	shard   topology.GroupID
-	waiting []*pb.RootRelease
+	waiting []dueRelease
 	calling bool
 	retryAt replica.Instant
 }
 
-// queueReleases waits for each carrier to drain: released any sooner, it could
-// be certified as stopped by another root while it still acts under this one.
-func (r *role) queueReleases(v *revoke, record *pb.RootRecord) {
-	for i, adoption := range record.Adopted {
-		if v.asked[i] || v.released(adoption.Carrier) {
+type dueRelease struct {
+	request *pb.RootRelease
+	// pause is how long to wait before asking again, if there is no answer yet.
+	pause time.Duration
+}
+
+// drainedRelease returns the request to release the carrier, or nil until it has drained. Released any
+// sooner, it could be certified as stopped by another root while it still acts under this one.
+func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.RootRelease {
+	drained, abandoned := v.drained(carrier, partitions)
+	if !drained {
+		return nil
+	}
+	return &pb.RootRelease{Root: []byte(v.root), Release: &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}}
+}
+
+func (r *role) queueReleases(v *revoke) {
+	for i, c := range v.shared {
+		if c.asked || v.released(c.Key()) {
 			continue
 		}
-		carrier := ident.CarrierFromKey(adoption.Carrier)
-		drained, abandoned := v.drained(carrier, r.adoptedPartitions(adoption))
-		if !drained {
-			continue
+		if request := v.drainedRelease(c.Carrier, c.partitions); request != nil {
+			v.shared[i].asked = true
+			h := r.home(r.leader.Map().Shard(c.Home()).ID)
+			h.waiting = append(h.waiting, dueRelease{request, firstReleasePause})
 		}
-		v.asked[i] = true
-		h := r.home(r.leader.Map().Shard(carrier.Home()).ID)
-		h.waiting = append(h.waiting, &pb.RootRelease{Root: []byte(v.root), Release: &pb.Release{Carrier: adoption.Carrier, Abandoned: abandoned}})
 	}
 }
 
@@ -172,19 +209,29 @@ func (r *role) askHomes(now replica.Instant) replica.Instant {
 }
 
 func (r *role) askHome(h *home, now replica.Instant) {
-	n := min(len(h.waiting), releasesPerCall)
+	asked, request := h.waiting[:min(len(h.waiting), releasesPerCall)], &pb.Releases{}
+	for _, due := range asked {
+		request.Releases = append(request.Releases, due.request)
+	}
 	h.calling = true
 	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	r.leader.Call(h.shard, &pb.Releases{Releases: h.waiting[:n:n]}, options, func(reply proto.Message, err error) {
-		if h.calling = false; err != nil {
+	r.leader.Call(h.shard, request, options, func(reply proto.Message, err error) {
+		h.calling = false
+		if err != nil {
 			h.retryAt = now + retryDelay
 			return
 		}
-		h.waiting = h.waiting[n:]
+		h.waiting = h.waiting[len(asked):]
 		for _, answer := range reply.(*pb.Releases).Releases {
 			if v := r.revokes[ident.Root(answer.Root)]; v != nil {
 				v.addRelease(answer.Release)
 				r.touch(v)
+			}
+		}
+		for _, due := range asked {
+			if v := r.revokes[ident.Root(due.request.Root)]; v != nil && !v.released(due.request.Release.Carrier) {
+				again := dueRelease{due.request, min(2*due.pause, lastReleasePause)}
+				r.after(due.pause, func() { h.waiting = append(h.waiting, again) })
 			}
 		}
 	})

@@ -45,32 +45,70 @@ func (m *machine) unknown(root ident.Root) error {
 	return reason.NotFound.Errorf("there is no root %q; check the spelling", root.Name())
 }
 
-// authorize starts the epoch after AfterEpoch. A call names one epoch, however
-// late it comes, so a retry can never revive a root.
-func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
+// planAuthorize returns the epoch or a refusal, and reports whether the request changes anything.
+// A call names one epoch, however late it comes, so a retry can never revive a root.
+func (m *machine) planAuthorize(a *pb.Authorize) (result any, writes bool) {
 	root := ident.NewRoot(a.Root, a.AfterEpoch+1)
-	granted := &apiv1.RootEpoch{Root: a.Root, Epoch: root.Epoch()}
-	switch existing := m.root(root); {
-	case existing == nil:
-	case existing.Cut != nil:
-		return reason.Revoked.Errorf("epoch %d of root %q is revoked; its newest epoch is %d, and Reauthorize starts the next",
+	existing := m.root(root)
+	var err error
+	switch {
+	case existing != nil:
+		err = m.checkRepeat(a, root, existing)
+	case a.AfterEpoch > 0:
+		err = m.checkPrevious(a)
+	}
+	if err != nil {
+		return err, false
+	}
+	return &apiv1.RootEpoch{Root: a.Root, Epoch: root.Epoch()}, existing == nil || m.isNewIssuer(a, existing)
+}
+
+func (m *machine) checkRepeat(a *pb.Authorize, root ident.Root, existing *pb.RootRecord) error {
+	if err := m.mayUse(a, root, existing); err != nil {
+		return err
+	}
+	if existing.Cut != nil {
+		return reason.Revoked.Errorf(
+			"epoch %d of root %q is revoked; its newest epoch is %d, and Reauthorize starts the next",
 			root.Epoch(), a.Root, m.newestEpoch(a.Root))
-	case a.AfterEpoch == 0 && (!slices.Equal(a.Services, existing.Services) || len(a.Labels) > 0 && !maps.Equal(a.Labels, existing.Labels)):
+	}
+	sameLabels := len(a.Labels) == 0 || maps.Equal(a.Labels, existing.Labels)
+	if a.AfterEpoch == 0 && (!slices.Equal(a.Services, existing.Services) || !sameLabels) {
 		return reason.KeyReused.Errorf("root %q exists with other services or labels; choose a new id", a.Root)
-	default:
+	}
+	return nil
+}
+
+func (m *machine) checkPrevious(a *pb.Authorize) error {
+	before := ident.NewRoot(a.Root, a.AfterEpoch)
+	previous := m.root(before)
+	if previous == nil {
+		return m.unknown(before)
+	}
+	if err := m.mayUse(a, before, previous); err != nil {
+		return err
+	}
+	if previous.Cut == nil {
+		return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
+	}
+	return nil
+}
+
+// authorize starts the epoch after AfterEpoch, or records another key that gets its token.
+func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
+	granted, writes := m.planAuthorize(a)
+	if !writes {
+		return granted
+	}
+	root := ident.NewRoot(a.Root, a.AfterEpoch+1)
+	if existing := m.root(root); existing != nil {
+		m.addIssuer(a, root, existing, timeMs, "got its token")
 		return granted
 	}
 	record := &pb.RootRecord{Services: a.Services, Labels: a.Labels, Issuer: a.Actor, CreatedMs: timeMs}
 	action := "create-root"
 	if a.AfterEpoch > 0 {
-		before := ident.NewRoot(a.Root, a.AfterEpoch)
-		previous := m.root(before)
-		if previous == nil {
-			return m.unknown(before)
-		}
-		if previous.Cut == nil {
-			return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
-		}
+		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))
 		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
 	}
 	m.save(root, record)
@@ -82,12 +120,22 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
 	return granted
 }
 
+// planCut reports whether any of the epochs is live. Its result is a refusal, or the list of no roots.
+func (m *machine) planCut(c *pb.Cut) (result any, writes bool) {
+	for _, key := range c.Roots {
+		record := m.root(ident.Root(key))
+		if record == nil {
+			return m.unknown(ident.Root(key)), false
+		}
+		writes = writes || record.Cut == nil
+	}
+	return []ident.Root{}, writes
+}
+
 // cut retires the epochs, and returns those that were live.
 func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
-	for _, key := range c.Roots {
-		if m.root(ident.Root(key)) == nil {
-			return m.unknown(ident.Root(key))
-		}
+	if result, writes := m.planCut(c); !writes {
+		return result
 	}
 	var fresh []ident.Root
 	for _, key := range c.Roots {

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,13 +29,44 @@ func (r *role) takeSpawns(request *pb.Spawns, reply replica.Reply) {
 		reply(out, nil)
 	}
 	for i, s := range request.Spawns {
-		r.spawn(ident.CarrierFromKey(s.Parent), s.Children, false, func(b born) {
+		parent := ident.CarrierFromKey(s.Parent)
+		done := func(b born) {
 			out.Replies[i] = b.reply()
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				reply(out, nil)
 			}
-		})
+		}
+		r.spawn(parent, s.Children, false, func(b born) { r.checkParent(parent, b, done) })
 	}
+}
+
+// checkParent passes on a spawn's children, for which the front mints tokens, unless that would give
+// a revoked parent authority: a child that it names again may have been rebound, and run on.
+// Children that have all ended are passed on, so that a late retry still learns what happened.
+func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
+	birth := r.root(parent.Birth)
+	if b.err != nil || birth.Cut == nil {
+		done(b)
+		return
+	}
+	asked := asCarriers(holdingOf(birth, parent.Ordinal).GetHolders())
+	holders := len(asked)
+	for _, key := range b.carriers {
+		asked = append(asked, ident.CarrierFromKey(key))
+	}
+	r.askStates(asked, func(states []liveness) {
+		children := states[holders:]
+		switch {
+		case slices.Contains(states[:holders], stillHeld), all(children, func(l liveness) bool { return l == hasEnded }):
+			done(b)
+		case slices.Contains(states, notKnown):
+			done(born{err: reason.Unavailable.Errorf("a shard did not say whether the parent is still live; try again")})
+		default:
+			birth := r.root(parent.Birth)
+			done(born{err: cannotSpawn(parent.Birth, birth, holdingOf(birth, parent.Ordinal))})
+		}
+	})
 }
 
 func (r *role) takeEnroll(e *pb.Enroll, reply replica.Reply) {
@@ -121,11 +153,17 @@ func (r *role) enter(root ident.Root, parent ident.Carrier, children []*apiv1.Ca
 		done(born{err: err})
 		return
 	}
+	plan := func() (born, bool) { return r.planBirth(birth) }
+	decide(r, plan, done, func() { r.queueBirth(birth, len(children), done) })
+}
+
+func (r *role) queueBirth(birth *pb.Birth, children int, done func(born)) {
 	if r.leader.LowOnDisk() {
 		done(born{err: errLowOnDisk})
 		return
 	}
-	if !r.births.Add(root, birthCost(len(children), len(birth.Entries)), r.leader.Now(), waitingBirth{birth, done}) {
+	cost := birthCost(children, len(birth.Entries))
+	if !r.births.Add(ident.Root(birth.Root), cost, r.leader.Now(), waitingBirth{birth, done}) {
 		done(born{err: errTooManySpawns})
 	}
 }

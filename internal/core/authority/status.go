@@ -142,11 +142,10 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 			}
 		}
 	}
-	for i, adoption := range record.Adopted {
-		if len(waits) < maxWaits && v.asked[i] && !v.released(adoption.Carrier) {
-			carrier := ident.CarrierFromKey(adoption.Carrier)
-			home := r.leader.Map().Shard(carrier.Home())
-			waits = append(waits, &apiv1.Wait{Step: "release", Group: home.Name, Carrier: carrier.String()})
+	for _, c := range v.shared {
+		if len(waits) < maxWaits && c.asked && !v.released(c.Key()) {
+			home := r.leader.Map().Shard(c.Home()).Name
+			waits = append(waits, &apiv1.Wait{Step: "release", Group: home, Carrier: c.String()})
 		}
 	}
 	return waits

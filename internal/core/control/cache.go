@@ -135,6 +135,9 @@ func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err e
 	return c.AuthorizeLastKnown(key, anyOf...)
 }
 
+// Rights implements access.Authorizer.
+func (c *Cache) Rights(key string) *pb.Rights { return c.snapshot.Load().keys.Rights(key) }
+
 // AuthorizeLastKnown checks a key without a lease, so it may honour a revoked one.
 // It is for the calls that an operator needs to bring the control group back.
 func (c *Cache) AuthorizeLastKnown(key string, anyOf ...access.Role) (actor string, err error) {

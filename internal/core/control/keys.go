@@ -53,7 +53,7 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 
 // checkRoles returns the roles, sorted and distinct.
 func (d *draft) checkRoles(roles []string) ([]string, error) {
-	const choices = "operator, issuer, revoker, auditor or service:NAME"
+	const choices = "operator, issuer, issuer:KEY, revoker, auditor or service:NAME"
 	if len(roles) == 0 {
 		return nil, reason.Invalid.Errorf("the key has no role; give it %s", choices)
 	}
@@ -64,6 +64,12 @@ func (d *draft) checkRoles(roles []string) ([]string, error) {
 		switch role := access.Role(text); role {
 		case access.Operator, access.Issuer, access.Revoker, access.Auditor:
 		default:
+			if name, ok := role.IssuerFor(); ok {
+				if FindKey(d.ControlState, name) == nil {
+					return nil, reason.NotFound.Errorf("no key is named %.80q; `rootfence key list` shows the names", name)
+				}
+				continue
+			}
 			service, ok := role.Service()
 			if !ok {
 				return nil, reason.Invalid.Errorf("the role %.60q is unknown; use %s", text, choices)

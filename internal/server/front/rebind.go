@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -30,7 +31,7 @@ func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*
 	}
 	to, failures := []byte(ident.NewRoot(r.ToRoot, r.ToEpoch)), make([]error, len(carriers))
 	_ = eachChunk(a.config.Caller.Map(), carriers, ident.Carrier.Home, limits.CarriersPerRebind, func(c chunk[ident.Carrier]) error {
-		request := &pb.Rebind{To: to, Actor: actor}
+		request := &pb.Rebind{To: to, Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx))}
 		for _, carrier := range c.items {
 			request.Carriers = append(request.Carriers, carrier.Key())
 		}

@@ -60,6 +60,7 @@ func (r *rig) Call(to topology.GroupID, request proto.Message, _ replica.CallOpt
 }
 
 func (*rig) Authorize(string, ...access.Role) (string, error) { return "tester", nil }
+func (*rig) Rights(string) *pb.Rights                         { return nil }
 
 func rigMap(t testing.TB) *topology.Map {
 	m := &apiv1.ClusterMap{

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -51,7 +52,9 @@ func (a *authorityServer) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeR
 }
 
 func (a *authorityServer) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
-	live, err := ask[*apiv1.RootEpoch](ctx, a.config.Caller, &question{to: a.shardOf(request.Root), request: request, writes: true})
+	request.Rights = a.config.Access.Rights(rpc.Key(ctx))
+	q := &question{to: a.shardOf(request.Root), request: request, writes: true}
+	live, err := ask[*apiv1.RootEpoch](ctx, a.config.Caller, q)
 	if err != nil {
 		return nil, err
 	}

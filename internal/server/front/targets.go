@@ -153,7 +153,7 @@ func (a *authorityServer) look(ctx context.Context, roots []ident.Root) ([]*apiv
 	})
 }
 
-// match returns every epoch that the selector matches and that is not yet acknowledged.
+// match returns every epoch that the selector matches and whose revoke has not ended.
 func (a *authorityServer) match(ctx context.Context, labels map[string]string, issuer string) ([]ident.Root, error) {
 	shards := a.config.Caller.Map().Shards
 	found := make([][]ident.Root, len(shards))

@@ -479,6 +479,8 @@ type Adopt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Carriers      []*Adoption            `protobuf:"bytes,2,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Rights        *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,10 +529,26 @@ func (x *Adopt) GetCarriers() []*Adoption {
 	return nil
 }
 
-// A revoked root's shard to the carriers' home shard. Reply: Releases, with the answers filled in.
+func (x *Adopt) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Adopt) GetRights() *Rights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+// A revoked root's shard to the carriers' home shard. Reply: Releases, with those that have an answer yet.
 type Releases struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Releases      []*RootRelease         `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Releases []*RootRelease         `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
+	// Only in the home shard's log: holders in other shards that were live after the request arrived.
+	Live          [][]byte `protobuf:"bytes,2,rep,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +586,13 @@ func (*Releases) Descriptor() ([]byte, []int) {
 func (x *Releases) GetReleases() []*RootRelease {
 	if x != nil {
 		return x.Releases
+	}
+	return nil
+}
+
+func (x *Releases) GetLive() [][]byte {
+	if x != nil {
+		return x.Live
 	}
 	return nil
 }
@@ -655,12 +680,15 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06Enroll\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
-	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\"X\n" +
+	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\"\xa5\x01\n" +
 	"\x05Adopt\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12;\n" +
-	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\"J\n" +
+	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
+	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\"^\n" +
 	"\bReleases\x12>\n" +
-	"\breleases\x18\x01 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\"[\n" +
+	"\breleases\x18\x01 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x12\n" +
+	"\x04live\x18\x02 \x03(\fR\x04live\"[\n" +
 	"\vRootRelease\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x128\n" +
 	"\arelease\x18\x02 \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\areleaseB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
@@ -693,7 +721,8 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*PartitionLeaf)(nil),     // 11: rootfence.internal.v1.PartitionLeaf
 	(*apiv1.CarrierSpec)(nil), // 12: rootfence.v1.CarrierSpec
 	(*Adoption)(nil),          // 13: rootfence.internal.v1.Adoption
-	(*Release)(nil),           // 14: rootfence.internal.v1.Release
+	(*Rights)(nil),            // 14: rootfence.internal.v1.Rights
+	(*Release)(nil),           // 15: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
@@ -702,13 +731,14 @@ var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	11, // 3: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
 	12, // 4: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
 	13, // 5: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	10, // 6: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	14, // 7: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 6: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	10, // 7: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	15, // 8: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }

@@ -727,6 +727,8 @@ type RootRecord struct {
 	Adopted []*Adoption `protobuf:"bytes,5,rep,name=adopted,proto3" json:"adopted,omitempty"`
 	// Ascending by ordinal.
 	Holdings []*Holding `protobuf:"bytes,6,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// Keys other than the issuer that got the epoch's token, or rebound a carrier to it.
+	OtherIssuers []string `protobuf:"bytes,20,rep,name=other_issuers,json=otherIssuers,proto3" json:"other_issuers,omitempty"`
 	// The rest is set from the cut on.
 	Cut        *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
 	Carriers   uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
@@ -807,6 +809,13 @@ func (x *RootRecord) GetAdopted() []*Adoption {
 func (x *RootRecord) GetHoldings() []*Holding {
 	if x != nil {
 		return x.Holdings
+	}
+	return nil
+}
+
+func (x *RootRecord) GetOtherIssuers() []string {
+	if x != nil {
+		return x.OtherIssuers
 	}
 	return nil
 }
@@ -921,7 +930,8 @@ type Holding struct {
 	// Roots other than its birth root that hold it now, oldest first.
 	Holders [][]byte `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	// How many grants it has had. With any, it is shared.
-	Grants    uint32         `protobuf:"varint,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	Grants uint32 `protobuf:"varint,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	// The roots that have drained and let it go. One without a release still waits for its answer.
 	Released  []*RootRelease `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
 	Abandoned bool           `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The roots that a rebind gave it to, and that are not among the holders: those that have
@@ -1419,7 +1429,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb6\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdb\x04\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1428,7 +1438,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\x04 \x01(\x03R\tcreatedMs\x129\n" +
 	"\aadopted\x18\x05 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\aadopted\x12:\n" +
-	"\bholdings\x18\x06 \x03(\v2\x1e.rootfence.internal.v1.HoldingR\bholdings\x122\n" +
+	"\bholdings\x18\x06 \x03(\v2\x1e.rootfence.internal.v1.HoldingR\bholdings\x12#\n" +
+	"\rother_issuers\x18\x14 \x03(\tR\fotherIssuers\x122\n" +
 	"\x03cut\x18\a \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12\x1a\n" +
 	"\bcarriers\x18\b \x01(\rR\bcarriers\x12\x1e\n" +
 	"\n" +

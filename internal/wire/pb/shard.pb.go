@@ -68,6 +68,7 @@ type Authorize struct {
 	Services      []string          `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Actor         string            `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
+	Rights        *Rights           `protobuf:"bytes,6,opt,name=rights,proto3" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +138,67 @@ func (x *Authorize) GetActor() string {
 	return ""
 }
 
+func (x *Authorize) GetRights() *Rights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+// Whose roots a key may use, besides its own.
+type Rights struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator bool                   `protobuf:"varint,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The names of keys.
+	Issuers       []string `protobuf:"bytes,2,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rights) Reset() {
+	*x = Rights{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rights) ProtoMessage() {}
+
+func (x *Rights) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rights.ProtoReflect.Descriptor instead.
+func (*Rights) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rights) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+func (x *Rights) GetIssuers() []string {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 // Sent to the parents' home shard. Reply: SpawnReplies.
 type Spawns struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +209,7 @@ type Spawns struct {
 
 func (x *Spawns) Reset() {
 	*x = Spawns{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +221,7 @@ func (x *Spawns) String() string {
 func (*Spawns) ProtoMessage() {}
 
 func (x *Spawns) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +234,7 @@ func (x *Spawns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spawns.ProtoReflect.Descriptor instead.
 func (*Spawns) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Spawns) GetSpawns() []*Spawn {
@@ -194,7 +256,7 @@ type Spawn struct {
 
 func (x *Spawn) Reset() {
 	*x = Spawn{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +268,7 @@ func (x *Spawn) String() string {
 func (*Spawn) ProtoMessage() {}
 
 func (x *Spawn) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +281,7 @@ func (x *Spawn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spawn.ProtoReflect.Descriptor instead.
 func (*Spawn) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Spawn) GetParent() []byte {
@@ -246,7 +308,7 @@ type SpawnReplies struct {
 
 func (x *SpawnReplies) Reset() {
 	*x = SpawnReplies{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +320,7 @@ func (x *SpawnReplies) String() string {
 func (*SpawnReplies) ProtoMessage() {}
 
 func (x *SpawnReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +333,7 @@ func (x *SpawnReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnReplies.ProtoReflect.Descriptor instead.
 func (*SpawnReplies) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SpawnReplies) GetReplies() []*SpawnReply {
@@ -291,7 +353,7 @@ type SpawnReply struct {
 
 func (x *SpawnReply) Reset() {
 	*x = SpawnReply{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +365,7 @@ func (x *SpawnReply) String() string {
 func (*SpawnReply) ProtoMessage() {}
 
 func (x *SpawnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +378,7 @@ func (x *SpawnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnReply.ProtoReflect.Descriptor instead.
 func (*SpawnReply) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpawnReply) GetCarriers() [][]byte {
@@ -339,13 +401,14 @@ type Rebind struct {
 	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
 	To            []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Rights        *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rebind) Reset() {
 	*x = Rebind{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +420,7 @@ func (x *Rebind) String() string {
 func (*Rebind) ProtoMessage() {}
 
 func (x *Rebind) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +433,7 @@ func (x *Rebind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebind.ProtoReflect.Descriptor instead.
 func (*Rebind) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rebind) GetCarriers() [][]byte {
@@ -394,6 +457,13 @@ func (x *Rebind) GetActor() string {
 	return ""
 }
 
+func (x *Rebind) GetRights() *Rights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
 type CarrierResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order. An empty reason means success.
@@ -404,7 +474,7 @@ type CarrierResults struct {
 
 func (x *CarrierResults) Reset() {
 	*x = CarrierResults{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +486,7 @@ func (x *CarrierResults) String() string {
 func (*CarrierResults) ProtoMessage() {}
 
 func (x *CarrierResults) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +499,7 @@ func (x *CarrierResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierResults.ProtoReflect.Descriptor instead.
 func (*CarrierResults) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CarrierResults) GetErrors() []*apiv1.Error {
@@ -452,7 +522,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +534,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +547,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cut) GetRoots() [][]byte {
@@ -520,7 +590,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +602,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +615,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Await) GetRoots() []*apiv1.RootEpoch {
@@ -572,7 +642,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +654,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,12 +667,102 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revocations) GetRevocations() []*apiv1.Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+// A linearizable read, sent to the carriers' home shard. Ordinal 0 is the root itself. Reply: Ended.
+type GetEnded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEnded) Reset() {
+	*x = GetEnded{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEnded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEnded) ProtoMessage() {}
+
+func (x *GetEnded) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEnded.ProtoReflect.Descriptor instead.
+func (*GetEnded) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetEnded) GetCarriers() [][]byte {
+	if x != nil {
+		return x.Carriers
+	}
+	return nil
+}
+
+type Ended struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order: whether the carrier's birth root is cut, and no other root holds it.
+	Ended         []bool `protobuf:"varint,1,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ended) Reset() {
+	*x = Ended{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ended) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ended) ProtoMessage() {}
+
+func (x *Ended) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ended.ProtoReflect.Descriptor instead.
+func (*Ended) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Ended) GetEnded() []bool {
+	if x != nil {
+		return x.Ended
 	}
 	return nil
 }
@@ -622,7 +782,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +794,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +807,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pin) GetRequestId() string {
@@ -671,7 +831,7 @@ func (x *Pin) GetRoots() [][]byte {
 	return nil
 }
 
-// Finds the epochs that match and are not yet acknowledged. Reply: RootPage.
+// Finds the epochs that match and whose revoke has not ended. Reply: RootPage.
 type SelectRoots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -683,7 +843,7 @@ type SelectRoots struct {
 
 func (x *SelectRoots) Reset() {
 	*x = SelectRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +855,7 @@ func (x *SelectRoots) String() string {
 func (*SelectRoots) ProtoMessage() {}
 
 func (x *SelectRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +868,7 @@ func (x *SelectRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectRoots.ProtoReflect.Descriptor instead.
 func (*SelectRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SelectRoots) GetLabels() map[string]string {
@@ -744,7 +904,7 @@ type ListRoots struct {
 
 func (x *ListRoots) Reset() {
 	*x = ListRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +916,7 @@ func (x *ListRoots) String() string {
 func (*ListRoots) ProtoMessage() {}
 
 func (x *ListRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +929,7 @@ func (x *ListRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoots.ProtoReflect.Descriptor instead.
 func (*ListRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRoots) GetFilter() *apiv1.ListRootsRequest {
@@ -797,7 +957,7 @@ type RootPage struct {
 
 func (x *RootPage) Reset() {
 	*x = RootPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +969,7 @@ func (x *RootPage) String() string {
 func (*RootPage) ProtoMessage() {}
 
 func (x *RootPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +982,7 @@ func (x *RootPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootPage.ProtoReflect.Descriptor instead.
 func (*RootPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RootPage) GetRoots() []*apiv1.Root {
@@ -852,7 +1012,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1024,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1037,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inspect) GetRoot() *apiv1.RootEpoch {
@@ -919,7 +1079,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1091,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1104,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Dossier) GetRoot() *apiv1.Root {
@@ -1015,7 +1175,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1187,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1200,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Adoption) GetCarrier() []byte {
@@ -1078,7 +1238,7 @@ type CutRecord struct {
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1250,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1263,7 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CutRecord) GetActor() string {
@@ -1164,7 +1324,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1336,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1349,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Evidence) GetLeaves() []*PartitionLeaf {
@@ -1251,7 +1411,7 @@ type PartitionLeaf struct {
 
 func (x *PartitionLeaf) Reset() {
 	*x = PartitionLeaf{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1423,7 @@ func (x *PartitionLeaf) String() string {
 func (*PartitionLeaf) ProtoMessage() {}
 
 func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1436,7 @@ func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLeaf.ProtoReflect.Descriptor instead.
 func (*PartitionLeaf) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PartitionLeaf) GetRoot() []byte {
@@ -1331,7 +1491,7 @@ type UnknownOutcomes struct {
 
 func (x *UnknownOutcomes) Reset() {
 	*x = UnknownOutcomes{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1503,7 @@ func (x *UnknownOutcomes) String() string {
 func (*UnknownOutcomes) ProtoMessage() {}
 
 func (x *UnknownOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1516,7 @@ func (x *UnknownOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownOutcomes.ProtoReflect.Descriptor instead.
 func (*UnknownOutcomes) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UnknownOutcomes) GetCarriers() []string {
@@ -1370,7 +1530,7 @@ func (x *UnknownOutcomes) GetCarriers() []string {
 type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	// A root that still holds it, or empty.
+	// A live root that still holds it, or empty.
 	HeldBy []byte `protobuf:"bytes,2,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// It has an abandoned permit, under this root or one that released it earlier.
 	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
@@ -1380,7 +1540,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1552,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1565,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1433,14 +1593,16 @@ func (x *Release) GetAbandoned() bool {
 type ListAudit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of events to skip, oldest first.
-	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Older events may be skipped too.
+	SinceMs       int64 `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1614,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1627,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1475,17 +1637,27 @@ func (x *ListAudit) GetAfter() uint64 {
 	return 0
 }
 
+func (x *ListAudit) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 type AuditPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*apiv1.AuditEvent    `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Consecutive in the log.
+	Events []*apiv1.AuditEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	More   bool                `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The number of events that come before these.
+	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1669,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1682,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -1527,22 +1699,33 @@ func (x *AuditPage) GetMore() bool {
 	return false
 }
 
+func (x *AuditPage) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
-	"\x05Empty\"\xf3\x01\n" +
+	"\x05Empty\"\xaa\x02\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\rR\n" +
 	"afterEpoch\x12\x1a\n" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12D\n" +
 	"\x06labels\x18\x04 \x03(\v2,.rootfence.internal.v1.Authorize.LabelsEntryR\x06labels\x12\x14\n" +
-	"\x05actor\x18\x05 \x01(\tR\x05actor\x1a9\n" +
+	"\x05actor\x18\x05 \x01(\tR\x05actor\x125\n" +
+	"\x06rights\x18\x06 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
+	"\x06Rights\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\bR\boperator\x12\x18\n" +
+	"\aissuers\x18\x02 \x03(\tR\aissuers\">\n" +
 	"\x06Spawns\x124\n" +
 	"\x06spawns\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.SpawnR\x06spawns\"V\n" +
 	"\x05Spawn\x12\x16\n" +
@@ -1553,11 +1736,12 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"SpawnReply\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12)\n" +
-	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"J\n" +
+	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\x81\x01\n" +
 	"\x06Rebind\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x14\n" +
-	"\x05actor\x18\x03 \x01(\tR\x05actor\"=\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
+	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\"=\n" +
 	"\x0eCarrierResults\x12+\n" +
 	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\"b\n" +
 	"\x03Cut\x12\x14\n" +
@@ -1569,7 +1753,11 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"I\n" +
 	"\vRevocations\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"V\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"&\n" +
+	"\bGetEnded\x12\x1a\n" +
+	"\bcarriers\x18\x01 \x03(\fR\bcarriers\"\x1d\n" +
+	"\x05Ended\x12\x14\n" +
+	"\x05ended\x18\x01 \x03(\bR\x05ended\"V\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -1633,12 +1821,14 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"!\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"<\n" +
 	"\tListAudit\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"Q\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"g\n" +
 	"\tAuditPage\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04moreB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05afterB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_shard_proto_rawDescOnce sync.Once
@@ -1652,74 +1842,79 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
-	(*Spawns)(nil),                 // 2: rootfence.internal.v1.Spawns
-	(*Spawn)(nil),                  // 3: rootfence.internal.v1.Spawn
-	(*SpawnReplies)(nil),           // 4: rootfence.internal.v1.SpawnReplies
-	(*SpawnReply)(nil),             // 5: rootfence.internal.v1.SpawnReply
-	(*Rebind)(nil),                 // 6: rootfence.internal.v1.Rebind
-	(*CarrierResults)(nil),         // 7: rootfence.internal.v1.CarrierResults
-	(*Cut)(nil),                    // 8: rootfence.internal.v1.Cut
-	(*Await)(nil),                  // 9: rootfence.internal.v1.Await
-	(*Revocations)(nil),            // 10: rootfence.internal.v1.Revocations
-	(*Pin)(nil),                    // 11: rootfence.internal.v1.Pin
-	(*SelectRoots)(nil),            // 12: rootfence.internal.v1.SelectRoots
-	(*ListRoots)(nil),              // 13: rootfence.internal.v1.ListRoots
-	(*RootPage)(nil),               // 14: rootfence.internal.v1.RootPage
-	(*Inspect)(nil),                // 15: rootfence.internal.v1.Inspect
-	(*Dossier)(nil),                // 16: rootfence.internal.v1.Dossier
-	(*Adoption)(nil),               // 17: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 18: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 19: rootfence.internal.v1.Evidence
-	(*PartitionLeaf)(nil),          // 20: rootfence.internal.v1.PartitionLeaf
-	(*UnknownOutcomes)(nil),        // 21: rootfence.internal.v1.UnknownOutcomes
-	(*Release)(nil),                // 22: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 23: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 24: rootfence.internal.v1.AuditPage
-	nil,                            // 25: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 26: rootfence.internal.v1.SelectRoots.LabelsEntry
-	(*apiv1.CarrierSpec)(nil),      // 27: rootfence.v1.CarrierSpec
-	(*apiv1.Error)(nil),            // 28: rootfence.v1.Error
-	(*apiv1.RootEpoch)(nil),        // 29: rootfence.v1.RootEpoch
-	(*apiv1.Revocation)(nil),       // 30: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 31: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 32: rootfence.v1.Root
-	(*leafv1.SignedLeaf)(nil),      // 33: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 34: rootfence.leaf.v1.OpenPermit
-	(*apiv1.AuditEvent)(nil),       // 35: rootfence.v1.AuditEvent
+	(*Rights)(nil),                 // 2: rootfence.internal.v1.Rights
+	(*Spawns)(nil),                 // 3: rootfence.internal.v1.Spawns
+	(*Spawn)(nil),                  // 4: rootfence.internal.v1.Spawn
+	(*SpawnReplies)(nil),           // 5: rootfence.internal.v1.SpawnReplies
+	(*SpawnReply)(nil),             // 6: rootfence.internal.v1.SpawnReply
+	(*Rebind)(nil),                 // 7: rootfence.internal.v1.Rebind
+	(*CarrierResults)(nil),         // 8: rootfence.internal.v1.CarrierResults
+	(*Cut)(nil),                    // 9: rootfence.internal.v1.Cut
+	(*Await)(nil),                  // 10: rootfence.internal.v1.Await
+	(*Revocations)(nil),            // 11: rootfence.internal.v1.Revocations
+	(*GetEnded)(nil),               // 12: rootfence.internal.v1.GetEnded
+	(*Ended)(nil),                  // 13: rootfence.internal.v1.Ended
+	(*Pin)(nil),                    // 14: rootfence.internal.v1.Pin
+	(*SelectRoots)(nil),            // 15: rootfence.internal.v1.SelectRoots
+	(*ListRoots)(nil),              // 16: rootfence.internal.v1.ListRoots
+	(*RootPage)(nil),               // 17: rootfence.internal.v1.RootPage
+	(*Inspect)(nil),                // 18: rootfence.internal.v1.Inspect
+	(*Dossier)(nil),                // 19: rootfence.internal.v1.Dossier
+	(*Adoption)(nil),               // 20: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),              // 21: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),               // 22: rootfence.internal.v1.Evidence
+	(*PartitionLeaf)(nil),          // 23: rootfence.internal.v1.PartitionLeaf
+	(*UnknownOutcomes)(nil),        // 24: rootfence.internal.v1.UnknownOutcomes
+	(*Release)(nil),                // 25: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 26: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 27: rootfence.internal.v1.AuditPage
+	nil,                            // 28: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 29: rootfence.internal.v1.SelectRoots.LabelsEntry
+	(*apiv1.CarrierSpec)(nil),      // 30: rootfence.v1.CarrierSpec
+	(*apiv1.Error)(nil),            // 31: rootfence.v1.Error
+	(*apiv1.RootEpoch)(nil),        // 32: rootfence.v1.RootEpoch
+	(*apiv1.Revocation)(nil),       // 33: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 34: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 35: rootfence.v1.Root
+	(*leafv1.SignedLeaf)(nil),      // 36: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 37: rootfence.leaf.v1.OpenPermit
+	(*apiv1.AuditEvent)(nil),       // 38: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	25, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
-	3,  // 1: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	27, // 2: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
-	5,  // 3: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	28, // 4: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
-	28, // 5: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	29, // 6: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	30, // 7: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	26, // 8: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	31, // 9: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	32, // 10: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	29, // 11: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	32, // 12: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
-	17, // 13: rootfence.internal.v1.Dossier.adopted:type_name -> rootfence.internal.v1.Adoption
-	18, // 14: rootfence.internal.v1.Dossier.cut:type_name -> rootfence.internal.v1.CutRecord
-	19, // 15: rootfence.internal.v1.Dossier.evidence:type_name -> rootfence.internal.v1.Evidence
-	27, // 16: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	20, // 17: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	22, // 18: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	33, // 19: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	34, // 20: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	21, // 21: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	35, // 22: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
+	4,  // 2: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
+	30, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	6,  // 4: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
+	31, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	2,  // 6: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
+	31, // 7: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	32, // 8: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	33, // 9: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	29, // 10: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	34, // 11: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	35, // 12: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	32, // 13: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	35, // 14: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
+	20, // 15: rootfence.internal.v1.Dossier.adopted:type_name -> rootfence.internal.v1.Adoption
+	21, // 16: rootfence.internal.v1.Dossier.cut:type_name -> rootfence.internal.v1.CutRecord
+	22, // 17: rootfence.internal.v1.Dossier.evidence:type_name -> rootfence.internal.v1.Evidence
+	30, // 18: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 19: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	25, // 20: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	36, // 21: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	37, // 22: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	24, // 23: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	38, // 24: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -1733,7 +1928,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

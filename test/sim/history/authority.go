@@ -144,6 +144,7 @@ func (h *History) Authorize(id ident.Root, services []string) func(error) *Root 
 
 // Spawn records a request for children. Its answer returns them, or nil if it was refused.
 func (h *History) Spawn(parent *Carrier, specs []*apiv1.CarrierSpec) func([]ident.Carrier, error) []*Carrier {
+	sent := h.now()
 	return func(ids []ident.Carrier, err error) (children []*Carrier) {
 		if errors.Is(err, reason.Revoked) {
 			parent.refuseFinally(h.now())
@@ -155,8 +156,17 @@ func (h *History) Spawn(parent *Carrier, specs []*apiv1.CarrierSpec) func([]iden
 		for i, id := range ids {
 			children = append(children, h.born(parent, specs[i], id))
 		}
-		if name := specs[0].Name; parent.refused[name] && parent.children[name] != nil {
-			Violate(Final, "the child %q of %s was answered REVOKED, and is also %s", name, parent, parent.children[name])
+		if !slices.ContainsFunc(parent.bonds, func(b *bond) bool { return !b.root.cut.before(sent) }) {
+			for _, child := range children {
+				if live := child.liveSince(sent); live != nil {
+					Violate(P1, "the revoked %s got the token of %s, which the live root %s holds", parent, child, live)
+				}
+			}
+		}
+		// Only a child that another root may hold is withheld from a revoked parent.
+		name := specs[0].Name
+		if child := parent.children[name]; parent.refused[name] && child != nil && len(child.bonds) == 1 {
+			Violate(Final, "the child %q of %s was answered REVOKED, and is also %s", name, parent, child)
 		}
 		return children
 	}

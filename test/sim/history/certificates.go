@@ -57,6 +57,12 @@ func (h *History) find(root *Root, entry certificate.Carrier, final bool, sent t
 	if lasting && !known {
 		root.findings[entry.ID] = finding{entry, h.now()}
 	}
+	if entry.Bucket == certificate.Rebound {
+		to := h.roots[ident.NewRoot(entry.ReboundTo, entry.ReboundToEpoch)]
+		if to != nil && to.cut.before(root.asked.at) {
+			Violate(P4, "the certificate of %s calls %s rebound to %s, which was cut before it", root, entry.ID, to)
+		}
+	}
 	if c := h.carriers[entry.ID]; c != nil && settles(entry.Bucket) && c.settledBy == nil {
 		if live := c.liveSince(h.now() + 1); live != nil {
 			Violate(P4, "the certificate of %s settles %s, which the live root %s holds", root, c, live)

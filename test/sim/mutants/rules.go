@@ -21,7 +21,7 @@ var mutants = []mutant{
 		{shard + "rebind.go", "		r.awaitGrants(b)\n", "		b.finish()\n"},
 	}},
 	{"NO_ADOPT", []edit{
-		{shard + "holdings.go", "record.Adopted = slices.Insert(record.Adopted, at, a)", "_ = at"},
+		{shard + "holdings.go", "record.Adopted = slices.Insert(record.Adopted, at, adoption)", "_ = at"},
 	}},
 	{"EARLY_REVOKED", []edit{
 		{sink + "decide.go", "grants.Roots, grants.Ended", "grants.Roots, !slices.ContainsFunc(grants.Roots, func(r []byte) bool { return !m.fenced(viewRoot(r)) }) && s.birthFenced"},
@@ -38,6 +38,15 @@ var mutants = []mutant{
 	}},
 	{"REBIND_AFTER_CUT", []edit{
 		{shard + "holdings.go", "	case ended(birth, h):", "	case false:"},
+	}},
+	{"NAME_CUT_HOLDER", []edit{
+		{shard + "release.go", "if state == stillHeld {", "if state != notKnown {"},
+	}},
+	{"NAME_CUT_BIRTH", []edit{
+		{shard + "release.go", " && m.root(root).Cut == nil", ""},
+	}},
+	{"SETTLE_EARLY", []edit{
+		{shard + "release.go", "return nil, len(remaining) == 0", "return nil, len(remaining) == 0 || m.root(carrier.Birth).Cut != nil"},
 	}},
 
 	// The parts of the restart rule.
@@ -91,7 +100,10 @@ var mutants = []mutant{
 		{shard + "holdings.go", "holds(h, root) || names(h.GetReboundTo(), root)", "holds(h, root)"},
 	}},
 	{"repeat-grants", []edit{
-		{shard + "holdings.go", "|| wasRebound(holdingOf(", "|| holds(holdingOf("},
+		{shard + "holdings.go", "&& !wasRebound(holdingOf(", "&& !holds(holdingOf("},
+	}},
+	{"respawn", []edit{
+		{shard + "spawn.go", "if b.err != nil || birth.Cut == nil {", "if b.err != nil || birth != nil {"},
 	}},
 	{"twins", []edit{
 		{shard + "births.go", "if !parentIsShared {", "if true {"},

@@ -1,0 +1,156 @@
+package authority
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// This file is the home shard's side of a release, which has two steps. A revoked root that has drained
+// lets go of the carrier at once. It gets its answer when a live root is known to hold the carrier, or
+// when every other root has let go too. Until then the carrier may still act under a root that is cut,
+// and neither "rebound" nor "stopped" would be true. Letting go waits for no other root, so two revokes
+// never wait for each other.
+
+// releaseBy returns the record that the root has let go of the carrier, or nil.
+func releaseBy(h *pb.Holding, root ident.Root) *pb.RootRelease {
+	for _, r := range h.GetReleased() {
+		if ident.Root(r.Root) == root {
+			return r
+		}
+	}
+	return nil
+}
+
+func (m *machine) holding(carrier ident.Carrier) *pb.Holding {
+	return holdingOf(m.root(carrier.Birth), carrier.Ordinal)
+}
+
+// remainingRoots returns the roots that have not let go of the carrier, oldest first.
+func (m *machine) remainingRoots(carrier ident.Carrier) [][]byte {
+	h := m.holding(carrier)
+	if m.root(carrier.Birth).Final || releaseBy(h, carrier.Birth) != nil {
+		return h.GetHolders()
+	}
+	return append([][]byte{[]byte(carrier.Birth)}, h.GetHolders()...)
+}
+
+// liveHolder returns the newest live root that holds the carrier, and whether releases can be answered.
+// Live has the roots of other shards that are known to be live.
+func (m *machine) liveHolder(carrier ident.Carrier, live [][]byte) (holder []byte, decided bool) {
+	remaining := m.remainingRoots(carrier)
+	for _, key := range slices.Backward(remaining) {
+		root := ident.Root(key)
+		liveHere := m.group.Owns(root.Slot()) && m.root(root).Cut == nil
+		if liveHere || names(live, key) || m.version == topology.FirstVersion {
+			return key, true
+		}
+	}
+	return nil, len(remaining) == 0
+}
+
+func (m *machine) releases(command *pb.Releases) {
+	for _, r := range command.Releases {
+		m.release(ident.CarrierFromKey(r.Release.Carrier), ident.Root(r.Root), r.Release.Abandoned, command.Live)
+	}
+}
+
+// release takes a drained root from a carrier whose home is here. It returns the answer, or nil if there is none yet.
+func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool, live [][]byte) *pb.Release {
+	if answer := releaseBy(m.holding(carrier), root).GetRelease(); answer != nil {
+		return answer
+	}
+	h := m.editHolding(carrier, m.root(carrier.Birth))
+	if releaseBy(h, root) == nil {
+		m.letGo(carrier, h, root, abandoned)
+	}
+	record := releaseBy(h, root)
+	if holder, decided := m.liveHolder(carrier, live); decided {
+		record.Release = &pb.Release{Carrier: carrier.Key(), HeldBy: holder, Abandoned: h.Abandoned}
+	}
+	return record.Release
+}
+
+// letGo leaves a record that also turns away a first rebind to that root that comes late.
+func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, abandoned bool) {
+	granted := holds(h, []byte(root))
+	if granted {
+		h.ReboundTo = append(h.ReboundTo, []byte(root))
+	}
+	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
+	h.Abandoned = h.Abandoned || abandoned
+	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root)})
+	hadAuthority := granted || root == carrier.Birth
+	if hadAuthority && h.Grants > 0 && len(m.remainingRoots(carrier)) == 0 {
+		m.enqueue(m.bornPartitions(carrier, m.root(carrier.Birth)), &pb.FeedItem{Ended: carrier.Key()})
+	}
+}
+
+// takeReleases first asks other shards which of the carriers' holders are live.
+func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
+	var holders [][]byte
+	for _, asked := range request.Releases {
+		carrier := ident.CarrierFromKey(asked.Release.Carrier)
+		if !r.knows(carrier) {
+			reply(nil, reason.Unavailable.Errorf("this node of %s does not know %s yet; try again", r.group.Name, carrier))
+			return
+		}
+		for _, holder := range r.holding(carrier).GetHolders() {
+			elsewhere := !r.group.Owns(ident.Root(holder).Slot())
+			if elsewhere && ident.Root(holder) != ident.Root(asked.Root) && !names(holders, holder) {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	r.askStates(asCarriers(holders), func(states []liveness) {
+		var live [][]byte
+		for i, state := range states {
+			if state == stillHeld {
+				live = append(live, holders[i])
+			}
+		}
+		command := r.planReleases(request, live)
+		done := func(any) { reply(r.answeredReleases(request), nil) }
+		if len(command.Releases) == 0 {
+			done(nil)
+			return
+		}
+		r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: command}}, done)
+	})
+}
+
+// planReleases keeps the releases that change something, since a root that waits asks again and again.
+func (r *role) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
+	command := &pb.Releases{Live: live}
+	for _, asked := range request.Releases {
+		carrier := ident.CarrierFromKey(asked.Release.Carrier)
+		h := r.holding(carrier)
+		// A birth root releases only carriers that had a grant. One that another root only listed is released for it.
+		if birth := r.revokes[carrier.Birth]; birth != nil && h.GetGrants() == 0 && releaseBy(h, carrier.Birth) == nil {
+			if release := birth.drainedRelease(carrier, r.bornPartitions(carrier, r.root(carrier.Birth))); release != nil {
+				command.Releases = append(command.Releases, release)
+			}
+		}
+		record := releaseBy(h, ident.Root(asked.Root))
+		if _, decided := r.liveHolder(carrier, live); record == nil || record.Release == nil && decided {
+			command.Releases = append(command.Releases, asked)
+		}
+	}
+	return command
+}
+
+// answeredReleases needs no confirmed leadership, since an answer never changes.
+func (r *role) answeredReleases(request *pb.Releases) *pb.Releases {
+	out := &pb.Releases{}
+	for _, asked := range request.Releases {
+		h := r.holding(ident.CarrierFromKey(asked.Release.Carrier))
+		if answer := releaseBy(h, ident.Root(asked.Root)).GetRelease(); answer != nil {
+			out.Releases = append(out.Releases, &pb.RootRelease{Root: asked.Root, Release: answer})
+		}
+	}
+	return out
+}
