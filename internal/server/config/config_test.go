@@ -114,8 +114,8 @@ func TestMachinesRunOnlyWhatTheyList(t *testing.T) {
 		if onFirstThree := n.Host <= "192.0.2.3"; onFirstThree != n.Authority {
 			t.Errorf("%s is on %s", n.Name, n.Host)
 		}
-		if shares := n.Runtime.MaxProcs != 0; shares == n.Authority {
-			t.Errorf("%s has maxProcs %d; only a node that shares its machine should be limited", n.Name, n.Runtime.MaxProcs)
+		if n.Runtime.MaxProcs != 0 {
+			t.Errorf("%s is capped at %d threads", n.Name, n.Runtime.MaxProcs)
 		}
 	}
 }
@@ -231,8 +231,8 @@ func TestLoad(t *testing.T) {
 		{"UTF-16", "node.json", func(text string) string {
 			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
 		}, ""},
-		{"misspelt name", "node.json", replace(`"dataDir"`, `"datadir"`), `node.json:5: "/datadir" is unknown`},
-		{"repeated name", "node.json", replace(`"id"`, `"name": "x", "id"`), "node.json:4: this is not valid JSON: duplicate"},
+		{"misspelt name", "node.json", replace(`"dataDir"`, `"datadir"`), `node.json:6: "/datadir" is unknown`},
+		{"repeated name", "node.json", replace(`"id"`, `"name": "x", "id"`), "node.json:5: this is not valid JSON: duplicate"},
 		{"wrong type", "node.json", replace(`"external": true`, `"external": "yes"`), `"/services/0/external" has the wrong kind of value`},
 		{"newer version", "node.json", replace(`"version": 1`, `"version": 2, "new": 1`), "has version 2, and this program reads version 1"},
 		{"no version", "node.json", replace(`"version": 1,`, ""), "has no version"},

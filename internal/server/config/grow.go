@@ -80,7 +80,7 @@ func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) (
 	}
 
 	model := Settings{Services: []Service{s.hosted()}}
-	model.Runtime = runtimeFor(&nodeLoad{machine: &machineLoad{}})
+	model.Runtime = Runtime{TimerSlackMicros: timerSlackMicros}
 	portsEach := 2
 	if s.Listener {
 		model.Services[0].Listen, portsEach = "assigned with the node's other ports", 3

@@ -62,8 +62,7 @@ func (p *Plan) place() error {
 		placer.addService(s, pool)
 	}
 	for _, node := range all {
-		node.Runtime = runtimeFor(node)
-		node.Runtime.HugePages = len(node.Services) >= hugeHeapServices
+		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
 		if err := node.check(); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
 		}
@@ -104,6 +103,7 @@ func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
 	m.nodes++
 	node := &Placement{Host: m.Host, Settings: Settings{
 		Version:         Version,
+		WrittenBy:       topology.HighestVersion,
 		ID:              topology.NodeID(len(p.Nodes) + 1),
 		Name:            name,
 		DataDir:         filepath.Join(d.DataDir, name),
@@ -203,15 +203,5 @@ func (p *placer) addGroup(group *apiv1.Group, members []*nodeLoad) {
 // hugeHeapServices in one process make a heap so large that huge pages save more than their slow faults cost.
 const hugeHeapServices = 4
 
-// runtimeFor keeps processes that share a machine from each spinning a thread on every core.
-func runtimeFor(node *nodeLoad) Runtime {
-	tuning := Runtime{TimerSlackMicros: 500}
-	if m := node.machine; m.nodes > 1 {
-		tuning.MaxProcs = max(2, min(4, m.Cores/4), m.Cores/(m.nodes+1))
-		if node.Authority {
-			// Several shards share the process, and it signs the certificates.
-			tuning.MaxProcs = max(tuning.MaxProcs, min(8, m.Cores/4))
-		}
-	}
-	return tuning
-}
+// timerSlackMicros lets the threads of a node wake together, which saves about a tenth of its CPU.
+const timerSlackMicros = 500

@@ -34,10 +34,12 @@ const (
 
 // Settings is node.json. A relative path in it starts at the file's directory.
 type Settings struct {
-	Version int             `json:"version"`
-	ID      topology.NodeID `json:"id"`
-	Name    string          `json:"name"`
-	DataDir string          `json:"dataDir"`
+	Version int `json:"version"`
+	// WrittenBy is the highest cluster version of the program that generated the file. Version 1 did not record it.
+	WrittenBy topology.Version `json:"writtenBy,omitzero"`
+	ID        topology.NodeID  `json:"id"`
+	Name      string           `json:"name"`
+	DataDir   string           `json:"dataDir"`
 	// Listen is the client port, and PeerListen the port for other nodes.
 	Listen     string `json:"listen"`
 	PeerListen string `json:"peerListen"`
@@ -106,6 +108,10 @@ func Load(path string) (*Node, error) {
 	}
 	if err := n.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if n.WrittenBy == 0 {
+		// That generator set a cap of its own, under which a busy group starved on an idle machine.
+		n.Runtime.MaxProcs = 0
 	}
 	if err := n.resolvePaths(dir); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -26,3 +26,17 @@ func TestTheRuntimeSettingsComeFromTheConfigurationAlone(t *testing.T) {
 		t.Errorf("the timer slack is %q: %v", slack, err)
 	}
 }
+
+func TestAThreadCapFromTheFirstGeneratorIsIgnored(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	cluster := startTickets(t)
+	node := cluster.File.Nodes[0]
+	var settings config.Settings
+	check(t, config.ReadJSON(node.Config, &settings))
+	settings.WrittenBy, settings.Runtime.MaxProcs = 0, 2
+	check(t, config.WriteJSON(node.Config, settings))
+	loaded, err := config.Load(node.Config)
+	if check(t, err); loaded.Runtime.MaxProcs != 0 {
+		t.Errorf("the node would run on %d threads", loaded.Runtime.MaxProcs)
+	}
+}
