@@ -29,6 +29,8 @@ type Keyring struct {
 	Masters map[uint16][]byte
 	// Derived has a sink's keys, by service and then by id.
 	Derived map[string]map[uint16][]byte
+	// Oldest, if set, returns the id of the oldest key that is not retired. It may rise at any time.
+	Oldest func() uint32
 
 	signers sync.Pool
 }
@@ -101,6 +103,9 @@ func (k *Keyring) Verify(t Token, audiences ...string) error {
 	if t.Cluster != k.Cluster || t.Generation != k.Generation {
 		return reason.Unauthenticated.Errorf("the token is from cluster %x, generation %d, and this is %x, generation %d; send it to its own cluster",
 			t.Cluster, t.Generation, k.Cluster, k.Generation)
+	}
+	if k.Oldest != nil && uint32(t.KeyID) < k.Oldest() {
+		return reason.Unauthenticated.Errorf("the token's key %d is retired; get a new token from the issuer", t.KeyID)
 	}
 	s := k.signer(t.Claims)
 	defer k.signers.Put(s)

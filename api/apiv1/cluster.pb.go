@@ -135,7 +135,8 @@ type ClusterMap struct {
 	// The most carriers in one manifest.
 	ManifestLimit uint32 `protobuf:"varint,8,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
 	// The rules that the cluster follows. It rises once every node runs a program that knows them. 0 means 2.
-	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Retired        *RetiredSecrets `protobuf:"bytes,20,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -233,6 +234,77 @@ func (x *ClusterMap) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterMap) GetRetired() *RetiredSecrets {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+// What no node accepts any more, whichever keys it started with.
+type RetiredSecrets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first revision of the secrets that lacks them.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Tokens of keys with lower ids.
+	OldestTokenKey uint32 `protobuf:"varint,2,opt,name=oldest_token_key,json=oldestTokenKey,proto3" json:"oldest_token_key,omitempty"`
+	// Peers with certificates from these CAs. Each is the SHA-256 of the CA's certificate, in hexadecimal.
+	Authorities   []string `protobuf:"bytes,3,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredSecrets) Reset() {
+	*x = RetiredSecrets{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredSecrets) ProtoMessage() {}
+
+func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredSecrets.ProtoReflect.Descriptor instead.
+func (*RetiredSecrets) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetiredSecrets) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RetiredSecrets) GetOldestTokenKey() uint32 {
+	if x != nil {
+		return x.OldestTokenKey
+	}
+	return 0
+}
+
+func (x *RetiredSecrets) GetAuthorities() []string {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never 0, and never reused.
@@ -249,7 +321,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +333,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +346,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetId() uint64 {
@@ -332,7 +404,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +416,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +429,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Service) GetName() string {
@@ -394,14 +466,16 @@ type Group struct {
 	FirstSlot uint32 `protobuf:"varint,5,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	LastSlot  uint32 `protobuf:"varint,6,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// Node ids. The first is the preferred leader.
-	Members       []uint64 `protobuf:"varint,7,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Members []uint64 `protobuf:"varint,7,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// Nodes that were moved out. They may still be handing the group over.
+	FormerMembers []uint64 `protobuf:"varint,20,rep,packed,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +487,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +500,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Group) GetId() uint32 {
@@ -478,6 +552,13 @@ func (x *Group) GetMembers() []uint64 {
 	return nil
 }
 
+func (x *Group) GetFormerMembers() []uint64 {
+	if x != nil {
+		return x.FormerMembers
+	}
+	return nil
+}
+
 // One thing that a key's holder did.
 type AuditEvent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +575,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +587,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +600,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -570,7 +651,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +663,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +676,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListAuditEventsRequest) GetActor() string {
@@ -639,7 +720,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +732,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +745,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -696,7 +777,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +789,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +802,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 // What one node says of itself.
@@ -739,14 +820,21 @@ type NodeStatus struct {
 	// The revision of the secrets that it started with.
 	SecretsRevision uint64 `protobuf:"varint,8,opt,name=secrets_revision,json=secretsRevision,proto3" json:"secrets_revision,omitempty"`
 	// Its groups refuse new work, to keep room for fences and certificates.
-	LowOnDisk     bool `protobuf:"varint,9,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
+	LowOnDisk bool `protobuf:"varint,9,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
+	// The newest cluster version that its program knows.
+	HighestVersion uint32 `protobuf:"varint,20,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
+	// What else it knows to need attention, in words.
+	Problems []string `protobuf:"bytes,21,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The id of the key that it uses for new tokens, and the digest of its certificate's CA.
+	TokenKey      uint32 `protobuf:"varint,22,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	Issuer        string `protobuf:"bytes,23,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +846,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +859,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -837,6 +925,34 @@ func (x *NodeStatus) GetLowOnDisk() bool {
 	return false
 }
 
+func (x *NodeStatus) GetHighestVersion() uint32 {
+	if x != nil {
+		return x.HighestVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetTokenKey() uint32 {
+	if x != nil {
+		return x.TokenKey
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -853,14 +969,16 @@ type ReplicaStatus struct {
 	Voters     []string `protobuf:"bytes,9,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners   []string `protobuf:"bytes,10,rep,name=learners,proto3" json:"learners,omitempty"`
 	// In Health: the entries that the leader has committed and this replica has not applied.
-	Lag           uint64 `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
+	Lag uint64 `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The group's version, as far as it has applied.
+	Version       uint32 `protobuf:"varint,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +990,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1003,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -965,6 +1083,13 @@ func (x *ReplicaStatus) GetLag() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type GetHealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -973,7 +1098,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1110,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1123,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type Health struct {
@@ -1006,16 +1131,17 @@ type Health struct {
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Everything that needs attention, in words. Empty when the cluster is healthy.
-	Problems      []string       `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
-	Nodes         []*NodeHealth  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Groups        []*GroupHealth `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems       []string       `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	Nodes          []*NodeHealth  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Groups         []*GroupHealth `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	ClusterVersion uint32         `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1153,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1166,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Health) GetClusterId() string {
@@ -1078,6 +1204,13 @@ func (x *Health) GetGroups() []*GroupHealth {
 	return nil
 }
 
+func (x *Health) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type NodeHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1089,7 +1222,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1234,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1247,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -1163,7 +1296,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1308,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1321,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -1326,7 +1459,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1471,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1484,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -1372,7 +1505,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1517,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1530,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -1426,7 +1559,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1571,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1584,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -1480,7 +1613,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1625,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1638,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -1532,7 +1665,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1677,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1690,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -1578,7 +1711,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1723,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1736,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -1640,7 +1773,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1785,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1798,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -1689,6 +1822,96 @@ func (x *ReplaceNodeRequest) GetDead() bool {
 	return false
 }
 
+// Gives a node new addresses. It keeps its id, its data and its zone.
+type SetAddressRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name and its addresses.
+	Node          *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAddressRequest) Reset() {
+	*x = SetAddressRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAddressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAddressRequest) ProtoMessage() {}
+
+func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
+func (*SetAddressRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetAddressRequest) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+type RetireSecretsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retire        *RetiredSecrets        `protobuf:"bytes,1,opt,name=retire,proto3" json:"retire,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireSecretsRequest) Reset() {
+	*x = RetireSecretsRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireSecretsRequest) ProtoMessage() {}
+
+func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
+func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
+	if x != nil {
+		return x.Retire
+	}
+	return nil
+}
+
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1698,7 +1921,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1933,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1946,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1750,7 +1973,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1985,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1998,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -1817,7 +2040,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2052,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2065,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -1862,14 +2085,16 @@ func (x *DeclareRequest) GetDeclarations() *Declarations {
 type MapChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The map with the change in it.
-	Map           *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Map *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// Nodes that have not confirmed the change.
+	Unconfirmed   []string `protobuf:"bytes,2,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2106,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,12 +2119,19 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *MapChange) GetUnconfirmed() []string {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return nil
 }
@@ -1922,7 +2154,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2166,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2179,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Key) GetName() string {
@@ -2005,7 +2237,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2249,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2262,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -2067,7 +2299,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2311,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2324,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -2124,7 +2356,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2368,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2381,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type ListKeysResponse struct {
@@ -2161,7 +2393,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2405,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2418,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2205,7 +2437,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2449,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2462,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -2252,7 +2484,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2266,7 +2498,12 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x13.rootfence.v1.GroupR\x06groups\x12\x19\n" +
 	"\blease_ms\x18\a \x01(\rR\aleaseMs\x12%\n" +
 	"\x0emanifest_limit\x18\b \x01(\rR\rmanifestLimit\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\x8d\x01\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x126\n" +
+	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\"x\n" +
+	"\x0eRetiredSecrets\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
+	"\x10oldest_token_key\x18\x02 \x01(\rR\x0eoldestTokenKey\x12 \n" +
+	"\vauthorities\x18\x03 \x03(\tR\vauthorities\"\x8d\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -2277,7 +2514,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
-	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xaf\x01\n" +
+	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xd6\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2286,7 +2523,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x05 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x06 \x01(\rR\blastSlot\x12\x18\n" +
-	"\amembers\x18\a \x03(\x04R\amembers\"\x83\x01\n" +
+	"\amembers\x18\a \x03(\x04R\amembers\x12%\n" +
+	"\x0eformer_members\x18\x14 \x03(\x04R\rformerMembers\"\x83\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
@@ -2304,7 +2542,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xb2\x02\n" +
+	"\x14GetNodeStatusRequest\"\xac\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2316,7 +2554,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x06 \x01(\bR\tauthority\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12)\n" +
 	"\x10secrets_revision\x18\b \x01(\x04R\x0fsecretsRevision\x12\x1e\n" +
-	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\"\x90\x02\n" +
+	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\x12'\n" +
+	"\x0fhighest_version\x18\x14 \x01(\rR\x0ehighestVersion\x12\x1a\n" +
+	"\bproblems\x18\x15 \x03(\tR\bproblems\x12\x1b\n" +
+	"\ttoken_key\x18\x16 \x01(\rR\btokenKey\x12\x16\n" +
+	"\x06issuer\x18\x17 \x01(\tR\x06issuer\"\xaa\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2330,8 +2572,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06voters\x18\t \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\n" +
 	" \x03(\tR\blearners\x12\x10\n" +
-	"\x03lag\x18\v \x01(\x04R\x03lag\"\x12\n" +
-	"\x10GetHealthRequest\"\xc7\x01\n" +
+	"\x03lag\x18\v \x01(\x04R\x03lag\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\rR\aversion\"\x12\n" +
+	"\x10GetHealthRequest\"\xf0\x01\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2339,7 +2582,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"mapVersion\x12\x1a\n" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x12.\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x18.rootfence.v1.NodeHealthR\x05nodes\x121\n" +
-	"\x06groups\x18\x05 \x03(\v2\x19.rootfence.v1.GroupHealthR\x06groups\"f\n" +
+	"\x06groups\x18\x05 \x03(\v2\x19.rootfence.v1.GroupHealthR\x06groups\x12'\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"f\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
@@ -2388,7 +2632,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04dead\x18\x03 \x01(\bR\x04dead\"'\n" +
+	"\x04dead\x18\x03 \x01(\bR\x04dead\";\n" +
+	"\x11SetAddressRequest\x12&\n" +
+	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\"L\n" +
+	"\x14RetireSecretsRequest\x124\n" +
+	"\x06retire\x18\x01 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\x06retire\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x97\x01\n" +
 	"\x11AddServiceRequest\x12/\n" +
@@ -2400,9 +2648,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"j\n" +
 	"\x0eDeclareRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"7\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"Y\n" +
 	"\tMapChange\x12*\n" +
-	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\"\xab\x01\n" +
+	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12 \n" +
+	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmed\"\xab\x01\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x1d\n" +
@@ -2426,7 +2675,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xd8\b\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xee\t\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -2440,6 +2689,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vReplaceNode\x12 .rootfence.v1.ReplaceNodeRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.rootfence.v1.RemoveNodeRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
+	"\n" +
+	"SetAddress\x12\x1f.rootfence.v1.SetAddressRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
+	"\rRetireSecrets\x12\".rootfence.v1.RetireSecretsRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
 	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
 	"\aDeclare\x12\x1c.rootfence.v1.DeclareRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
@@ -2458,99 +2710,109 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
 	(*ClusterMap)(nil),              // 2: rootfence.v1.ClusterMap
-	(*Node)(nil),                    // 3: rootfence.v1.Node
-	(*Service)(nil),                 // 4: rootfence.v1.Service
-	(*Group)(nil),                   // 5: rootfence.v1.Group
-	(*AuditEvent)(nil),              // 6: rootfence.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 7: rootfence.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 8: rootfence.v1.ListAuditEventsResponse
-	(*GetNodeStatusRequest)(nil),    // 9: rootfence.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 10: rootfence.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 11: rootfence.v1.ReplicaStatus
-	(*GetHealthRequest)(nil),        // 12: rootfence.v1.GetHealthRequest
-	(*Health)(nil),                  // 13: rootfence.v1.Health
-	(*NodeHealth)(nil),              // 14: rootfence.v1.NodeHealth
-	(*GroupHealth)(nil),             // 15: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 16: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 17: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 18: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 19: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 20: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 21: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 22: rootfence.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),       // 23: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 24: rootfence.v1.AddServiceRequest
-	(*DeclareRequest)(nil),          // 25: rootfence.v1.DeclareRequest
-	(*MapChange)(nil),               // 26: rootfence.v1.MapChange
-	(*Key)(nil),                     // 27: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 28: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 29: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 30: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 31: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 32: rootfence.v1.RevokeKeyRequest
-	nil,                             // 33: rootfence.v1.GetMapResponse.LeadersEntry
-	(*Declarations)(nil),            // 34: rootfence.v1.Declarations
+	(*RetiredSecrets)(nil),          // 3: rootfence.v1.RetiredSecrets
+	(*Node)(nil),                    // 4: rootfence.v1.Node
+	(*Service)(nil),                 // 5: rootfence.v1.Service
+	(*Group)(nil),                   // 6: rootfence.v1.Group
+	(*AuditEvent)(nil),              // 7: rootfence.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 8: rootfence.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 9: rootfence.v1.ListAuditEventsResponse
+	(*GetNodeStatusRequest)(nil),    // 10: rootfence.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 11: rootfence.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 12: rootfence.v1.ReplicaStatus
+	(*GetHealthRequest)(nil),        // 13: rootfence.v1.GetHealthRequest
+	(*Health)(nil),                  // 14: rootfence.v1.Health
+	(*NodeHealth)(nil),              // 15: rootfence.v1.NodeHealth
+	(*GroupHealth)(nil),             // 16: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 17: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 18: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 19: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 20: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 21: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 22: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 23: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 24: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 25: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 26: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 27: rootfence.v1.AddServiceRequest
+	(*DeclareRequest)(nil),          // 28: rootfence.v1.DeclareRequest
+	(*MapChange)(nil),               // 29: rootfence.v1.MapChange
+	(*Key)(nil),                     // 30: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 31: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 32: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 33: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 34: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 35: rootfence.v1.RevokeKeyRequest
+	nil,                             // 36: rootfence.v1.GetMapResponse.LeadersEntry
+	(*Declarations)(nil),            // 37: rootfence.v1.Declarations
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	33, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
-	3,  // 2: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
-	4,  // 3: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
-	5,  // 4: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
-	34, // 5: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	6,  // 6: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	11, // 7: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	14, // 8: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	15, // 9: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	3,  // 10: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	10, // 11: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	11, // 12: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	3,  // 13: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	4,  // 14: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	34, // 15: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 16: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	27, // 17: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	27, // 18: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 19: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	9,  // 20: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	12, // 21: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	16, // 22: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	30, // 23: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	7,  // 24: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	18, // 25: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	20, // 26: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	21, // 27: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	22, // 28: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	23, // 29: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	24, // 30: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	25, // 31: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	28, // 32: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	32, // 33: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	1,  // 34: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	10, // 35: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	13, // 36: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	17, // 37: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	31, // 38: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	8,  // 39: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	19, // 40: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	26, // 41: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	26, // 42: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	26, // 43: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	26, // 44: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	26, // 45: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	26, // 46: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	29, // 47: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	29, // 48: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	36, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	4,  // 2: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
+	5,  // 3: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
+	6,  // 4: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
+	3,  // 5: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
+	37, // 6: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	7,  // 7: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	12, // 8: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	15, // 9: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	16, // 10: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	4,  // 11: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	11, // 12: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	12, // 13: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	4,  // 14: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	4,  // 15: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	3,  // 16: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	5,  // 17: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	37, // 18: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 19: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	30, // 20: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	30, // 21: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	0,  // 22: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	10, // 23: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	13, // 24: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	17, // 25: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	33, // 26: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	8,  // 27: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	19, // 28: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	21, // 29: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	22, // 30: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	23, // 31: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	26, // 32: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	24, // 33: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	25, // 34: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	27, // 35: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	28, // 36: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	31, // 37: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	35, // 38: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	1,  // 39: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 40: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 41: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	18, // 42: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	34, // 43: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 44: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	20, // 45: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	29, // 46: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	29, // 47: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	29, // 48: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	29, // 49: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	29, // 50: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	29, // 51: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	29, // 52: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	29, // 53: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	32, // 54: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	32, // 55: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	39, // [39:56] is the sub-list for method output_type
+	22, // [22:39] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -2565,7 +2827,7 @@ func file_rootfence_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,8 @@ const (
 	Cluster_MoveReplica_FullMethodName     = "/rootfence.v1.Cluster/MoveReplica"
 	Cluster_ReplaceNode_FullMethodName     = "/rootfence.v1.Cluster/ReplaceNode"
 	Cluster_RemoveNode_FullMethodName      = "/rootfence.v1.Cluster/RemoveNode"
+	Cluster_SetAddress_FullMethodName      = "/rootfence.v1.Cluster/SetAddress"
+	Cluster_RetireSecrets_FullMethodName   = "/rootfence.v1.Cluster/RetireSecrets"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
 	Cluster_Declare_FullMethodName         = "/rootfence.v1.Cluster/Declare"
 	Cluster_CreateKey_FullMethodName       = "/rootfence.v1.Cluster/CreateKey"
@@ -58,6 +60,9 @@ type ClusterClient interface {
 	MoveReplica(ctx context.Context, in *MoveReplicaRequest, opts ...grpc.CallOption) (*MapChange, error)
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*MapChange, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*MapChange, error)
+	SetAddress(ctx context.Context, in *SetAddressRequest, opts ...grpc.CallOption) (*MapChange, error)
+	// Has every node refuse old token keys and CAs, without a restart.
+	RetireSecrets(ctx context.Context, in *RetireSecretsRequest, opts ...grpc.CallOption) (*MapChange, error)
 	AddService(ctx context.Context, in *AddServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
 	Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error)
 	CreateKey(ctx context.Context, in *CreateKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
@@ -182,6 +187,26 @@ func (c *clusterClient) RemoveNode(ctx context.Context, in *RemoveNodeRequest, o
 	return out, nil
 }
 
+func (c *clusterClient) SetAddress(ctx context.Context, in *SetAddressRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_SetAddress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RetireSecrets(ctx context.Context, in *RetireSecretsRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_RetireSecrets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) AddService(ctx context.Context, in *AddServiceRequest, opts ...grpc.CallOption) (*MapChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MapChange)
@@ -244,6 +269,9 @@ type ClusterServer interface {
 	MoveReplica(context.Context, *MoveReplicaRequest) (*MapChange, error)
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*MapChange, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*MapChange, error)
+	SetAddress(context.Context, *SetAddressRequest) (*MapChange, error)
+	// Has every node refuse old token keys and CAs, without a restart.
+	RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error)
 	AddService(context.Context, *AddServiceRequest) (*MapChange, error)
 	Declare(context.Context, *DeclareRequest) (*MapChange, error)
 	CreateKey(context.Context, *CreateKeyRequest) (*KeyChange, error)
@@ -290,6 +318,12 @@ func (UnimplementedClusterServer) ReplaceNode(context.Context, *ReplaceNodeReque
 }
 func (UnimplementedClusterServer) RemoveNode(context.Context, *RemoveNodeRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedClusterServer) SetAddress(context.Context, *SetAddressRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAddress not implemented")
+}
+func (UnimplementedClusterServer) RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireSecrets not implemented")
 }
 func (UnimplementedClusterServer) AddService(context.Context, *AddServiceRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddService not implemented")
@@ -522,6 +556,42 @@ func _Cluster_RemoveNode_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_SetAddress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetAddressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetAddress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetAddress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetAddress(ctx, req.(*SetAddressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RetireSecrets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireSecretsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RetireSecrets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RetireSecrets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RetireSecrets(ctx, req.(*RetireSecretsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_AddService_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddServiceRequest)
 	if err := dec(in); err != nil {
@@ -644,6 +714,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _Cluster_RemoveNode_Handler,
+		},
+		{
+			MethodName: "SetAddress",
+			Handler:    _Cluster_SetAddress_Handler,
+		},
+		{
+			MethodName: "RetireSecrets",
+			Handler:    _Cluster_RetireSecrets_Handler,
 		},
 		{
 			MethodName: "AddService",

@@ -91,7 +91,9 @@ func runNode(command, configPath string) (err error) {
 	}
 	peers := peer.New(peer.Config{Self: n.ID, Map: n.Map, Certificate: identity, Authorities: authorities, Log: slog.Default()})
 	n.link = newSlowLink(peers, n.Map, n.Authority)
-	if n.host, err = host.Start(host.Config{Self: n.ID, DataDir: n.DataDir, Map: n.Map, Network: n.link, Open: n.machines()}); err != nil {
+	if n.host, err = host.Start(host.Config{
+		Self: n.ID, DataDir: n.DataDir, Map: n.Map, Network: n.link, Open: n.machines(), Peers: replica.TrustAll{},
+	}); err != nil {
 		return err
 	}
 	peers.Serve(listener, n.host.Receive)

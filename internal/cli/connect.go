@@ -121,13 +121,24 @@ var errNoPlan = errors.New("this command needs the cluster's secrets; give --clu
 
 // editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's.
 func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan, dir string) error) error {
+	return f.editPlanOffline(func(plan *config.Plan, dir string) error {
+		c, err := f.connect(ctx)
+		if err != nil {
+			return err
+		}
+		if ours, theirs := plan.Map.GetClusterId(), c.Map().ClusterId; ours != theirs {
+			return fmt.Errorf("%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
+				dir, ours, theirs)
+		}
+		return edit(plan, dir)
+	})
+}
+
+// editPlanOffline runs edit on the plan beside the cluster file, and asks no node.
+func (f *clusterFlags) editPlanOffline(edit func(plan *config.Plan, dir string) error) error {
 	path, _, err := f.target()
 	if path == "" {
 		return cmp.Or(err, errNoPlan)
-	}
-	c, err := f.connect(ctx)
-	if err != nil {
-		return err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
@@ -138,9 +149,6 @@ func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan
 		return errNoPlan
 	} else if err != nil {
 		return err
-	}
-	if ours, theirs := plan.Map.GetClusterId(), c.Map().ClusterId; ours != theirs {
-		return errors.Join(fmt.Errorf("%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory", dir, ours, theirs), done())
 	}
 	return errors.Join(edit(plan, dir), done())
 }

@@ -15,7 +15,8 @@ func newNodeCommand() *cobra.Command {
 	command := newParentCommand("node", "Add, replace, remove and restart nodes, and move replicas between them")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	for _, newCommand := range []func(*clusterFlags, *outputFlags) *cobra.Command{
-		newNodeAddCommand, newNodeMoveCommand, newNodeReplaceCommand, newNodeRemoveCommand, newSafeToRestartCommand, newVouchCommand,
+		newNodeAddCommand, newNodeMoveCommand, newNodeReplaceCommand, newNodeRemoveCommand,
+		newSetAddressCommand, newSafeToRestartCommand, newVouchCommand,
 	} {
 		command.AddCommand(newCommand(cluster, output))
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -46,7 +47,7 @@ const rotateSteps = `A rotation has steps, and every node restarts after each, o
 
   add     makes a new key, which nodes honour and do not use yet
   use     makes it the key for new work
-  retire  forgets the older keys
+  retire  has every node refuse the older keys at once, and forgets them
 
 A step rewrites each node's keys.json beside the cluster file. It is refused until every
 node runs with the last step's keys, and taking a step twice changes nothing.`
@@ -71,11 +72,7 @@ func newRotateCommand() *cobra.Command {
 			ValidArgs: []string{string(config.StepAdd), string(config.StepUse), string(config.StepRetire)},
 			RunE: func(command *cobra.Command, args []string) error {
 				return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
-					health, err := cluster.health(command.Context())
-					if err != nil {
-						return err
-					}
-					result, err := r.step(plan, dir, config.Step(args[0]), health)
+					result, err := r.step(command.Context(), cluster, plan, dir, config.Step(args[0]))
 					if err != nil {
 						return err
 					}
@@ -87,7 +84,17 @@ func newRotateCommand() *cobra.Command {
 	return command
 }
 
-func (r rotation) step(plan *config.Plan, dir string, step config.Step, health *apiv1.Health) (*rotated, error) {
+func (r rotation) step(
+	ctx context.Context, cluster *clusterFlags, plan *config.Plan, dir string, step config.Step,
+) (*rotated, error) {
+	health, err := cluster.health(ctx)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := plan.AuthorityDigests()
+	if err != nil {
+		return nil, err
+	}
 	changed, err := r.take(plan, step)
 	if err != nil {
 		return nil, err
@@ -105,12 +112,33 @@ func (r rotation) step(plan *config.Plan, dir string, step config.Step, health *
 		}
 		plan.Secrets.Revision++
 	}
+	if step == config.StepRetire {
+		// The cluster goes first: once the plan is saved, it no longer knows the CAs that it dropped.
+		if err := retireInCluster(ctx, cluster, plan, authorities); err != nil {
+			return nil, err
+		}
+	}
 	result := &rotated{Changed: changed, Revision: plan.Secrets.Revision, Restart: behind(health, plan.Secrets.Revision)}
 	if len(result.Restart) == 0 {
 		return result, nil
 	}
 	// A repeated step writes too, in case the first was interrupted.
 	return result, plan.SaveKeys(dir)
+}
+
+// retireInCluster has every node refuse what the plan has dropped, without waiting for its restart.
+func retireInCluster(ctx context.Context, cluster *clusterFlags, plan *config.Plan, authorities []string) error {
+	retired, err := plan.Retired(authorities)
+	if err != nil {
+		return err
+	}
+	request := &apiv1.RetireSecretsRequest{Retire: retired}
+	change, err := callCluster(ctx, cluster, apiv1.ClusterClient.RetireSecrets, request)
+	if err == nil && len(change.Unconfirmed) > 0 {
+		return fmt.Errorf("these nodes have not confirmed, and may accept the old keys until they hear from the authority: "+
+			"%s; run this again once they answer", strings.Join(change.Unconfirmed, ", "))
+	}
+	return err
 }
 
 func behind(health *apiv1.Health, revision uint64) []string {

@@ -44,13 +44,14 @@ It exits 0 if the cluster is healthy, 3 if it lists problems, and 1 if it could 
 }
 
 func writeHealth(w io.Writer, health *apiv1.Health) error {
-	nodes := newTable(w, "NODE", "URL", "ZONE", "STATE", "SECRETS", "GROUPS")
+	nodes := newTable(w, "NODE", "URL", "ZONE", "STATE", "SECRETS", "GROUPS", "KNOWS")
 	for _, n := range health.Nodes {
-		state, secrets := "silent", ""
+		state, secrets, knows := "silent", "", ""
 		if n.Status != nil {
 			state, secrets = "up", fmt.Sprintf("rev %d", n.Status.SecretsRevision)
+			knows = fmt.Sprintf("version %d", n.Status.HighestVersion)
 		}
-		nodes.row(n.Node.Name, n.Node.Url, n.Node.Zone, state, secrets, len(groupsOn(health, n.Node.Name)))
+		nodes.row(n.Node.Name, n.Node.Url, n.Node.Zone, state, secrets, len(groupsOn(health, n.Node.Name)), knows)
 	}
 	if err := nodes.flush(); err != nil {
 		return err
@@ -71,6 +72,7 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 		return err
 	}
 	fmt.Fprintln(w)
+	say(w, "The cluster version is %d.", health.ClusterVersion)
 	if len(health.Problems) == 0 {
 		say(w, "Cluster %s is healthy.", health.ClusterId)
 		return nil

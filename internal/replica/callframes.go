@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -60,7 +61,7 @@ func messageFrame(kind frameKind, group topology.GroupID, message proto.Message,
 	return frame, nil
 }
 
-func readNamedMessage(r *codec.Reader) (proto.Message, error) {
+func readNamedMessage(r *codec.Reader, decode func([]byte, proto.Message) error) (proto.Message, error) {
 	name := protoreflect.FullName(r.Bytes())
 	if name == "" {
 		return nil, nil
@@ -70,7 +71,7 @@ func readNamedMessage(r *codec.Reader) (proto.Message, error) {
 		return nil, fmt.Errorf("the message %.100q: %w", name, err)
 	}
 	message := kind.New().Interface()
-	return message, proto.Unmarshal(r.Rest, message)
+	return message, decode(r.Rest, message)
 }
 
 // transmit sends an attempt. One for this node passes the message itself.
@@ -104,7 +105,7 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 	q := &request{term: body.Uvarint(), arrived: n.shell.Now()}
 	q.priority = Priority(min(max(body.Uvarint(), uint64(Urgent)), uint64(Background)))
 	q.deadline = q.arrived + time.Duration(body.Uvarint())
-	message, err := readNamedMessage(body)
+	message, err := readNamedMessage(body, store.Decode)
 	if body.Failed || !n.seen.first(from, run, sequence) {
 		return
 	}
@@ -135,8 +136,17 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 	case err != nil || message == nil:
 		q.reply(nil, reason.Unavailable.Errorf("the leader of group %d cannot read the request (%v); upgrade its node", group, err))
 	default:
-		n.offer(group, q)
+		n.offerIfAllowed(from, group, q)
 	}
+}
+
+func (n *Node) offerIfAllowed(from topology.NodeID, group topology.GroupID, q *request) {
+	if err := n.config.Peers.CheckRequest(from, group, q.message); err != nil {
+		n.complain("refused a request", "error", err)
+		q.reply(nil, err)
+		return
+	}
+	n.offer(group, q)
 }
 
 // wonSinceStart reports that a term which this node won is this process's.
@@ -145,16 +155,21 @@ func (n *Node) wonSinceStart(group topology.GroupID, term uint64) bool {
 	return r != nil && r.firstWon.Load() != 0 && term >= r.firstWon.Load()
 }
 
-func (c *calls) receiveReply(from topology.NodeID, body *codec.Reader) {
-	run, a, holds := body.Uvarint(), attempt{from, body.Uvarint()}, body.Uvarint()
-	message, err := readNamedMessage(body)
+func (c *calls) receiveReply(from topology.NodeID, group topology.GroupID, body *codec.Reader) {
+	run, a, holds := body.Uvarint(), attempt{from, group, body.Uvarint()}, body.Uvarint()
+	message, err := readNamedMessage(body, proto.Unmarshal)
 	failure, _ := message.(*apiv1.Error)
 	switch {
 	case body.Failed || run != c.run:
 	case holds == replyRefused:
 		c.refused(a)
 	case holds == replyMessage && err == nil:
-		c.answer(a, message, nil)
+		if err := c.node.config.Peers.CheckReply(group, message); err != nil {
+			c.node.complain("refused a reply", "from", from, "error", err)
+			c.answer(a, nil, err)
+		} else {
+			c.answer(a, message, nil)
+		}
 	case holds == replyError && failure.GetReason() != "":
 		c.answer(a, nil, reason.FromProto(failure))
 	default:

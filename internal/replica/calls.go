@@ -54,6 +54,7 @@ type calls struct {
 // attempt is one sending of a call.
 type attempt struct {
 	to       topology.NodeID
+	group    topology.GroupID
 	sequence uint64
 }
 
@@ -155,7 +156,7 @@ func (c *calls) forward(call *call, now Instant) {
 		return
 	}
 	c.sequence[r.leader]++
-	a, term := attempt{r.leader, c.sequence[r.leader]}, r.term
+	a, term := attempt{r.leader, r.group, c.sequence[r.leader]}, r.term
 	call.attempt, call.term, call.sentAt, call.expected = a, term, now, now
 	c.sent[a] = call
 	c.after = append(c.after, func() { c.transmit(call, a, term, now) })

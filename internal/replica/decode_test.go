@@ -42,7 +42,7 @@ func TestReplay(t *testing.T) {
 func FuzzRecords(f *testing.F) {
 	rec := record{group: 2, term: 3, committed: position{2, 6}, previous: position{2, 5}, entries: entriesAfter(5, 2, 3)}
 	f.Add(rec.appendTo(rec.appendTo(nil)))
-	f.Add([]byte{recordVersion, 2, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
+	f.Add([]byte{recordFormat, 2, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	encode := func(records []record) (b []byte) {
 		for _, rec := range records {
 			b = rec.appendTo(b)

@@ -33,6 +33,8 @@ type Node struct {
 	replicas atomic.Pointer[map[topology.GroupID]*replica]
 
 	resigned atomic.Bool
+	// complainedAt is the second of the last complaint about a peer.
+	complainedAt atomic.Int64
 	// heldBytes is how much of Tuning.CatchUpBytes is in use.
 	heldBytes atomic.Int64
 }
@@ -180,7 +182,7 @@ func (n *Node) Receive(from topology.NodeID, frame []byte) {
 	body := &codec.Reader{Rest: frame}
 	version, kind, group := body.Uvarint(), frameKind(body.Uvarint()), topology.GroupID(body.Uvarint())
 	if version != frameVersion || !n.dispatch(from, kind, group, body) {
-		n.config.Log.Warn("dropped a frame that this program cannot read", "from", from, "version", version, "kind", kind)
+		n.complain("dropped a frame that this program cannot read", "from", from, "version", version, "kind", kind)
 	}
 }
 
@@ -189,28 +191,28 @@ func (n *Node) dispatch(from topology.NodeID, kind frameKind, group topology.Gro
 	case frameRequest:
 		n.receiveRequest(from, group, body)
 	case frameReply:
-		n.calls.receiveReply(from, body)
+		n.calls.receiveReply(from, group, body)
 	case frameLocate:
 		n.deliver(group, body, func(r *replica) { n.tellLocation(from, group, r.location()) }, func() { n.tellLocation(from, group, location{}) })
 	case frameLocation:
-		if l := readLocation(body); !body.Failed {
+		if l := readLocation(body); !body.Failed && n.config.Peers.IsReplica(from, group) {
 			n.calls.learn(group, from, l)
 		}
-	case framePoll:
+	case framePoll: // Anyone may poll: it changes no log, and a replica that has left needs the answer.
 		g := readGreeting(body)
 		n.deliver(group, body, func(r *replica) { r.onPoll(from, g) }, func() { n.answerAbsent(from, group, g) })
 	case frameAnswer:
 		g := readGreeting(body)
-		n.deliver(group, body, func(r *replica) { r.onAnswer(from, g) }, nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onAnswer(from, g) }), nil)
 	case frameRaft:
 		e, m := readEnvelope(body), readMessage(body, from, n.self)
-		n.deliver(group, body, func(r *replica) { r.onMessage(from, e, m) }, nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onMessage(from, e, m) }), nil)
 	case frameChunk:
 		e, c := readEnvelope(body), readChunk(body)
-		n.deliver(group, body, func(r *replica) { r.onChunk(from, e, c) }, nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onChunk(from, e, c) }), nil)
 	case frameChunkAck:
 		e, a := readEnvelope(body), readChunkAck(body)
-		n.deliver(group, body, func(r *replica) { r.onChunkAck(from, e, a) }, nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onChunkAck(from, e, a) }), nil)
 	default:
 		return false
 	}

@@ -9,7 +9,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const recordVersion = 1
+// recordFormat 1 has the same fields. The number rose so that a program of version 1, which
+// would apply newer entries by its own rules, refuses every log that this one has written to.
+const recordFormat = 2
 
 // record is one group's part of a batch in the shared log. It holds no vote,
 // because a starting replica counts its term as voted in.
@@ -24,16 +26,16 @@ type record struct {
 }
 
 func (rec *record) appendTo(b []byte) []byte {
-	b = codec.AppendNumbers(b, recordVersion, uint64(rec.group), rec.term, rec.committed.term, rec.committed.index, rec.previous.term, rec.previous.index)
+	b = codec.AppendNumbers(b, recordFormat, uint64(rec.group), rec.term, rec.committed.term, rec.committed.index, rec.previous.term, rec.previous.index)
 	return appendEntries(b, rec.entries)
 }
 
 func decodeRecords(batch []byte) (records []record, err error) {
 	for r := (&codec.Reader{Rest: batch}); len(r.Rest) > 0; {
-		version := r.Uvarint()
+		format := r.Uvarint()
 		rec := record{group: topology.GroupID(r.Uvarint()), term: r.Uvarint(), committed: readPosition(r), previous: readPosition(r)}
 		rec.entries = readEntries(r, rec.previous.index)
-		if version != recordVersion || r.Failed {
+		if format < 1 || format > recordFormat || r.Failed {
 			return nil, errors.New("a record has a format that this program does not read; run the version that wrote it")
 		}
 		records = append(records, rec)

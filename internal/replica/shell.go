@@ -63,6 +63,7 @@ type Config struct {
 	Open   map[string]Open
 	Log    *slog.Logger
 	Tuning Tuning
+	Peers  Peers
 	// HighestVersion is the newest version that the machines know. Zero means topology.HighestVersion.
 	HighestVersion topology.Version
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -65,6 +66,9 @@ type node struct {
 	actors []*actor
 	jobs   []func()
 	failed error
+	// peers and highest, if set, take effect at the next start.
+	peers   replica.Peers
+	highest topology.Version
 	// stalled keeps the log's writer and the jobs from running.
 	stalled bool
 	// applyCost is how long each byte of an entry keeps its group's actor busy, until busyUntil.
@@ -150,7 +154,7 @@ type witness struct {
 
 func (m witness) Apply(e replica.Entry) any {
 	m.n.busyUntil = max(m.n.busyUntil, m.n.now) + time.Duration(len(e.Data))*m.n.applyCost
-	entry := fmt.Sprintf("%s in term %d", e.Data, e.Term)
+	entry := fmt.Sprintf("%s in term %d at version %d", e.Data, e.Term, e.Version)
 	if before, ok := m.w.applied[e.Index]; ok && before != entry {
 		m.w.t.Fatalf("index %d is both %s and %s", e.Index, before, entry)
 	}
@@ -201,6 +205,7 @@ func (w *world) start(id nodeID) {
 	var err error
 	n.Node, err = replica.Start(replica.Config{
 		Self: id, Map: n.clusterMap, Shell: n, Disk: n.log, Volume: n.volume, Log: slog.New(slog.DiscardHandler),
+		Peers: cmp.Or[replica.Peers](n.peers, replica.TrustAll{}), HighestVersion: n.highest,
 		Open: map[string]replica.Open{topology.KindAuthority: open, topology.KindControl: replicatest.Open[topology.KindControl]},
 		Tuning: replica.Tuning{
 			SegmentBytes: 1024, CheckpointBytes: 4096, CheckpointAge: 3 * time.Second,

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/disk"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -59,9 +60,15 @@ func (n *node) start() {
 	p.Node, err = replica.Start(replica.Config{
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
 		Open: p.spyOn(w.machines), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
+		Peers: access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
 	})
 	must(err)
 	p.followControl()
+}
+
+// certified lets every node host everything, since clients enter at any. Only members may speak as replicas.
+func (w *world) certified(topology.NodeID) []string {
+	return append([]string{topology.KindAuthority}, w.plan.services...)
 }
 
 // crash ends the process. Without a loss of power, its unsynced writes stay in the kernel.

@@ -21,8 +21,6 @@ package authority
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/audit"
@@ -119,7 +117,7 @@ func (m *machine) Checkpoint() store.Checkpoint {
 // Apply returns an error with a reason if the command was refused, and changed nothing.
 func (m *machine) Apply(entry replica.Entry) any {
 	var e pb.ShardEntry
-	if err := proto.Unmarshal(entry.Data[1:], &e); err != nil || entry.Data[0] != entryFormat {
+	if err := store.Decode(entry.Data[1:], &e); err != nil || entry.Data[0] != entryFormat {
 		panic(fmt.Sprintf("authority: entry %d, of format %d, is unreadable: %v", entry.Index, entry.Data[0], err))
 	}
 	m.trim()

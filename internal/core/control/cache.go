@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -32,6 +34,11 @@ type Cache struct {
 	lease    atomic.Pointer[lease]
 	// newer tells Follow that there is a snapshot to save.
 	newer chan struct{}
+	// highest is the newest cluster version that the program knows, and tooOld reports a newer one.
+	highest topology.Version
+	tooOld  chan error
+	// diverged is set while the control group has never committed this node's state.
+	diverged atomic.Bool
 	// adopting makes the comparison and replacement of a snapshot one step.
 	adopting sync.Mutex
 }
@@ -43,7 +50,18 @@ type snapshot struct {
 	keys     access.Keys
 }
 
-func index(state *pb.ControlState) (*snapshot, error) {
+func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
+	if version := topology.Version(state.GetMap().GetClusterVersion()); version > c.highest {
+		err := &replica.TooOldError{Subject: "the cluster", Version: version, Highest: c.highest}
+		select {
+		case c.tooOld <- err:
+		default:
+		}
+		return nil, err
+	}
+	if err := store.Decode(store.Encode(state), &pb.ControlState{}); err != nil {
+		return nil, err
+	}
 	if state.GetFormat() != format {
 		return nil, fmt.Errorf("the control state has format %d, and this program reads format %d; upgrade it", state.GetFormat(), format)
 	}
@@ -70,12 +88,15 @@ func (l *lease) holds(now time.Time) bool {
 }
 
 // NewCache starts from the newer of the initial state and the one saved in dataDir.
-func NewCache(initial *pb.ControlState, dataDir string) (*Cache, error) {
-	first, err := index(initial)
+func NewCache(initial *pb.ControlState, dataDir string, highest topology.Version) (*Cache, error) {
+	c := &Cache{
+		path: filepath.Join(dataDir, "control.state"), newer: make(chan struct{}, 1),
+		highest: highest, tooOld: make(chan error, 1),
+	}
+	first, err := c.index(initial)
 	if err != nil {
 		return nil, err
 	}
-	c := &Cache{path: filepath.Join(dataDir, "control.state"), newer: make(chan struct{}, 1)}
 	c.snapshot.Store(first)
 	c.lease.Store(&lease{replaced: make(chan struct{})})
 
@@ -103,6 +124,12 @@ func (c *Cache) State() *pb.ControlState { return c.snapshot.Load().state }
 // Current reports that the node holds a lease on its keys.
 func (c *Cache) Current() bool { return c.lease.Load().holds(time.Now()) }
 
+// Diverged reports that the node's state is ahead of the control group's, which only an edited file can cause.
+func (c *Cache) Diverged() bool { return c.diverged.Load() }
+
+// TooOld delivers an error once the cluster's version is newer than this program. The node must stop.
+func (c *Cache) TooOld() <-chan error { return c.tooOld }
+
 // Adopt takes a committed state, if it is newer. It never blocks for long, and gives no lease.
 func (c *Cache) Adopt(state *pb.ControlState) error {
 	c.adopting.Lock()
@@ -114,7 +141,7 @@ func (c *Cache) Adopt(state *pb.ControlState) error {
 	if state.Version <= old.Version || state.Map.Version < old.Map.Version {
 		return nil
 	}
-	next, err := index(state)
+	next, err := c.index(state)
 	if err != nil {
 		return err
 	}

@@ -97,7 +97,7 @@ func emptyDB(t *testing.T) store.DB {
 
 func newCache(t *testing.T, dir string) *Cache {
 	t.Helper()
-	c, err := NewCache(testState(), dir)
+	c, err := NewCache(testState(), dir, topology.HighestVersion)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -194,7 +194,7 @@ func TestAMapIsSavedBeforeItIsAnnounced(t *testing.T) {
 		}
 		foreign := testState()
 		foreign.Map.ClusterId = "ffffffffffffffff"
-		if _, err := NewCache(foreign, dir); err == nil {
+		if _, err := NewCache(foreign, dir, topology.HighestVersion); err == nil {
 			t.Error("another cluster's directory was accepted")
 		}
 		if err := os.Truncate(filepath.Join(dir, "control.state"), 100); err != nil {
@@ -231,7 +231,7 @@ func TestACheckpointKeepsTheStateAndEachEventOnce(t *testing.T) {
 }
 
 func BenchmarkAuthorize(b *testing.B) {
-	c, err := NewCache(testState(), b.TempDir())
+	c, err := NewCache(testState(), b.TempDir(), topology.HighestVersion)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -62,6 +62,10 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.replaceNode(c.ReplaceNode)
 	case *pb.ChangeControl_RemoveNode:
 		return d.removeNode(c.RemoveNode.GetNode())
+	case *pb.ChangeControl_SetAddress:
+		return d.setAddress(c.SetAddress.GetNode())
+	case *pb.ChangeControl_RetireSecrets:
+		return d.retireSecrets(c.RetireSecrets.GetRetire())
 	case *pb.ChangeControl_AddService:
 		return d.addService(c.AddService)
 	case *pb.ChangeControl_CreateKey:

@@ -53,8 +53,16 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 func (c *Cache) poll(ctx context.Context, caller replica.Caller, wait time.Duration) error {
 	watch := &pb.WatchControl{Version: c.State().Version, WaitMs: uint32(wait.Milliseconds())}
 	state, err := Ask[*pb.ControlState](ctx, caller, topology.Control, watch, replica.CallOptions{Timeout: wait + pollSlack, Urgent: true})
-	if err != nil || state.Version <= watch.Version {
+	if err != nil {
 		return err
+	}
+	// The leader's answer is at least as new as any state that was ever committed before the poll.
+	c.diverged.Store(state.Version < watch.Version)
+	if state.Version < watch.Version {
+		return fmt.Errorf("this node has version %d of the state, and the cluster %d", watch.Version, state.Version)
+	}
+	if state.Version == watch.Version {
+		return nil
 	}
 	return c.Adopt(state)
 }

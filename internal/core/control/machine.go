@@ -3,8 +3,6 @@ package control
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -50,7 +48,7 @@ func (m *machine) state() *pb.ControlState {
 
 func (m *machine) Apply(committed replica.Entry) any {
 	entry := &pb.ControlEntry{}
-	if err := proto.Unmarshal(committed.Data, entry); err != nil || entry.Format != format {
+	if err := store.Decode(committed.Data, entry); err != nil || entry.Format != format {
 		panic(fmt.Sprintf("control: entry %d has format %d, and this program reads format %d: %v", committed.Index, entry.Format, format, err))
 	}
 	if entry.State != nil {

@@ -53,6 +53,19 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 	return &apiv1.AuditEvent{Action: "add-node", Target: n.Name, Detail: n.Url}, nil
 }
 
+func (d *draft) setAddress(wanted *apiv1.Node) (*apiv1.AuditEvent, error) {
+	if err := checkNode(wanted); err != nil {
+		return nil, err
+	}
+	n, err := d.liveNode(wanted.Name)
+	if err != nil || n.Url == wanted.Url && n.PeerAddress == wanted.PeerAddress {
+		return nil, err
+	}
+	// Another node may still be listed at the address, as when two swap. Certificates tell them apart.
+	n.Url, n.PeerAddress = wanted.Url, wanted.PeerAddress
+	return &apiv1.AuditEvent{Action: "set-address", Target: n.Name, Detail: n.Url}, nil
+}
+
 func checkNode(n *apiv1.Node) error {
 	if err := cmp.Or(
 		limits.Name("the node's name", n.GetName()),
@@ -116,6 +129,9 @@ func swap(g *apiv1.Group, from, to *apiv1.Node) error {
 		return reason.Invalid.Errorf("node %q already holds a replica of %s; choose another node", to.Name, g.Name)
 	}
 	g.Members[slices.Index(g.Members, from.Id)] = to.Id
+	if !slices.Contains(g.FormerMembers, from.Id) {
+		g.FormerMembers = append(g.FormerMembers, from.Id)
+	}
 	return nil
 }
 

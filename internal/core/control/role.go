@@ -43,6 +43,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.watches = append(r.watches, watch{request.Version, (r.leader.Now() + wait).Truncate(watchTick), reply})
 	case *pb.ChangeControl:
 		r.change(request, reply)
+	case *pb.RaiseVersion:
+		r.raiseVersion(request, reply)
 	case *pb.RecordEvent:
 		r.propose(&pb.ControlEntry{Event: request.Event, EventId: request.Id}, func() { reply(&pb.Empty{}, nil) })
 	case *pb.ListAudit:

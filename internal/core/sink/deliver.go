@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -30,6 +31,10 @@ type delivery struct {
 
 // deliver proposes the items at once, ahead of the effects that are waiting, which then share their sync.
 func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
+	if err := checkFeed(d.Items); err != nil {
+		reply(nil, err)
+		return
+	}
 	applied := func(any) {
 		r.view.catchUp()
 		r.deliveries = append(r.deliveries, &delivery{wanted: d.Wanted, out: &pb.Delivered{Applied: r.record.Applied[d.Shard]}, reply: reply})
@@ -41,6 +46,17 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
 	r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, items), applied)
 	r.scheduler.Hurry()
+}
+
+// checkFeed refuses items of a kind that applyFeed does not know. Confirming one would tell the shard that it is in force.
+func checkFeed(items []*pb.FeedItem) error {
+	for _, item := range items {
+		known := item.Fence != nil || item.Grant != nil || item.Ended != nil
+		if !known || len(item.ProtoReflect().GetUnknown()) > 0 {
+			return reason.Unavailable.Errorf("the feed has an item of a kind that this node does not know; upgrade it")
+		}
+	}
+	return nil
 }
 
 // answerDeliveries makes a few leaves, and returns when it has more to do. It

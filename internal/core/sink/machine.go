@@ -11,6 +11,7 @@
 package sink
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -164,7 +165,7 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 // carrier already has one, which is what makes REVOKED final.
 func (m *machine) applyFeed(entry replica.Entry) {
 	var d pb.Deliver
-	if err := proto.Unmarshal(entry.Data[1:], &d); err != nil {
+	if err := cmp.Or(store.Decode(entry.Data[1:], &d), checkFeed(d.Items)); err != nil {
 		panic(fmt.Sprintf("sink: entry %d: %v", entry.Index, err))
 	}
 	for i, item := range d.Items {
@@ -183,7 +184,7 @@ func (m *machine) applyFeed(entry replica.Entry) {
 			if at, found := slices.BinarySearch(m.record.GrantingShards, item.Grant.Shard); !found {
 				m.record.GrantingShards = slices.Insert(m.record.GrantingShards, at, item.Grant.Shard)
 			}
-		default:
+		case item.Ended != nil:
 			m.editGrants(ident.CarrierFromKey(item.Ended)).Ended = true
 		}
 	}

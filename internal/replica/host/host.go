@@ -33,7 +33,10 @@ type Config struct {
 	// Open has the state machine for each kind of group.
 	Open  map[string]replica.Open
 	Store store.Options
-	Log   *slog.Logger
+	Peers replica.Peers
+	// HighestVersion is as in replica.Config.
+	HighestVersion topology.Version
+	Log            *slog.Logger
 }
 
 // Host is a running node. It is a replica.Caller, and is safe for concurrent use.
@@ -77,6 +80,7 @@ func Start(config Config) (*Host, error) {
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
 		Open: config.Open, Log: config.Log, Tuning: replica.DefaultTuning(),
+		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
 	injectIntoNode(&node)
 	if h.Node, err = replica.Start(node); err != nil {
@@ -87,7 +91,8 @@ func Start(config Config) (*Host, error) {
 	return h, nil
 }
 
-// Failed delivers the error of a failed write or sync. The node has stopped, and the process must exit.
+// Failed delivers the error of a failed write or sync, or a replica.TooOldError.
+// The node has stopped, and the process must exit.
 func (h *Host) Failed() <-chan error { return h.shell.failed }
 
 // Close hands the leaderships over, if that is quick, and stops the node. Keep the network up until it returns.

@@ -58,7 +58,10 @@ func newCluster(t testing.TB) *cluster {
 func (c *cluster) dataDir(id topology.NodeID) string { return filepath.Join(c.dir, fmt.Sprint(id)) }
 
 func (c *cluster) config(id topology.NodeID) host.Config {
-	return host.Config{Self: id, DataDir: c.dataDir(id), Map: c.m, Network: link{c, id}, Open: replicatest.Open, Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id)}
+	return host.Config{
+		Self: id, DataDir: c.dataDir(id), Map: c.m, Network: link{c, id}, Open: replicatest.Open, Peers: replica.TrustAll{},
+		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
+	}
 }
 
 func (c *cluster) start(id topology.NodeID) {

@@ -1,10 +1,14 @@
 package peer
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,28 +19,52 @@ import (
 // chain wherever the node runs; which node it is comes from the URI.
 const ServerName = "peer.rootfence.invalid"
 
-// protocol is the version of the wire format, agreed through ALPN.
-const protocol = "rootfence-peer/1"
+// The wire format is agreed through ALPN.
+const (
+	protocol = "rootfence-peer/2"
+	// firstProtocol is agreed only to learn which node runs version 1. No frame passes.
+	firstProtocol = "rootfence-peer/1"
+)
 
 const (
 	uriScheme = "rootfence"
-	uriPath   = "/node/"
+	nodePath  = "/node/"
+	hostsPath = "/hosts/"
 )
 
-// URI returns the name that a node's certificate must carry.
-func URI(cluster string, node topology.NodeID) *url.URL {
-	return &url.URL{Scheme: uriScheme, Host: cluster, Path: uriPath + strconv.FormatUint(uint64(node), 10)}
+// URIs returns the names in a node's certificate: its id, and each service that it hosts, or topology.KindAuthority.
+func URIs(cluster string, node topology.NodeID, hosts []string) []*url.URL {
+	uris := []*url.URL{{Scheme: uriScheme, Host: cluster, Path: nodePath + strconv.FormatUint(uint64(node), 10)}}
+	for _, owner := range hosts {
+		uris = append(uris, &url.URL{Scheme: uriScheme, Host: cluster, Path: hostsPath + owner})
+	}
+	return uris
+}
+
+// namesUnder returns what follows a path in each of the cluster's URIs in the certificate.
+func namesUnder(certificate *x509.Certificate, cluster, path string) (names []string) {
+	for _, uri := range certificate.URIs {
+		if name, found := strings.CutPrefix(uri.Path, path); found && uri.Scheme == uriScheme && uri.Host == cluster {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // Identify returns the node of the cluster that a certificate names. It does not verify the certificate.
 func Identify(certificate *x509.Certificate, cluster string) (topology.NodeID, error) {
-	for _, uri := range certificate.URIs {
-		digits, isNode := strings.CutPrefix(uri.Path, uriPath)
-		if id, err := strconv.ParseUint(digits, 10, 64); isNode && err == nil && id != 0 && uri.Scheme == uriScheme && uri.Host == cluster {
+	for _, digits := range namesUnder(certificate, cluster, nodePath) {
+		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && id != 0 {
 			return topology.NodeID(id), nil
 		}
 	}
 	return 0, fmt.Errorf("the certificate of %q names no node of cluster %s", certificate.Subject.CommonName, cluster)
+}
+
+// Digest names a CA in the cluster map.
+func Digest(authority *x509.Certificate) string {
+	sum := sha256.Sum256(authority.Raw)
+	return hex.EncodeToString(sum[:])
 }
 
 func newTLSConfig(c Config) *tls.Config {
@@ -47,7 +75,7 @@ func newTLSConfig(c Config) *tls.Config {
 		ClientCAs:    c.Authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   ServerName,
-		NextProtos:   []string{protocol},
+		NextProtos:   []string{protocol, firstProtocol},
 		// Every connection proves its certificate afresh.
 		SessionTicketsDisabled: true,
 		// Small first records help a browser to paint early, and only cost CPU here.
@@ -55,16 +83,72 @@ func newTLSConfig(c Config) *tls.Config {
 	}
 }
 
-// identify returns the node at the other end of a finished handshake. A node that
-// the map lacks is welcome: it may be new, and this node's map old.
-func (t *Transport) identify(conn *tls.Conn) (topology.NodeID, error) {
+// identity is what a finished handshake proved about the other end.
+type identity struct {
+	node topology.NodeID
+	// issuer is the Digest of its certificate's CA.
+	issuer string
+	hosts  []string
+	// outdated reports that it runs version 1.
+	outdated bool
+}
+
+// identify returns the other end of a finished handshake, or why it is refused.
+func (t *Transport) identify(conn *tls.Conn) (*identity, error) {
 	state, m := conn.ConnectionState(), t.clusterMap.Load()
-	if state.NegotiatedProtocol != protocol {
-		return 0, fmt.Errorf("the other end does not speak %s", protocol)
+	if state.NegotiatedProtocol == "" {
+		return nil, fmt.Errorf("the other end does not speak %s", protocol)
 	}
-	id, err := Identify(state.PeerCertificates[0], m.Proto.ClusterId)
-	if err == nil && m.Node(id).GetRemoved() {
-		return 0, fmt.Errorf("node %s was removed from the cluster; stop it", m.Node(id).Name)
+	chain := state.VerifiedChains[0]
+	node, err := Identify(chain[0], m.Proto.ClusterId)
+	if err != nil {
+		return nil, err
 	}
-	return id, err
+	other := &identity{
+		node: node, issuer: Digest(chain[len(chain)-1]), hosts: namesUnder(chain[0], m.Proto.ClusterId, hostsPath),
+		outdated: state.NegotiatedProtocol == firstProtocol,
+	}
+	if err := other.check(m); err != nil {
+		return nil, err
+	}
+	t.met.Store(node, other)
+	if other.outdated {
+		return nil, outdatedError(m, node)
+	}
+	return other, nil
+}
+
+// check accepts a node that the map lacks: it may be new, and this node's map old.
+func (i *identity) check(m *topology.Map) error {
+	if m.Node(i.node).GetRemoved() {
+		return fmt.Errorf("node %s was removed from the cluster; stop it", m.NodeName(i.node))
+	}
+	if slices.Contains(m.Proto.Retired.GetAuthorities(), i.issuer) {
+		return fmt.Errorf("the certificate of node %s is from a retired CA; give it its keys.json", m.NodeName(i.node))
+	}
+	return nil
+}
+
+func outdatedError(m *topology.Map, node topology.NodeID) error {
+	return fmt.Errorf("node %s runs version 1 of rootfence, which cannot be a peer of this one; "+
+		"stop it, and start it with this program", m.NodeName(node))
+}
+
+// Certified returns what a node's certificate said that it hosts, at the last handshake with it.
+func (t *Transport) Certified(node topology.NodeID) []string {
+	if other, found := t.met.Load(node); found {
+		return other.(*identity).hosts
+	}
+	return nil
+}
+
+// Outdated describes each node that ran version 1 at the last handshake with it.
+func (t *Transport) Outdated() []string {
+	m, found := t.clusterMap.Load(), map[string]bool{}
+	for _, other := range t.met.Range {
+		if i := other.(*identity); i.outdated && i.check(m) == nil {
+			found[outdatedError(m, i.node).Error()] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(found))
 }

@@ -85,11 +85,11 @@ func (t *Transport) admit(conn *tls.Conn) (topology.NodeID, error) {
 	}
 	t.incoming[conn] = from
 	for lane := range replica.Lane(replica.Lanes) {
-		if l := t.links[route{from, lane}]; l != nil {
+		if l := t.links[route{from.node, lane}]; l != nil {
 			signal(l.heard)
 		}
 	}
-	return from, nil
+	return from.node, nil
 }
 
 func (t *Transport) forget(conn *tls.Conn) {

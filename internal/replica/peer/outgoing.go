@@ -97,12 +97,12 @@ func (t *Transport) introduce(out *outgoing, to topology.NodeID, address string)
 	if err := out.tls.Handshake(); err != nil {
 		return err
 	}
-	id, err := t.identify(out.tls)
+	other, err := t.identify(out.tls)
 	if err != nil {
 		return err
 	}
-	if id != to {
-		return fmt.Errorf("node %d answers at %s, where the map has node %d", id, address, to)
+	if other.node != to {
+		return fmt.Errorf("node %d answers at %s, where the map has node %d", other.node, address, to)
 	}
 	// In TLS 1.3 a client finishes before the server has judged it. The first heartbeat is the verdict.
 	if _, err := out.tls.Read(make([]byte, 1)); err != nil {

@@ -66,7 +66,9 @@ type Transport struct {
 
 	mu       sync.RWMutex
 	links    map[route]*link
-	incoming map[*tls.Conn]topology.NodeID
+	incoming map[*tls.Conn]*identity
+	// met maps a node to its *identity at the last handshake.
+	met sync.Map
 
 	sent, received, dropped, dials atomic.Uint64
 }
@@ -80,7 +82,7 @@ type route struct {
 func New(c Config) *Transport {
 	t := &Transport{
 		self: c.Self, proxy: c.Proxy, moved: c.Moved, tls: newTLSConfig(c), log: c.Log,
-		links: map[route]*link{}, incoming: map[*tls.Conn]topology.NodeID{},
+		links: map[route]*link{}, incoming: map[*tls.Conn]*identity{},
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.clusterMap.Store(c.Map)
@@ -132,7 +134,8 @@ func (t *Transport) addressOf(m *topology.Map, id topology.NodeID) string {
 	return node.PeerAddress
 }
 
-// SetMap follows a newer map: it leaves addresses that have changed, and hangs up on nodes that were removed.
+// SetMap follows a newer map: it leaves addresses that have changed,
+// and hangs up on nodes that were removed or whose CA was retired.
 func (t *Transport) SetMap(m *topology.Map) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -144,7 +147,7 @@ func (t *Transport) SetMap(m *topology.Map) {
 		}
 	}
 	for conn, from := range t.incoming {
-		if m.Node(from).GetRemoved() {
+		if from.check(m) != nil {
 			conn.NetConn().Close()
 		}
 	}

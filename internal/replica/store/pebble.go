@@ -31,7 +31,7 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 	h := newHealth(v.log.With("store", name))
 	options := tunedOptions()
 	options.FS, options.Cache, options.ErrorIfNotExists = pebbleFS{v.fs, h}, v.cache, !create
-	options.Logger = h
+	options.Logger, options.FileCache = h, v.files
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: h.stopWrites,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { h.markCorrupt(info.Details) },

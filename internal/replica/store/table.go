@@ -77,6 +77,18 @@ func newTable[V any](state Reader, prefix byte, capacity int, encode func(V) []b
 // Encode returns a message's bytes, the same on every replica.
 func Encode(m proto.Message) []byte { return AppendEncoded(nil, m) }
 
+// Decode reverses Encode, and fails if the data has a field that the message lacks, at any depth.
+// Dropping such a field changes the size, which is far cheaper to compare than a walk is to make.
+func Decode(data []byte, m proto.Message) error {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m); err != nil {
+		return err
+	}
+	if proto.Size(m) != len(data) {
+		return fmt.Errorf("a %s has a field that this program does not know", proto.MessageName(m).Name())
+	}
+	return nil
+}
+
 // AppendEncoded appends what Encode returns.
 func AppendEncoded(b []byte, m proto.Message) []byte {
 	b, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(b, m)

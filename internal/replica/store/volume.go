@@ -20,12 +20,16 @@ type Options struct {
 	FS vfs.FS
 	// CacheBytes sizes the one block cache that all the stores share. It defaults to 64 MiB.
 	CacheBytes int64
+	// OpenTables bounds the files that all the stores keep open for reading. It defaults to 1,000.
+	OpenTables int
 	// Log defaults to slog's default logger.
 	Log *slog.Logger
 }
 
 const (
 	defaultCacheBytes = 64 << 20
+	defaultOpenTables = 1000
+	fileCacheShards   = 4
 	// scratchPrefix marks a directory that is being created or removed, and so is no store.
 	scratchPrefix = "."
 )
@@ -35,6 +39,7 @@ type diskVolume struct {
 	dir   string
 	fs    vfs.FS
 	cache *pebble.Cache
+	files *pebble.FileCache
 	log   *slog.Logger
 }
 
@@ -47,6 +52,8 @@ func OpenVolume(dir string, options Options) (Volume, error) {
 	}
 	v.cache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
 	runtime.AddCleanup(v, (*pebble.Cache).Unref, v.cache)
+	v.files = pebble.NewFileCache(fileCacheShards, cmp.Or(options.OpenTables, defaultOpenTables))
+	runtime.AddCleanup(v, (*pebble.FileCache).Unref, v.files)
 	return v, nil
 }
 

@@ -4,6 +4,7 @@
 //   - Only the control group changes the map or the keys, and it checks the caller's key itself.
 //   - A change of members is checked against what the nodes say of themselves, and
 //     is refused if the map has changed since.
+//   - A node takes a map or keys only from an authority node, and any node's word only about that node.
 //   - Looking and vouching work while the control group is down, since they bring it back.
 //   - An API key is passed on to the control group's leader, and to no other node.
 package admin
@@ -52,9 +53,13 @@ type Config struct {
 	// Authority and Services say which groups the node's configuration lets it hold.
 	Authority bool
 	Services  []string
-	// SecretsRevision tells a rotation whether the node has restarted with its new secrets.
-	SecretsRevision uint64
-	Log             *slog.Logger
+	Secrets   Secrets
+	// HighestVersion is the newest cluster version that the node knows.
+	HighestVersion topology.Version
+	Peers          access.Peers
+	// Problems returns what else the node knows to need attention, as lines for `rootfence status`.
+	Problems func() []string
+	Log      *slog.Logger
 }
 
 // Server implements apiv1.ClusterServer. Its errors have reasons.
@@ -77,6 +82,7 @@ func (s *Server) Run(ctx context.Context) {
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	answering.Go(func() { s.answerQuestions(ctx) })
+	answering.Go(func() { s.oversee(ctx) })
 
 	tick := time.NewTicker(upkeepInterval)
 	defer tick.Stop()

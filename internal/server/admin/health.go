@@ -41,18 +41,30 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	c := s.inspect(ctx, m)
 	asking.Wait()
 
-	health := &apiv1.Health{ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, Groups: c.groups}
+	health := &apiv1.Health{
+		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.ClusterVersion()), Groups: c.groups,
+	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {
 			health.Nodes = append(health.Nodes, &apiv1.NodeHealth{Node: n, Status: c.nodes[n.Name]})
 			health.Problems = append(health.Problems, c.nodeProblems(n.Name)...)
 		}
 	}
+	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes))
 	for i, g := range c.groups {
 		setGauges(g, gauges[i])
 		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))
 	}
 	return health, nil
+}
+
+// reportedProblems lists each once, since several nodes may report the same peer.
+func reportedProblems(nodes []*apiv1.NodeHealth) (problems []string) {
+	for _, n := range nodes {
+		problems = append(problems, n.Status.GetProblems()...)
+	}
+	slices.Sort(problems)
+	return slices.Compact(problems)
 }
 
 // cluster is what the nodes said of themselves at about one moment.

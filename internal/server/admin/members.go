@@ -26,6 +26,11 @@ func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*a
 	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddNode{AddNode: request}}, nil)
 }
 
+// SetAddress implements apiv1.ClusterServer.
+func (s *Server) SetAddress(ctx context.Context, request *apiv1.SetAddressRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_SetAddress{SetAddress: request}}, nil)
+}
+
 // AddService implements apiv1.ClusterServer.
 func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceRequest) (*apiv1.MapChange, error) {
 	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}, func(c *cluster) error {
@@ -72,11 +77,11 @@ func (s *Server) changeMap(ctx context.Context, change *pb.ChangeControl, check 
 			return nil, err
 		}
 	}
-	state, _, err := s.commit(ctx, change)
+	state, unconfirmed, err := s.commit(ctx, change)
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.MapChange{Map: state.Map}, nil
+	return &apiv1.MapChange{Map: state.Map, Unconfirmed: unconfirmed}, nil
 }
 
 // checkPatiently waits out an election. An obstacle that outlasts one needs the

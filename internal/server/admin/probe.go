@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -37,7 +39,7 @@ func (s *Server) Receive(from topology.NodeID, frame []byte) bool {
 	if frame[1] != frameVersion || proto.Unmarshal(frame[2:], probe) != nil {
 		return true
 	}
-	if probe.State != nil {
+	if probe.State != nil && s.config.Peers.IsAuthority(from) {
 		if err := s.config.Cache.Adopt(probe.State); err != nil {
 			s.config.Log.Warn("ignoring another node's cluster map", "node", from, "error", err)
 		}
@@ -49,12 +51,24 @@ func (s *Server) Receive(from topology.NodeID, frame []byte) bool {
 			return true
 		}
 		queue = answers.(chan question)
+		s.limitToSender(from, probe.Status)
 	}
 	select {
 	case queue <- question{from, probe}:
 	default:
 	}
 	return true
+}
+
+// limitToSender keeps a node from answering as another, or for a group that it is not in.
+func (s *Server) limitToSender(from topology.NodeID, status *apiv1.NodeStatus) {
+	status.Id, status.Name = uint64(from), s.config.Cache.Map().NodeName(from)
+	status.Replicas = slices.DeleteFunc(status.Replicas, func(r *apiv1.ReplicaStatus) bool {
+		return !s.config.Peers.IsReplica(from, topology.GroupID(r.Group))
+	})
+	for _, r := range status.Replicas {
+		r.Node = status.Name
+	}
 }
 
 func (s *Server) send(to topology.NodeID, probe *pb.Probe) {
@@ -80,7 +94,7 @@ func (s *Server) answerQuestions(ctx context.Context) {
 func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 	state := s.config.Cache.State()
 	answer := &pb.Probe{Nonce: asked.Nonce, Version: state.Version, Status: s.status()}
-	if asked.Version < state.Version {
+	if asked.Version < state.Version && s.config.Authority {
 		answer.State = state
 	}
 	return answer
@@ -105,7 +119,9 @@ func (s *Server) survey(ctx context.Context, news *pb.ControlState) map[topology
 		case <-ctx.Done():
 			return answers
 		case a := <-arrivals:
-			answers[a.from] = a.probe
+			if slices.Contains(others, a.from) {
+				answers[a.from] = a.probe
+			}
 		case <-resend.C:
 			resend.Reset(resendInterval)
 			for _, id := range others {
@@ -118,10 +134,10 @@ func (s *Server) survey(ctx context.Context, news *pb.ControlState) map[topology
 	return answers
 }
 
-// gossip asks a few nodes for a newer state. A node whose map is old may not
+// gossip asks a few authority nodes for a newer state. A node whose map is old may not
 // know where the control group is now, or that a member it waits for was removed.
 func (s *Server) gossip() {
-	others := s.others()
+	others := slices.DeleteFunc(s.others(), func(id topology.NodeID) bool { return !s.config.Peers.IsAuthority(id) })
 	for _, i := range rand.Perm(len(others))[:min(gossipFanout, len(others))] {
 		s.send(others[i], &pb.Probe{Version: s.config.Cache.State().Version})
 	}

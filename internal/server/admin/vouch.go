@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,7 +35,7 @@ func (s *Server) Vouch(ctx context.Context, request *apiv1.VouchRequest) (*apiv1
 		return nil, err
 	}
 	m := s.config.Cache.Map()
-	self := name(m, s.config.Self)
+	self := m.NodeName(s.config.Self)
 	if request.Node != self {
 		return nil, reason.Invalid.Errorf("this is node %s, not %.80q; send the call to the node that it is about", self, request.Node)
 	}
@@ -74,14 +76,17 @@ func (s *Server) recordVouch(actor, self string, groups []string, note string) e
 }
 
 // mayVouch cannot need the control group. Without it, the key is checked against the
-// newest keys that any node knows, so one that was revoked does not return with an old disk.
+// newest keys that an authority node knows, so one that was revoked does not return with an old disk.
 func (s *Server) mayVouch(ctx context.Context) (actor string, err error) {
 	actor, err = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Operator)
 	if err != nil || s.config.Cache.Current() {
 		return actor, err
 	}
-	if len(s.survey(ctx, nil)) == 1 {
-		return "", reason.Invalid.Errorf("this node reaches no other, so vouching would not help and the key cannot be checked; restore its network first")
+	answers := s.survey(ctx, nil)
+	delete(answers, s.config.Self)
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(answers)), s.config.Peers.IsAuthority) {
+		return "", reason.Invalid.Errorf("this node reaches no other node of the authority, so vouching would not help " +
+			"and the key cannot be checked; restore its network or the authority first")
 	}
 	return s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Operator)
 }
@@ -100,7 +105,7 @@ func (s *Server) deliverEvents(ctx context.Context) error {
 func (s *Server) deliverEvent(ctx context.Context, path string) error {
 	record := &pb.RecordEvent{}
 	if err := control.Load(path, record); errors.Is(err, control.ErrCorrupt) {
-		self := name(s.config.Cache.Map(), s.config.Self)
+		self := s.config.Cache.Map().NodeName(s.config.Self)
 		record.Id = strings.TrimSuffix(filepath.Base(path), eventSuffix)
 		record.Event = &apiv1.AuditEvent{TimeMs: time.Now().UnixMilli(), Action: "vouch", Target: self, Detail: "the record was corrupt on the node's disk; see its log"}
 	} else if err != nil {

@@ -175,12 +175,8 @@ func (p *Plan) nextPort(host string) int {
 		if n.Host != host {
 			continue
 		}
-		addresses := []string{n.Listen, n.PeerListen}
-		for _, s := range n.Services {
-			addresses = append(addresses, s.Listen)
-		}
-		for _, address := range addresses {
-			_, text, _ := net.SplitHostPort(address)
+		for _, address := range n.listeners() {
+			_, text, _ := net.SplitHostPort(*address)
 			port, _ := strconv.Atoi(text)
 			next = max(next, port+1)
 		}

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/replica/peer"
@@ -99,6 +101,30 @@ func (k *Keys) TLS() (tls.Certificate, *x509.CertPool, error) {
 		return identity, nil, errors.New("there is no usable CA certificate")
 	}
 	return identity, authorities, nil
+}
+
+// Issuer returns the digest of the CA of the node's certificate, and when the first of the two expires.
+func (k *Keys) Issuer() (digest string, expiry time.Time, err error) {
+	identity, authorities, err := k.TLS()
+	if err != nil {
+		return "", expiry, err
+	}
+	// Both were valid when they began, so this also works once they have expired.
+	chains, err := identity.Leaf.Verify(x509.VerifyOptions{Roots: authorities, CurrentTime: identity.Leaf.NotBefore})
+	if err != nil {
+		return "", expiry, fmt.Errorf("the node's certificate is from none of its CAs: %w; copy its keys.json again", err)
+	}
+	chain := chains[0]
+	first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	return peer.Digest(chain[len(chain)-1]), first.NotAfter, nil
+}
+
+// TokenKey returns the id of the key that new tokens use.
+func (n *Node) TokenKey() (id uint16) {
+	for _, owner := range n.owners() {
+		id = n.Keys.Tokens[owner].Active
+	}
+	return id
 }
 
 // Keyring returns the node's token keys. Only an authority node's can mint.

@@ -10,7 +10,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
-	"net/url"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica/peer"
@@ -38,7 +37,7 @@ func newAuthority(clusterID string) (KeyPair, error) {
 	}, nil)
 }
 
-// issue makes a certificate that names the node to its peers, and its host to clients.
+// issue makes a certificate that names the node and what it hosts to its peers, and its machine to clients.
 func issue(ca KeyPair, clusterID string, node *Placement) (KeyPair, error) {
 	issuer, err := ca.parse()
 	if err != nil {
@@ -49,7 +48,7 @@ func issue(ca KeyPair, clusterID string, node *Placement) (KeyPair, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{peer.ServerName},
-		URIs:        []*url.URL{peer.URI(clusterID, node.ID)},
+		URIs:        peer.URIs(clusterID, node.ID, node.owners()),
 	}
 	if ip := net.ParseIP(node.Host); ip != nil {
 		template.IPAddresses = []net.IP{ip}

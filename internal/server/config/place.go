@@ -125,15 +125,19 @@ func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
 	return &nodeLoad{Placement: node, machine: m}
 }
 
-// nextAddress returns a free address to listen on. A name may not resolve to the
+// listenHost returns what a node on the host listens on. A name may not resolve to the
 // machine's own interface on the machine itself, so a named host listens on all of them.
-func (p *placer) nextAddress(m *machineLoad) string {
-	host := m.Host
+func listenHost(host string) string {
 	if net.ParseIP(host) == nil && !IsLoopback(host) {
-		host = ""
+		return ""
 	}
+	return host
+}
+
+// nextAddress returns a free address to listen on.
+func (p *placer) nextAddress(m *machineLoad) string {
 	m.ports++
-	return net.JoinHostPort(host, strconv.Itoa(p.Description.FirstPort+m.ports-1))
+	return net.JoinHostPort(listenHost(m.Host), strconv.Itoa(p.Description.FirstPort+m.ports-1))
 }
 
 func (p *placer) addService(s ServiceDescription, pool []*nodeLoad) {

@@ -6,6 +6,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/replica/peer"
 )
 
 // Step is one stage of a rotation. Every node restarts between one and the next, so
@@ -74,6 +77,28 @@ func (l *KeyList[K]) take(step Step, newKey func() (K, error)) (changed bool, er
 		return len(l.Keys) < len(ids), nil
 	}
 	return false, fmt.Errorf("the step %q is unknown; use %s, %s or %s", step, StepAdd, StepUse, StepRetire)
+}
+
+// AuthorityDigests returns the names that the cluster map gives to the plan's CAs.
+func (p *Plan) AuthorityDigests() (digests []string, err error) {
+	for _, ca := range p.Secrets.Authorities.Keys {
+		pair, err := ca.parse()
+		if err != nil {
+			return nil, fmt.Errorf("a CA in %s is unusable: %w", secretsFile, err)
+		}
+		digests = append(digests, peer.Digest(pair.Leaf))
+	}
+	return digests, nil
+}
+
+// Retired returns what nodes must refuse, given the plan's AuthorityDigests from before a step.
+func (p *Plan) Retired(before []string) (*apiv1.RetiredSecrets, error) {
+	kept, err := p.AuthorityDigests()
+	return &apiv1.RetiredSecrets{
+		Revision:       p.Secrets.Revision,
+		OldestTokenKey: uint32(slices.Min(slices.Collect(maps.Keys(p.Secrets.Tokens.Keys)))),
+		Authorities:    slices.DeleteFunc(slices.Clone(before), func(ca string) bool { return slices.Contains(kept, ca) }),
+	}, err
 }
 
 // SaveKeys writes the secrets, and then every node's share of them.

@@ -94,6 +94,8 @@ type Node struct {
 	// State and its Map are as they were when the configuration was generated.
 	State *pb.ControlState
 	Map   *topology.Map
+	// HighestVersion is the newest cluster version that the node claims to know. Only tests change it.
+	HighestVersion topology.Version
 }
 
 // Load reads a node.json, and the files beside it.
@@ -102,7 +104,7 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := new(Node)
+	n := &Node{HighestVersion: topology.HighestVersion}
 	if err := ReadJSON(path, &n.Settings); err != nil {
 		return nil, err
 	}

@@ -16,19 +16,20 @@ type ports struct {
 	all      []net.Listener
 }
 
-func listen(c *config.Node) (*ports, error) {
+func listen(c *config.Node, certificates *certificates) (*ports, error) {
 	p := &ports{services: map[string]*port{}}
-	if err := p.open(c); err != nil {
+	if err := p.open(c, certificates); err != nil {
 		p.close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (p *ports) open(c *config.Node) error {
-	security, err := clientTLS(c)
-	if err != nil {
-		return err
+func (p *ports) open(c *config.Node, certificates *certificates) error {
+	// Without TLS the ports speak plain text, which the configuration allows only on loopback.
+	var security *tls.Config
+	if c.TLS != nil {
+		security = certificates.forClients()
 	}
 	clients, err := p.add(c.Listen)
 	if err != nil {
@@ -62,19 +63,4 @@ func (p *ports) close() {
 	for _, listener := range p.all {
 		listener.Close()
 	}
-}
-
-// clientTLS returns nil for plain text, which the configuration allows only on loopback.
-func clientTLS(c *config.Node) (*tls.Config, error) {
-	if c.TLS == nil {
-		return nil, nil
-	}
-	identity, _, err := c.Keys.TLS()
-	if c.TLS.CertificateFile != "" {
-		identity, err = tls.LoadX509KeyPair(c.TLS.CertificateFile, c.TLS.KeyFile)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the client port's certificate: %w; check tls.certificateFile and tls.keyFile", err)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{identity}}, nil
 }

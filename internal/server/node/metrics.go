@@ -103,9 +103,9 @@ func collectGauges(out chan<- prometheus.Metric, r *reading) {
 func (c collector) collectNode(s series) {
 	s.gauge("map_version", "The version of this node's cluster map.", c.cache.Map().Proto.Version)
 	s.flag("keys_current", "Whether this node's API keys are confirmed recently enough to be used.", c.cache.Current())
-	if identity, _, err := c.config.Keys.TLS(); err == nil {
-		s.gauge("certificate_expiry_timestamp_seconds", "When this node's TLS certificate expires.", uint64(identity.Leaf.NotAfter.Unix()))
-	}
+	s.gauge("cluster_version", "The cluster version in this node's map.", uint64(c.cache.Map().ClusterVersion()))
+	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's TLS certificates expires.",
+		uint64(c.certificates.firstExpiry().Unix()))
 	peers := c.peers.Stats()
 	s.counter("peer_sent_bytes_total", "Bytes of frames sent to other nodes.", peers.SentBytes)
 	s.counter("peer_received_bytes_total", "Bytes of frames received from other nodes.", peers.ReceivedBytes)

@@ -10,17 +10,21 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/host"
 	"github.com/rootfence/rootfence/internal/replica/peer"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/front"
@@ -47,19 +51,25 @@ type node struct {
 	admin  *admin.Server
 	front  *front.Front
 
+	certificates *certificates
+
 	stopping atomic.Bool
 }
 
-// Run runs a node until ctx ends, which is no error, or its disk fails.
+// Run runs a node until ctx ends, which is no error, or its disk fails, or the cluster needs a newer program.
 func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logger) error {
 	tune(c.Runtime, log)
-	ports, err := listen(c)
+	certificates, err := loadCertificates(c)
+	if err != nil {
+		return err
+	}
+	ports, err := listen(c, certificates)
 	if err != nil {
 		return err
 	}
 	defer ports.close()
 
-	n := &node{config: c, log: log}
+	n := &node{config: c, log: log, certificates: certificates}
 	if err := n.startPeers(); err != nil {
 		return err
 	}
@@ -76,7 +86,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 
 func (n *node) startPeers() (err error) {
 	c := n.config
-	if n.cache, err = control.NewCache(c.State, c.DataDir); err != nil {
+	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
 		return err
 	}
 	identity, authorities, err := c.Keys.TLS()
@@ -98,8 +108,13 @@ func (n *node) startHost(services Services) (err error) {
 		leafSigners[name] = signers[active]
 	}
 	_, activeSigner := c.Keys.Signers(certificate.Authority)
+	tables, err := budgetOpenFiles(c, n.cache.Map())
+	if err != nil {
+		return err
+	}
 	n.host, err = host.Start(host.Config{
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
+		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: tables},
 		Open: map[string]replica.Open{
 			topology.KindControl:   control.Open(c.State),
 			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner}),
@@ -111,15 +126,27 @@ func (n *node) startHost(services Services) (err error) {
 	return err
 }
 
+func (n *node) peerRules() access.Peers {
+	return access.Peers{Map: n.cache.Map, Certified: n.peers.Certified}
+}
+
+// problems returns what only this package knows to need attention.
+func (n *node) problems() []string {
+	return slices.Concat(n.peers.Outdated(), n.certificates.problems(n.config.Name, time.Now()))
+}
+
 func (n *node) startFront(services Services) error {
 	c := n.config
 	keyring, err := c.Keyring()
 	if err != nil {
 		return err
 	}
+	keyring.Oldest = func() uint32 { return n.cache.Map().Proto.Retired.GetOldestTokenKey() }
 	n.admin = admin.New(admin.Config{
 		Self: c.ID, DataDir: c.DataDir, Cache: n.cache, Host: n.host, Network: n.peers,
-		Authority: c.Authority, Services: c.ServiceNames(), SecretsRevision: c.Keys.Revision, Log: n.log,
+		Authority: c.Authority, Services: c.ServiceNames(), Log: n.log,
+		Secrets:        admin.Secrets{Revision: c.Keys.Revision, TokenKey: uint32(c.TokenKey()), Issuer: n.certificates.issuer},
+		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
 	n.front = front.New(front.Config{
@@ -150,7 +177,9 @@ func (n *node) serve(ctx context.Context, ports *ports, services Services) error
 		return nil
 	case err := <-n.host.Failed():
 		// Calls under way will never be answered, so they are not waited for.
-		return fmt.Errorf("the node cannot go on: %w; repair the disk of %s, and start the node again", err, n.config.DataDir)
+		return explainFailure(err, n.config.DataDir)
+	case err := <-n.cache.TooOld():
+		return err
 	}
 }
 
@@ -159,6 +188,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 	defer start(
 		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
 		n.admin.Run,
+		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(func(ctx context.Context) { ports.clients.serve(ctx, n.routes(), n.front.GRPCServer()) })()
 	defer start(n.front.Run)()

@@ -71,11 +71,7 @@ func bootstrapHint(s replica.Status) string {
 func nodeNames(m *topology.Map, ids []topology.NodeID) string {
 	var names []string
 	for _, id := range ids {
-		name := m.Node(id).GetName()
-		if name == "" {
-			name = fmt.Sprintf("node %d", id)
-		}
-		names = append(names, name)
+		names = append(names, m.NodeName(id))
 	}
 	return strings.Join(names, ", ")
 }

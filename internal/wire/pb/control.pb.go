@@ -212,6 +212,8 @@ type ChangeControl struct {
 	//	*ChangeControl_ReplaceNode
 	//	*ChangeControl_RemoveNode
 	//	*ChangeControl_AddService
+	//	*ChangeControl_SetAddress
+	//	*ChangeControl_RetireSecrets
 	//	*ChangeControl_CreateKey
 	//	*ChangeControl_RevokeKey
 	Change isChangeControl_Change `protobuf_oneof:"change"`
@@ -310,6 +312,24 @@ func (x *ChangeControl) GetAddService() *apiv1.AddServiceRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetSetAddress() *apiv1.SetAddressRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetAddress); ok {
+			return x.SetAddress
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetRetireSecrets() *apiv1.RetireSecretsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_RetireSecrets); ok {
+			return x.RetireSecrets
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetCreateKey() *StoredKey {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_CreateKey); ok {
@@ -359,6 +379,14 @@ type ChangeControl_AddService struct {
 	AddService *apiv1.AddServiceRequest `protobuf:"bytes,6,opt,name=add_service,json=addService,proto3,oneof"`
 }
 
+type ChangeControl_SetAddress struct {
+	SetAddress *apiv1.SetAddressRequest `protobuf:"bytes,20,opt,name=set_address,json=setAddress,proto3,oneof"`
+}
+
+type ChangeControl_RetireSecrets struct {
+	RetireSecrets *apiv1.RetireSecretsRequest `protobuf:"bytes,21,opt,name=retire_secrets,json=retireSecrets,proto3,oneof"`
+}
+
 type ChangeControl_CreateKey struct {
 	CreateKey *StoredKey `protobuf:"bytes,7,opt,name=create_key,json=createKey,proto3,oneof"`
 }
@@ -377,9 +405,66 @@ func (*ChangeControl_RemoveNode) isChangeControl_Change() {}
 
 func (*ChangeControl_AddService) isChangeControl_Change() {}
 
+func (*ChangeControl_SetAddress) isChangeControl_Change() {}
+
+func (*ChangeControl_RetireSecrets) isChangeControl_Change() {}
+
 func (*ChangeControl_CreateKey) isChangeControl_Change() {}
 
 func (*ChangeControl_RevokeKey) isChangeControl_Change() {}
+
+// Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
+type RaiseVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	MapVersion    uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersion) Reset() {
+	*x = RaiseVersion{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersion) ProtoMessage() {}
+
+func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
+func (*RaiseVersion) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RaiseVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RaiseVersion) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
 
 // Adds to the audit log something that was done on one node. Reply: Empty.
 type RecordEvent struct {
@@ -393,7 +478,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +490,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +503,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -448,7 +533,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +545,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +558,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -504,7 +589,7 @@ func (x *ControlEntry) GetEventId() string {
 	return ""
 }
 
-// A question from one node to another, or its answer. Each side passes on a newer state.
+// A question from one node to another, or its answer. A state counts only from an authority node.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -519,7 +604,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +616,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +629,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -588,7 +673,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +685,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +698,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -652,7 +737,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xa7\x04\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb8\x05\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -661,14 +746,21 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vremove_node\x18\x05 \x01(\v2\x1f.rootfence.v1.RemoveNodeRequestH\x00R\n" +
 	"removeNode\x12B\n" +
 	"\vadd_service\x18\x06 \x01(\v2\x1f.rootfence.v1.AddServiceRequestH\x00R\n" +
-	"addService\x12A\n" +
+	"addService\x12B\n" +
+	"\vset_address\x18\x14 \x01(\v2\x1f.rootfence.v1.SetAddressRequestH\x00R\n" +
+	"setAddress\x12K\n" +
+	"\x0eretire_secrets\x18\x15 \x01(\v2\".rootfence.v1.RetireSecretsRequestH\x00R\rretireSecrets\x12A\n" +
 	"\n" +
 	"create_key\x18\a \x01(\v2 .rootfence.internal.v1.StoredKeyH\x00R\tcreateKey\x12?\n" +
 	"\n" +
 	"revoke_key\x18\b \x01(\v2\x1e.rootfence.v1.RevokeKeyRequestH\x00R\trevokeKey\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
-	"\x06change\"M\n" +
+	"\x06change\"I\n" +
+	"\fRaiseVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion\"M\n" +
 	"\vRecordEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\xac\x01\n" +
@@ -702,50 +794,55 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
-	(*ControlState)(nil),             // 0: rootfence.internal.v1.ControlState
-	(*StoredKey)(nil),                // 1: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),             // 2: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),            // 3: rootfence.internal.v1.ChangeControl
-	(*RecordEvent)(nil),              // 4: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),             // 5: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                    // 6: rootfence.internal.v1.Probe
-	(*AuditCursor)(nil),              // 7: rootfence.internal.v1.AuditCursor
-	nil,                              // 8: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),         // 9: rootfence.v1.ClusterMap
-	(*apiv1.Key)(nil),                // 10: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),     // 11: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil), // 12: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil), // 13: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),  // 14: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),  // 15: rootfence.v1.AddServiceRequest
-	(*apiv1.RevokeKeyRequest)(nil),   // 16: rootfence.v1.RevokeKeyRequest
-	(*apiv1.AuditEvent)(nil),         // 17: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),         // 18: rootfence.v1.NodeStatus
+	(*ControlState)(nil),               // 0: rootfence.internal.v1.ControlState
+	(*StoredKey)(nil),                  // 1: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),               // 2: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),              // 3: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),               // 4: rootfence.internal.v1.RaiseVersion
+	(*RecordEvent)(nil),                // 5: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),               // 6: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                      // 7: rootfence.internal.v1.Probe
+	(*AuditCursor)(nil),                // 8: rootfence.internal.v1.AuditCursor
+	nil,                                // 9: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),           // 10: rootfence.v1.ClusterMap
+	(*apiv1.Key)(nil),                  // 11: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),       // 12: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),   // 13: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),   // 14: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),    // 15: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),    // 16: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),    // 17: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil), // 18: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),     // 19: rootfence.v1.RevokeKeyRequest
+	(*apiv1.AuditEvent)(nil),           // 20: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),           // 21: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	9,  // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	10, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	1,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	10, // 2: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	11, // 3: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	12, // 4: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	13, // 5: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	14, // 6: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	15, // 7: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	1,  // 8: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	16, // 9: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	17, // 10: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 11: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	17, // 12: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 13: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	18, // 14: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	8,  // 15: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 2: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	12, // 3: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	13, // 4: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	14, // 5: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	15, // 6: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	16, // 7: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	17, // 8: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	18, // 9: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	1,  // 10: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	19, // 11: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	20, // 12: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 13: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	20, // 14: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 15: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	21, // 16: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	9,  // 17: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -759,6 +856,8 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_ReplaceNode)(nil),
 		(*ChangeControl_RemoveNode)(nil),
 		(*ChangeControl_AddService)(nil),
+		(*ChangeControl_SetAddress)(nil),
+		(*ChangeControl_RetireSecrets)(nil),
 		(*ChangeControl_CreateKey)(nil),
 		(*ChangeControl_RevokeKey)(nil),
 	}
@@ -768,7 +867,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

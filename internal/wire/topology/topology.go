@@ -42,6 +42,19 @@ type Group struct {
 	First, Last ident.Slot
 	// Members should hold the group. The first is the preferred leader.
 	Members []NodeID
+	// Former members were moved out.
+	Former []NodeID
+}
+
+// HasHad reports whether the node is a member, or was one.
+func (g *Group) HasHad(node NodeID) bool {
+	return slices.Contains(g.Members, node) || slices.Contains(g.Former, node)
+}
+
+// hosting says that a node has held a group of a service, or of KindAuthority.
+type hosting struct {
+	node  NodeID
+	owner string
 }
 
 // Owns reports whether the slot is in the group's range.
@@ -57,11 +70,15 @@ type Map struct {
 	groups     map[GroupID]*Group
 	nodes      map[NodeID]*apiv1.Node
 	partitions map[string][]*Group
+	hostings   map[hosting]bool
 }
 
 // New indexes a map, after checking that each slot has one shard and one partition of each service.
 func New(p *apiv1.ClusterMap) (*Map, error) {
-	m := &Map{Proto: p, groups: map[GroupID]*Group{}, nodes: map[NodeID]*apiv1.Node{}, partitions: map[string][]*Group{}}
+	m := &Map{
+		Proto: p, groups: map[GroupID]*Group{}, nodes: map[NodeID]*apiv1.Node{},
+		partitions: map[string][]*Group{}, hostings: map[hosting]bool{},
+	}
 	for _, n := range p.GetNodes() {
 		if n.Id == 0 || m.nodes[NodeID(n.Id)] != nil {
 			return nil, fmt.Errorf("node %q has the id %d, which is zero or taken", n.Name, n.Id)
@@ -113,6 +130,16 @@ func (m *Map) add(p *apiv1.Group) error {
 	default:
 		return fmt.Errorf("its kind %q is unknown", g.Kind)
 	}
+	for _, id := range p.FormerMembers {
+		g.Former = append(g.Former, NodeID(id))
+	}
+	owner := KindAuthority
+	if g.Kind == KindSink {
+		owner = g.Service
+	}
+	for _, id := range slices.Concat(g.Members, g.Former) {
+		m.hostings[hosting{id, owner}] = true
+	}
 	m.groups[g.ID] = g
 	m.Groups = append(m.Groups, g)
 	return nil
@@ -147,6 +174,17 @@ func (m *Map) Group(id GroupID) *Group { return m.groups[id] }
 
 // Node returns the node, or nil.
 func (m *Map) Node(id NodeID) *apiv1.Node { return m.nodes[id] }
+
+// NodeName also has a word for a node that is newer than the map.
+func (m *Map) NodeName(id NodeID) string {
+	if n := m.Node(id); n != nil {
+		return n.Name
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+// HasHosted reports whether the node is or was a member of a group of the owner: a service, or KindAuthority.
+func (m *Map) HasHosted(node NodeID, owner string) bool { return m.hostings[hosting{node, owner}] }
 
 // Shard returns the authority shard that owns the slot.
 func (m *Map) Shard(slot ident.Slot) *Group { return owner(m.Shards, slot) }

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/server/config"
+)
+
+func newSetAddressCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
+	var site config.Site
+	var offline bool
+	command := &cobra.Command{
+		Use:   "set-address NODE --host HOST",
+		Short: "Give a node a new host or new ports, and keep its data",
+		Long: `Give a node a new host or new ports, and keep its data. It rewrites the node's files beside the
+cluster file, and changes the cluster map. The node need not be running.
+
+If the authority's own nodes have moved, the map cannot change until they meet. Then run it with
+--offline for each node that has moved, copy every node's files, restart all nodes, and run
+the same commands again without --offline.`,
+		Example: "  rootfence node set-address payments-0 --host 10.0.9.7",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if site.Host == "" && site.Port == 0 {
+			return errors.New("give the node's new --host, its new --port, or both")
+		}
+		edit := func(plan *config.Plan, dir string) error {
+			relocation, err := plan.Relocate(dir, args[0], site)
+			if err != nil {
+				return err
+			}
+			var change *apiv1.MapChange
+			if !offline {
+				request := &apiv1.SetAddressRequest{Node: relocation.Entry}
+				if change, err = callCluster(command.Context(), cluster, apiv1.ClusterClient.SetAddress, request); err != nil {
+					return err
+				}
+			}
+			if err := plan.SaveRelocation(dir, relocation, change.GetMap()); err != nil {
+				return err
+			}
+			moved := describeNewcomer(dir, config.Newcomer{Placement: plan.Node(args[0]), Entry: relocation.Entry})
+			return output.print(command, moved, func(w io.Writer) error { return writeRelocation(w, moved, offline) })
+		}
+		if offline {
+			return cluster.editPlanOffline(edit)
+		}
+		return cluster.editPlan(command.Context(), edit)
+	}
+	command.Flags().StringVar(&site.Host, "host", "", "the name or address of its machine (default: the one it has)")
+	command.Flags().IntVar(&site.Port, "port", 0, "the first of its consecutive ports (default: those it has)")
+	command.Flags().BoolVar(&offline, "offline", false, "only write files, because the authority is out of reach")
+	return command
+}
+
+func writeRelocation(w io.Writer, moved addedNode, offline bool) error {
+	say(w, "%s is now at %s. Copy its node.json and keys.json to %s, and start it there:", moved.Name, moved.URL, moved.Host)
+	say(w, "  rootfence serve --config %s", moved.Config)
+	if offline {
+		say(w, "The map is unchanged. Give every node its node.json and restart it, then run this again without --offline.")
+	}
+	return nil
+}

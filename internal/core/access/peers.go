@@ -1,0 +1,81 @@
+package access
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Peers limits what a node may say to the others, by its identity. It implements replica.Peers.
+//
+// The authority's nodes are trusted throughout, since they hold the keys that mint tokens and
+// sign certificates. Any other node speaks only for the services that it hosts.
+type Peers struct {
+	// Map returns this node's newest map.
+	Map func() *topology.Map
+	// Certified returns what a node's certificate says that it hosts: services, or topology.KindAuthority.
+	Certified func(topology.NodeID) []string
+}
+
+// IsAuthority reports whether the node is one of the authority's.
+func (p Peers) IsAuthority(node topology.NodeID) bool { return p.hosts(node, topology.KindAuthority) }
+
+// hosts needs both sources: a certificate may be older than roles, and a map older than the node.
+func (p Peers) hosts(node topology.NodeID, owner string) bool {
+	return p.Map().HasHosted(node, owner) || slices.Contains(p.Certified(node), owner)
+}
+
+func (p Peers) hostsPartition(node topology.NodeID, partition uint32) bool {
+	g := p.Map().Group(topology.GroupID(partition))
+	return g != nil && g.Kind == topology.KindSink && p.hosts(node, g.Service)
+}
+
+// IsReplica reports whether the node may speak as one of the group's replicas, or as its leader.
+func (p Peers) IsReplica(node topology.NodeID, group topology.GroupID) bool {
+	g := p.Map().Group(group)
+	return g != nil && g.HasHad(node)
+}
+
+// CheckRequest returns an error unless the node may ask that of the group. Its reason is
+// UNAVAILABLE, since an honest node meets it only while one of the two maps is out of date.
+func (p Peers) CheckRequest(from topology.NodeID, to topology.GroupID, request proto.Message) error {
+	if g := p.Map().Group(to); g != nil && p.mayAsk(from, g, request) {
+		return nil
+	}
+	return reason.Unavailable.Errorf("neither its certificate nor the cluster map lets node %d send a %s to group %d; "+
+		"use another node, or renew this one's keys with `rootfence rotate tls`", from, proto.MessageName(request).Name(), to)
+}
+
+func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Message) bool {
+	switch request := request.(type) {
+	case *pb.Renew:
+		return p.hostsPartition(from, request.Partition)
+	case *pb.Delivered:
+		foreign := func(leaf *pb.PartitionLeaf) bool { return !p.hostsPartition(from, leaf.Partition) }
+		return !slices.ContainsFunc(request.Leaves, foreign)
+	case *pb.RecordEvent:
+		return request.Event.GetAction() == "vouch" && request.Event.Target == p.Map().Node(from).GetName()
+	case *pb.WatchControl, *pb.GetGauges, *pb.ListAudit:
+		return true // Every node serves the Cluster API.
+	case *pb.ChangeControl:
+		return true // The control group checks the operator's key in it.
+	case *pb.Deliver:
+		return p.IsAuthority(from)
+	}
+	return to.Kind == topology.KindSink && p.hosts(from, to.Service) || p.IsAuthority(from)
+}
+
+// CheckReply returns an error if a group's reply speaks for another group.
+func (Peers) CheckReply(from topology.GroupID, reply proto.Message) error {
+	delivered, _ := reply.(*pb.Delivered)
+	for _, leaf := range delivered.GetLeaves() {
+		if topology.GroupID(leaf.Partition) != from {
+			return reason.OutcomeUnknown.Errorf("group %d answered with a leaf of group %d", from, leaf.Partition)
+		}
+	}
+	return nil
+}

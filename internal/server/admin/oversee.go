@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const overseeInterval = 2 * time.Second
+
+// oversee has the node that leads the control group look at all the others now and then, until ctx ends.
+func (s *Server) oversee(ctx context.Context) {
+	tick := time.NewTicker(overseeInterval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if s.config.Host.LeaderOf(topology.Control) == s.config.Self {
+			m := s.config.Cache.Map()
+			answers := s.survey(ctx, nil)
+			s.informSilent(answers)
+			s.raiseVersion(ctx, m, answers)
+		}
+	}
+}
+
+// informSilent sends the state to each node that did not answer. One whose disk was wiped
+// starts from its first map, which may have no address that is still good, and so cannot ask.
+func (s *Server) informSilent(answers map[topology.NodeID]*pb.Probe) {
+	state := s.config.Cache.State()
+	for _, id := range s.others() {
+		if answers[id] == nil {
+			s.send(id, &pb.Probe{Version: state.Version, State: state})
+		}
+	}
+}
+
+// raiseVersion takes the cluster to the newest version that every node knows. A silent node knows none.
+func (s *Server) raiseVersion(ctx context.Context, m *topology.Map, answers map[topology.NodeID]*pb.Probe) {
+	common := uint32(s.config.HighestVersion)
+	for _, n := range m.Proto.Nodes {
+		if !n.Removed {
+			common = min(common, answers[topology.NodeID(n.Id)].GetStatus().GetHighestVersion())
+		}
+	}
+	if common <= uint32(m.ClusterVersion()) {
+		return
+	}
+	raise := &pb.RaiseVersion{Version: common, MapVersion: m.Proto.Version}
+	if _, err := control.Ask[*pb.ControlState](ctx, s.config.Host, topology.Control, raise, urgent(callTimeout)); err != nil {
+		s.config.Log.Warn("the cluster's version has not risen yet", "version", common, "error", err)
+	}
+}

@@ -1,0 +1,124 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica/peer"
+)
+
+// Relocation is a node's planned change of address.
+type Relocation struct {
+	// Entry is what the cluster map needs to know of it.
+	Entry *apiv1.Node
+
+	node *Placement
+	// settings is its node.json, which an operator may have edited since the plan wrote it.
+	settings Settings
+	// listed is its peer address in the map that the plan last saw.
+	listed string
+}
+
+// Relocate plans for a node to be at another host, or at other ports. With no port it keeps those that it has.
+func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
+	listed, err := control.FindNode(p.Map, name)
+	if err != nil || p.Node(name) == nil {
+		return nil, fmt.Errorf("no node is named %q; `rootfence status` shows the names", name)
+	}
+	r := &Relocation{node: p.Node(name), listed: listed.PeerAddress}
+	if err := ReadJSON(SettingsPath(dir, name), &r.settings); err != nil {
+		return nil, err
+	}
+	site.Host = cmp.Or(site.Host, r.node.Host)
+	if !slices.ContainsFunc(p.Description.Machines, func(m Machine) bool { return m.Host == site.Host }) {
+		site.Zone = listed.Zone
+	}
+	if _, err := p.machineAt(site); err != nil {
+		return nil, err
+	}
+	r.node.Host = site.Host
+	r.node.listenAt(site)
+	r.settings.listenAt(site)
+	if err := r.settings.check(); err != nil {
+		return nil, fmt.Errorf("node %s: %w", name, err)
+	}
+	moved := &Placement{Host: site.Host, Settings: r.settings}
+	r.Entry = &apiv1.Node{Name: name, Url: moved.url(moved.Listen), PeerAddress: moved.address(moved.PeerListen)}
+	return r, nil
+}
+
+// listeners returns every address that the node listens on, in the order of their ports.
+func (s *Settings) listeners() []*string {
+	all := []*string{&s.Listen, &s.PeerListen}
+	for i := range s.Services {
+		all = append(all, &s.Services[i].Listen)
+	}
+	return slices.DeleteFunc(all, func(address *string) bool { return *address == "" })
+}
+
+func (s *Settings) listenAt(site Site) {
+	for i, address := range s.listeners() {
+		_, port, _ := net.SplitHostPort(*address)
+		if site.Port != 0 {
+			port = strconv.Itoa(site.Port + i)
+		}
+		*address = net.JoinHostPort(listenHost(site.Host), port)
+	}
+	if s.TLS == nil && !IsLoopback(site.Host) {
+		s.TLS = &ClientTLS{}
+	}
+}
+
+// SaveRelocation writes the node's settings, a certificate for its new host, and its entry in cluster.json.
+// The map is the cluster's, with the change in it. If it is nil, each node's settings get the new address instead.
+func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) error {
+	p.Map = cmp.Or(m, p.Map)
+	if err := errors.Join(p.Save(dir), WriteJSON(SettingsPath(dir, r.node.Name), &r.settings)); err != nil {
+		return err
+	}
+	if err := p.WriteKeys(dir, r.node); err != nil {
+		return err
+	}
+	for _, n := range p.Nodes {
+		if err := r.tell(SettingsPath(dir, n.Name), m == nil); err != nil {
+			return err
+		}
+	}
+	file, err := client.ReadClusterFile(ClusterFilePath(dir))
+	if err != nil {
+		return err
+	}
+	planned := p.ClusterFile(dir)
+	for i, old := range file.Nodes {
+		if old.Name == r.node.Name {
+			file.Nodes[i] = planned.Nodes[slices.Index(p.Nodes, r.node)]
+			file.Nodes[i].URL, file.Nodes[i].Argv = r.Entry.Url, old.Argv
+		}
+	}
+	file.CAFile = cmp.Or(file.CAFile, planned.CAFile)
+	return WriteClusterFile(dir, file)
+}
+
+// tell enters the relocation in one node's movedPeers or, once the map has it, takes it out.
+func (r *Relocation) tell(path string, pending bool) error {
+	var settings Settings
+	if err := ReadJSON(path, &settings); err != nil {
+		return err
+	}
+	moves := slices.DeleteFunc(slices.Clone(settings.MovedPeers), func(m peer.Move) bool { return m.Node == r.node.Name })
+	if pending {
+		moves = append(moves, peer.Move{Node: r.node.Name, From: r.listed, To: r.Entry.PeerAddress})
+	}
+	if slices.Equal(moves, settings.MovedPeers) {
+		return nil
+	}
+	settings.MovedPeers = moves
+	return WriteJSON(path, &settings)
+}

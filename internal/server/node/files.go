@@ -1,0 +1,47 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// minOpenFiles is the least limit at which a node starts.
+	minOpenFiles = 1024
+	// filesPerStore is what a store holds open besides its cached tables: a lock, a manifest, directories, and
+	// the files that it is writing. A snapshot on its way is a second store.
+	filesPerStore = 12
+	// filesPerPeer is a connection each way on every lane.
+	filesPerPeer = 2 * replica.Lanes
+	raiseLimit   = "raise it with `ulimit -n`, or LimitNOFILE under systemd, and start the node again"
+)
+
+// budgetOpenFiles returns how many tables the stores may keep open, or an error if the limit is too low to run.
+// Clients get at most half of the limit, and the tables an eighth.
+func budgetOpenFiles(c *config.Node, m *topology.Map) (tables int, err error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, err
+	}
+	fixed := filesPerStore*len(c.Groups(m)) + filesPerPeer*len(m.Proto.Nodes)
+	if needed := uint64(max(minOpenFiles, 3*fixed)); limit.Cur < needed {
+		return 0, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s", needed, limit.Cur, raiseLimit)
+	}
+	return int(min(limit.Cur/8, 1<<16)), nil
+}
+
+// explainFailure adds the next step to the error that stopped the replicas.
+func explainFailure(err error, dataDir string) error {
+	if _, tooOld := errors.AsType[*replica.TooOldError](err); tooOld {
+		return err
+	}
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return fmt.Errorf("the node has reached the limit on open files, and its disk is unharmed: %w; %s", err, raiseLimit)
+	}
+	return fmt.Errorf("the node cannot go on: %w; repair the disk of %s, and start the node again", err, dataDir)
+}
