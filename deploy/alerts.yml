@@ -45,9 +45,9 @@ groups:
         annotations:
           summary: "A revoke at {{ $labels.group }} has waited {{ $value | humanizeDuration }} for its acknowledgement."
 
-      # The seconds until a node refuses new work, which is at 512 MiB, if its disk goes on filling as in the last hour.
+      # The seconds until a node refuses new work, which is at its reserve, if its disk goes on filling as in the last hour.
       - record: instance:rootfence_disk_runway:seconds
-        expr: clamp_min(rootfence_disk_available_bytes - 512 * 2^20, 0) / (-deriv(rootfence_disk_available_bytes[1h]) > 0)
+        expr: clamp_min(rootfence_disk_available_bytes - rootfence_disk_reserve_bytes, 0) / (-deriv(rootfence_disk_available_bytes[1h]) > 0)
 
       - alert: RootfenceDiskRunway
         expr: instance:rootfence_disk_runway:seconds < 3 * 86400

@@ -77,6 +77,8 @@ type checkpointing struct {
 	dueAt          Instant
 	// held is this replica's part of Node.heldBytes.
 	held int
+	// reserved is its part of Node.reservedBytes.
+	reserved int64
 }
 
 // planCheckpoint draws the next limits, so that replicas do not all checkpoint at once.

@@ -17,6 +17,7 @@ func (r *replica) replaceStores(change func() error, done func()) {
 	r.changeLeader(raft.StateFollower, 0)
 	r.raft, r.machine = nil, nil
 	r.holdBytes(0)
+	r.setReserve(0)
 	r.reopening = func() {
 		unclosed := r.closeViews()
 		r.transfers = transfers{}

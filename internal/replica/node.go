@@ -37,6 +37,8 @@ type Node struct {
 	complainedAt atomic.Int64
 	// heldBytes is how much of Tuning.CatchUpBytes is in use.
 	heldBytes atomic.Int64
+	// reservedBytes is the sum of what the machines that are Reservers ask for.
+	reservedBytes atomic.Int64
 }
 
 // Start reads the log, and starts a replica of each group that the map or the disk gives this node.

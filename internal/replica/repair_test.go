@@ -189,6 +189,23 @@ func TestAMemberLowOnDiskIsKnownToTheLeader(t *testing.T) {
 	w.heal(A, B, C)
 }
 
+func TestAMembersDiskMustHoldWhatItsMachineReserves(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.node(C).log.Space = 100 << 20
+	for _, step := range []struct {
+		reserve int64
+		want    error
+	}{{98 << 20, nil}, {100 << 20, reason.Overloaded}, {0, nil}} {
+		w.reserve = step.reserve
+		w.run(3*time.Second, A, B, C)
+		value := w.submit(A)
+		w.pump(A, B, C)
+		if err, ended := w.outcomes[value]; !ended || !errors.Is(err, step.want) {
+			t.Fatalf("with %d bytes reserved, the append ended with %v", step.reserve, err)
+		}
+	}
+}
+
 func TestAGroupMovesToOtherNodes(t *testing.T) {
 	w := newWorld(t, 1, 5, A, B, C)
 	w.mustWrite(100, A, A, B, C)

@@ -174,6 +174,7 @@ func (r *replica) step() (wake Instant) {
 		return r.nextTick
 	}
 	wake = min(r.nextTick, r.stepElection(), r.stepLeadership())
+	r.updateReserve()
 	r.checkpointIfDue()
 	if r.advance() || r.raft.HasReady() {
 		return r.now

@@ -82,7 +82,7 @@ type Tuning struct {
 	CatchUpBytes int
 	// ChunkBytes is the size of a piece of a snapshot.
 	ChunkBytes int
-	// ReserveBytes is the free space under which a node is low on disk.
+	// ReserveBytes is the free space that a node keeps for logs and compactions, besides what its Reservers ask for.
 	ReserveBytes int64
 }
 

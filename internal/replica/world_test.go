@@ -35,6 +35,8 @@ const (
 // world runs nodes on one goroutine. Each has its own clock, which stands still
 // unless a test moves it, so a script can say exactly who hears what.
 type world struct {
+	// reserve is the disk space that each machine asks for.
+	reserve int64
 	t       *testing.T
 	random  *rand.Rand
 	nodes   []*node
@@ -151,6 +153,8 @@ type witness struct {
 	w *world
 	n *node
 }
+
+func (m witness) Reserve() int64 { return m.w.reserve }
 
 func (m witness) Apply(e replica.Entry) any {
 	m.n.busyUntil = max(m.n.busyUntil, m.n.now) + time.Duration(len(e.Data))*m.n.applyCost

@@ -212,7 +212,7 @@ func (w *writer) tidy() error {
 	if err != nil {
 		return err
 	}
-	if low := free < w.node.config.Tuning.ReserveBytes; w.lowOnDisk.Swap(low) != low {
+	if low := free < w.node.ReserveBytes(); w.lowOnDisk.Swap(low) != low {
 		w.node.config.Log.Warn("the disk's free space crossed the reserve; new work is refused while it is low", "low", low, "free_bytes", free)
 	}
 	return nil

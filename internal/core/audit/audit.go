@@ -18,36 +18,83 @@ const (
 	countPrefix = 'z'
 )
 
+// The keys under countPrefix: the number of events, and each block's newest time, by the block's number.
+const (
+	countKey  = "events"
+	newestKey = "newest"
+)
+
+// pageSize events make a page, and a block of the index.
 const pageSize = 1000
 
 // Log is part of a state machine, and lives on its goroutine.
 type Log struct {
 	events *store.Table[*apiv1.AuditEvent]
-	count  *store.Table[[]byte]
+	counts *store.Table[[]byte]
+	count  uint64
+	// newest has the latest time in each block. Clocks jump, so events are not in the order of their
+	// times, and a binary search could miss some.
+	newest []int64
 }
 
 // Open returns the log that state holds, under the prefixes 'y' and 'z'.
 func Open(state store.Reader) *Log {
-	return &Log{events: store.NewTable[apiv1.AuditEvent](state, eventPrefix, 0).Immutable(), count: store.NewBytesTable(state, countPrefix, 1)}
+	l := &Log{
+		events: store.NewTable[apiv1.AuditEvent](state, eventPrefix, 0).Immutable(),
+		counts: store.NewBytesTable(state, countPrefix, 2),
+	}
+	if stored := l.counts.Get(countKey); stored != nil {
+		l.count = binary.BigEndian.Uint64(stored)
+	}
+	l.counts.Scan(newestKey, func(_ string, timeMs []byte) bool {
+		l.newest = append(l.newest, int64(binary.BigEndian.Uint64(timeMs)))
+		return true
+	})
+	if len(l.newest) == 0 { // Version 1 kept no index. The next checkpoint stores this one.
+		l.events.Scan("", func(key string, event *apiv1.AuditEvent) bool {
+			l.index(binary.BigEndian.Uint64([]byte(key))-1, event.TimeMs)
+			return true
+		})
+	}
+	return l
+}
+
+func encode(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// index notes the time of the event that has the given number of events before it.
+func (l *Log) index(before uint64, timeMs int64) {
+	block := before / pageSize
+	switch {
+	case block == uint64(len(l.newest)):
+		l.newest = append(l.newest, timeMs)
+	case timeMs > l.newest[block]:
+		l.newest[block] = timeMs
+	default:
+		return
+	}
+	l.counts.Put(newestKey+string(encode(block)), encode(uint64(timeMs)))
+	l.counts.Trim()
 }
 
 // Append records an event, which must not change afterwards.
 func (l *Log) Append(event *apiv1.AuditEvent) {
-	var count uint64
-	if b := l.count.Get("events"); b != nil {
-		count = binary.BigEndian.Uint64(b)
-	}
-	key := binary.BigEndian.AppendUint64(nil, count+1)
-	l.count.Put("events", key)
+	l.index(l.count, event.TimeMs)
+	l.count++
+	key := encode(l.count)
+	l.counts.Put(countKey, key)
 	l.events.Put(string(key), event)
 	l.events.Trim()
 }
 
-// List returns one page, oldest first.
+// List returns one page, oldest first. It starts after the blocks that have no event since the request's time.
 func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
-	page := &pb.AuditPage{}
-	l.events.Scan(string(binary.BigEndian.AppendUint64(nil, request.After)), func(_ string, event *apiv1.AuditEvent) bool {
-		if page.More = len(page.Events) == pageSize; !page.More {
+	page := &pb.AuditPage{After: request.After}
+	for page.After < l.count && l.newest[page.After/pageSize] < request.SinceMs {
+		page.After = min((page.After/pageSize+1)*pageSize, l.count)
+	}
+	l.events.Scan(string(encode(page.After)), func(_ string, event *apiv1.AuditEvent) bool {
+		page.More = len(page.Events) == pageSize
+		if !page.More {
 			page.Events = append(page.Events, event)
 		}
 		return !page.More
@@ -57,5 +104,5 @@ func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
 
 // Checkpoint freezes the events since the last one.
 func (l *Log) Checkpoint() store.Checkpoint {
-	return store.Checkpoints{l.events.Checkpoint(), l.count.Checkpoint()}
+	return store.Checkpoints{l.events.Checkpoint(), l.counts.Checkpoint()}
 }

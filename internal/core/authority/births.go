@@ -36,7 +36,9 @@ func (m *machine) birth(b *pb.Birth) born {
 		return out
 	}
 	root := ident.Root(b.Root)
-	f := m.manifests.get(root, m.root(root))
+	record := m.root(root)
+	f := m.manifests.get(root, record)
+	before := bornBytes(root, record, f)
 	for i, data := 0, b.Entries; len(data) > 0; i++ {
 		var e entry
 		e, data = nextEntry(data)
@@ -44,6 +46,7 @@ func (m *machine) birth(b *pb.Birth) born {
 			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: m.manifests.add(root, f, e)}.Key()
 		}
 	}
+	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
 	return out
 }
 

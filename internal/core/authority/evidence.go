@@ -150,6 +150,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.recordSurvivors(root, record, e)
 	m.save(root, record)
 	m.pending.Delete(string(root))
+	m.reserveRoot(root, record, -1)
 	m.manifests.retire(root)
 	if !e.Forced {
 		m.unacknowledged.Delete(string(root))

@@ -116,6 +116,7 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) any {
 			m.manifests.get(root, record).weight += adoptionWeight(adoption)
 			record.Adopted = slices.Insert(record.Adopted, at, adoption)
 			m.save(root, record)
+			m.reserveAdoption(root, adoption, +1)
 		}
 	}
 	return carrierResults(errs)

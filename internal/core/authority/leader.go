@@ -35,6 +35,8 @@ type role struct {
 	links     map[uint32]*link
 	linkOrder []*link
 	homes     []*home
+	// lowUntil has the partitions that have said that they are low on disk.
+	lowUntil map[uint32]replica.Instant
 	// trimAt is when the feeds are next cut down to what is undelivered.
 	trimAt replica.Instant
 
@@ -42,7 +44,10 @@ type role struct {
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	r := &role{machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{}, links: map[uint32]*link{}}
+	r := &role{
+		machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
+		links: map[uint32]*link{}, lowUntil: map[uint32]replica.Instant{},
+	}
 	m.version = leader.Version()
 	r.births = schedule.New(r.proposeBirths, shedBirths)
 	r.resume()
@@ -70,7 +75,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Cut:
 		r.takeCut(request, reply)
 	case *pb.Renew:
-		r.renew(request.Partition, reply)
+		r.renew(request, reply)
 	case *pb.Delivered:
 		r.gather(request.Leaves)
 		reply(&pb.Empty{}, nil)
@@ -191,6 +196,14 @@ func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Reply) {
 func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Reply) {
 	if r.leader.LowOnDisk() {
 		reply(nil, errLowOnDisk)
+		return
+	}
+	services := a.Services
+	if a.AfterEpoch > 0 {
+		services = r.root(ident.NewRoot(a.Root, a.AfterEpoch)).GetServices()
+	}
+	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root)); err != nil {
+		reply(nil, err)
 		return
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Authorize{Authorize: a}}

@@ -68,8 +68,16 @@ func (r *role) groupOf(id uint32) *topology.Group {
 
 // renew answers only after a majority has confirmed this leadership, or a
 // deposed leader could vouch for roots that its successor has cut.
-func (r *role) renew(partition uint32, reply replica.Reply) {
-	r.leader.Read(func() { reply(&pb.Renewed{Length: r.feedLength(partition)}, nil) })
+func (r *role) renew(request *pb.Renew, reply replica.Reply) {
+	partition := request.Partition
+	delete(r.lowUntil, partition)
+	if request.LowOnDisk {
+		r.lowUntil[partition] = r.leader.Now() + lowMemory
+	}
+	r.leader.Read(func() {
+		reserve := uint64(copies * r.reserve.FenceBytes[partition])
+		reply(&pb.Renewed{Length: r.feedLength(partition), ReserveBytes: reserve}, nil)
+	})
 }
 
 // whenDelivered calls run once the partition has applied its feed as it stands

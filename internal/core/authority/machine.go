@@ -21,6 +21,8 @@ package authority
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/audit"
@@ -40,8 +42,8 @@ type Config struct {
 const entryFormat = 1
 
 const (
-	cachedRoots   = 1 << 16
-	cachedRecords = 1 << 10
+	// cachedKeys bounds the caches of values that are always small.
+	cachedKeys = 1 << 16
 
 	liveRootsKey = "live"
 )
@@ -53,7 +55,7 @@ type machine struct {
 	roots *store.Table[*pb.RootRecord]
 	// counters has each root id's newest epoch, under its epoch 0, and the number of live roots.
 	counters *store.Table[*pb.Counter]
-	// unacknowledged and pending are sets of roots: all that a selector may match, and those cut but not final.
+	// unacknowledged and pending are sets of roots: the live, pending and forced ones, and those cut but not final.
 	unacknowledged, pending *store.Table[[]byte]
 
 	manifests *manifests
@@ -64,6 +66,9 @@ type machine struct {
 	routes   *store.Table[*pb.Route]
 	feeds    *store.Table[*pb.Feed]
 	audit    *audit.Log
+	// reserve goes into reserves at each checkpoint.
+	reserve  *pb.Reserve
+	reserves *store.Table[*pb.Reserve]
 
 	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
 	version       topology.Version
@@ -73,21 +78,24 @@ type machine struct {
 // Open returns the constructor of shards.
 func Open(config Config) replica.Open {
 	return func(group *topology.Group, state store.Reader) replica.Machine {
-		return &machine{
+		m := &machine{
 			config:         config,
 			group:          group,
-			roots:          store.NewTable[pb.RootRecord](state, 'r', cachedRoots),
-			counters:       store.NewTable[pb.Counter](state, 'n', cachedRoots).Immutable(),
+			roots:          store.NewTable[pb.RootRecord](state, 'r', cachedRootBytes).Weighed(weighRoot),
+			counters:       store.NewTable[pb.Counter](state, 'n', cachedKeys).Immutable(),
 			unacknowledged: store.NewBytesTable(state, 'u', 0),
 			pending:        store.NewBytesTable(state, 'w', 0),
 			manifests:      newManifests(state, 'm'),
-			children:       store.NewTable[pb.Child](state, 'c', cachedRecords).Immutable(),
-			evidence:       store.NewTable[pb.Evidence](state, 'e', cachedRecords).Immutable(),
-			pins:           store.NewTable[pb.Pin](state, 'p', cachedRecords).Immutable(),
-			routes:         store.NewTable[pb.Route](state, 's', cachedRoots).Immutable(),
-			feeds:          store.NewTable[pb.Feed](state, 'f', cachedRoots),
+			children:       openRecords[pb.Child](state, 'c'),
+			evidence:       openRecords[pb.Evidence](state, 'e'),
+			pins:           openRecords[pb.Pin](state, 'p'),
+			routes:         store.NewTable[pb.Route](state, 's', cachedKeys).Immutable(),
+			feeds:          store.NewTable[pb.Feed](state, 'f', cachedKeys),
+			reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 			audit:          audit.Open(state),
 		}
+		m.openReserve()
+		return m
 	}
 }
 
@@ -107,7 +115,8 @@ func (m *machine) trim() {
 }
 
 func (m *machine) Checkpoint() store.Checkpoint {
-	all := store.Checkpoints{m.manifests.checkpoint(), m.audit.Checkpoint()}
+	m.reserves.Put(reserveKey, proto.CloneOf(m.reserve))
+	all := store.Checkpoints{m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint()}
 	for _, t := range m.tables() {
 		all = append(all, t.Checkpoint())
 	}

@@ -92,6 +92,8 @@ type manifest struct {
 	index []uint32
 	// reach is the union of the entries' scopes.
 	reach scope
+	// tallies counts the services of every entry.
+	tallies int
 	// weight is that of the entries, and of the carriers that the root has adopted.
 	weight int
 	// frozen is how much of data has been given to a checkpoint.
@@ -138,6 +140,7 @@ func (f *manifest) add(root ident.Root, e entry) uint32 {
 	f.offsets = append(f.offsets, uint32(len(f.data)))
 	f.data = append(f.data, e.encoded...)
 	f.reach |= e.scope
+	f.tallies += bits.OnesCount64(uint64(e.scope))
 	f.weight += e.weight(root)
 	*bucket = uint32(f.len())
 	return *bucket

@@ -10,9 +10,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// cachedFinal bounds the manifests of finished roots that are read back into memory.
-const cachedFinal = 1024
-
 // manifests keeps in memory the manifests of roots that are not final, reading
 // each at its first use. A checkpoint stores only what a manifest has gained,
 // under the root and the offset.
@@ -20,7 +17,9 @@ type manifests struct {
 	state  store.Reader
 	prefix byte
 	open   map[ident.Root]*manifest
-	final  map[ident.Root]*manifest
+	// final has those of final roots that were read back, which take finalBytes.
+	final      map[ident.Root]*manifest
+	finalBytes int
 	// grown has roots with entries that no checkpoint has, and retired those that turned final since the last.
 	grown   []piece
 	retired []ident.Root
@@ -60,10 +59,10 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 		ms.open[root] = f
 		return f
 	}
-	if len(ms.final) >= cachedFinal {
-		clear(ms.final)
+	if ms.finalBytes+f.size() > cachedManifestBytes {
+		ms.final, ms.finalBytes = map[ident.Root]*manifest{}, 0
 	}
-	ms.final[root] = f
+	ms.final[root], ms.finalBytes = f, ms.finalBytes+f.size()
 	return f
 }
 

@@ -21,6 +21,11 @@ const (
 	pageEvidenceReads = 32
 )
 
+var (
+	pendingStates    = []string{"cut", "fenced"}
+	unfinishedStates = []string{"live", "cut", "fenced"}
+)
+
 // read answers a request that changes nothing, once the leadership is confirmed.
 func (r *role) read(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
@@ -39,14 +44,27 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
-		reply(r.page(keysAfter(r.unacknowledged.Scan, request.After), &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer}), nil)
+		filter := &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer, States: unfinishedStates}
+		reply(r.page(r.candidates(filter, request.After), filter), nil)
 	case *pb.ListRoots:
-		reply(r.page(keysAfter(r.roots.Scan, request.After), request.Filter), nil)
+		reply(r.page(r.candidates(request.Filter, request.After), request.Filter), nil)
 	case *pb.ListAudit:
 		reply(r.audit.List(request), nil)
 	default:
 		reply(nil, reason.Invalid.Errorf("shard %s does not serve %T; upgrade its nodes", r.group.Name, request))
 	}
+}
+
+// candidates returns the next roots of the smallest set that has all in the filter's states,
+// so that only a list of acknowledged roots reads the shard's history.
+func (r *role) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.Root {
+	switch states := filter.GetStates(); {
+	case len(states) == 0 || slices.Contains(states, "acknowledged"):
+		return keysAfter(r.roots.Scan, after)
+	case all(states, func(state string) bool { return slices.Contains(pendingStates, state) }):
+		return keysAfter(r.pending.Scan, after)
+	}
+	return keysAfter(r.unacknowledged.Scan, after)
 }
 
 func keysAfter[V any](scan func(string, func(string, V) bool), after []byte) []ident.Root {

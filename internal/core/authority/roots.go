@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -111,8 +112,12 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
 		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))
 		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
 	}
+	if m.version > topology.FirstVersion {
+		record.Version = uint32(m.version)
+	}
 	m.save(root, record)
 	m.manifests.create(root)
+	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.Put(string(root), member)
 	m.countLive(+1)

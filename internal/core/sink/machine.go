@@ -168,6 +168,9 @@ func (m *machine) applyFeed(entry replica.Entry) {
 	if err := cmp.Or(store.Decode(entry.Data[1:], &d), checkFeed(d.Items)); err != nil {
 		panic(fmt.Sprintf("sink: entry %d: %v", entry.Index, err))
 	}
+	if d.ReserveBytes != nil {
+		m.setReserve(d.Shard, *d.ReserveBytes)
+	}
 	for i, item := range d.Items {
 		if d.Offset+uint64(i) != m.record.Applied[d.Shard] {
 			continue

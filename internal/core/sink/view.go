@@ -99,7 +99,8 @@ func (v *view) step(partition topology.GroupID, now replica.Instant) replica.Ins
 func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Instant) {
 	s.asking = true
 	options := replica.CallOptions{Timeout: renewTimeout, Urgent: true}
-	v.leader.Call(s.shard.ID, &pb.Renew{Partition: uint32(partition)}, options, func(reply proto.Message, err error) {
+	request := &pb.Renew{Partition: uint32(partition), LowOnDisk: v.leader.LowOnDisk()}
+	v.leader.Call(s.shard.ID, request, options, func(reply proto.Message, err error) {
 		s.asking = false
 		if err != nil {
 			s.nextAsk = askedAt + renewRetry
@@ -110,6 +111,7 @@ func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Ins
 		s.behind = slices.DeleteFunc(s.behind, func(a answer) bool { return a.askedAt+lease <= askedAt })
 		s.behind = append(s.behind, answer{askedAt, reply.(*pb.Renewed).Length})
 		v.catchUp()
+		v.updateReserve(uint32(s.shard.ID), reply.(*pb.Renewed).ReserveBytes)
 	})
 }
 

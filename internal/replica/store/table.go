@@ -28,6 +28,9 @@ type Table[V any] struct {
 	// The cache has two generations, and Trim drops the older.
 	capacity      int
 	recent, older map[string]*cell[V]
+	// weight is that of the cells in recent. Each weighs 1 if weigh is nil.
+	weigh  func(V) int
+	weight int
 	// dirty is newer than the last checkpoint, and frozen is on its way to disk.
 	dirty, frozen map[string]*cell[V]
 	// generation numbers dirty.
@@ -42,6 +45,7 @@ type cell[V any] struct {
 	key     string
 	value   V
 	present bool
+	weight  int
 	// generation is that of its last write, or 0.
 	generation uint64
 }
@@ -105,6 +109,32 @@ func (t *Table[V]) Immutable() *Table[V] {
 	return t
 }
 
+// Weighed returns the table, whose capacity now counts bytes. Weigh estimates the memory of a value,
+// and is called at each Put.
+func (t *Table[V]) Weighed(weigh func(V) int) *Table[V] {
+	t.weigh = weigh
+	return t
+}
+
+// cellBytes is about what a key takes in the cache, besides its text and its value.
+const cellBytes = 128
+
+func (t *Table[V]) weightOf(c *cell[V]) int {
+	switch {
+	case t.weigh == nil:
+		return 1
+	case c.present:
+		return cellBytes + len(c.key) + t.weigh(c.value)
+	}
+	return cellBytes + len(c.key)
+}
+
+// remember adds a key to recent.
+func (t *Table[V]) remember(c *cell[V]) {
+	t.recent[c.key] = c
+	t.weight += c.weight
+}
+
 // Get returns the value, or the zero value if the key is absent.
 func (t *Table[V]) Get(key string) V {
 	c := t.cached(key)
@@ -113,7 +143,8 @@ func (t *Table[V]) Get(key string) V {
 		if b, found := t.state.Get([]byte(t.prefix + key)); found {
 			c.value, c.present = t.decode(b), true
 		}
-		t.recent[c.key] = c
+		c.weight = t.weightOf(c)
+		t.remember(c)
 	}
 	return c.value
 }
@@ -124,12 +155,14 @@ func (t *Table[V]) cached(key string) *cell[V] {
 	}
 	c := t.recent[key]
 	if c == nil {
-		if c = cmp.Or(t.older[key], t.unwritten(key)); c != nil {
-			t.recent[c.key] = c
+		c = cmp.Or(t.older[key], t.unwritten(key))
+		if c != nil {
+			t.remember(c)
 		}
 	}
 	if c != nil && t.frozen != nil && c.generation == t.generation-1 {
-		if c = (&cell[V]{key: c.key, value: c.value, present: c.present}); c.present && t.clone != nil {
+		c = &cell[V]{key: c.key, value: c.value, present: c.present, weight: c.weight}
+		if c.present && t.clone != nil {
 			c.value = t.clone(c.value)
 		}
 		t.recent[c.key] = c
@@ -150,17 +183,20 @@ func (t *Table[V]) set(key string, value V, present bool) {
 	c := t.cached(key)
 	if c == nil {
 		c = &cell[V]{key: strings.Clone(key)}
-		t.recent[c.key] = c
+		t.remember(c)
 	}
-	if c.value, c.present = value, present; c.generation != t.generation {
+	c.value, c.present = value, present
+	weight := t.weightOf(c)
+	t.weight, c.weight = t.weight+weight-c.weight, weight
+	if c.generation != t.generation {
 		c.generation, t.dirty[c.key] = t.generation, c
 	}
 }
 
 // Trim keeps the cache within its capacity. Call it when no value is in use.
 func (t *Table[V]) Trim() {
-	if len(t.recent) > t.capacity {
-		t.older, t.recent, t.last = t.recent, map[string]*cell[V]{}, nil
+	if t.weight > t.capacity {
+		t.older, t.recent, t.last, t.weight = t.recent, map[string]*cell[V]{}, nil, 0
 	}
 }
 

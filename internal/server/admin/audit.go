@@ -38,9 +38,10 @@ func (s *Server) ListAuditEvents(ctx context.Context, request *apiv1.ListAuditEv
 	for i, g := range groups {
 		// A group that missed a page stays out, or its events would come out of order.
 		if id := uint32(g.ID); !slices.Contains(cursor.Unreachable, id) {
-			list := &pb.ListAudit{After: cursor.Read[id]}
+			list := &pb.ListAudit{After: cursor.Read[id], SinceMs: request.SinceMs}
 			asking.Go(func() {
-				pages[i], _ = control.Ask[*pb.AuditPage](ctx, s.config.Host, g.ID, list, replica.CallOptions{Timeout: callTimeout})
+				options := replica.CallOptions{Timeout: callTimeout}
+				pages[i], _ = control.Ask[*pb.AuditPage](ctx, s.config.Host, g.ID, list, options)
 			})
 		}
 	}
@@ -50,12 +51,16 @@ func (s *Server) ListAuditEvents(ctx context.Context, request *apiv1.ListAuditEv
 	cursor.Unreachable = nil
 	for i, g := range groups {
 		if pages[i] == nil {
-			cursor.Unreachable, reply.Unreachable = append(cursor.Unreachable, uint32(g.ID)), append(reply.Unreachable, g.Name)
+			cursor.Unreachable = append(cursor.Unreachable, uint32(g.ID))
+			reply.Unreachable = append(reply.Unreachable, g.Name)
+		} else {
+			cursor.Read[uint32(g.ID)] = pages[i].After
 		}
 	}
 	events, more := merge(groups, pages, cursor.Read)
 	reply.Events = slices.DeleteFunc(events, func(e *apiv1.AuditEvent) bool {
-		return e.TimeMs < request.SinceMs || (request.Actor != "" && e.Actor != request.Actor) || (request.Action != "" && e.Action != request.Action)
+		return e.TimeMs < request.SinceMs || (request.Actor != "" && e.Actor != request.Actor) ||
+			(request.Action != "" && e.Action != request.Action)
 	})
 	if more {
 		data, err := proto.Marshal(cursor)

@@ -111,6 +111,7 @@ func (c collector) collectNode(s series) {
 	s.counter("peer_received_bytes_total", "Bytes of frames received from other nodes.", peers.ReceivedBytes)
 	s.counter("peer_dropped_frames_total", "Frames dropped because a node was unreachable or too slow.", peers.DroppedFrames)
 	s.counter("peer_dials_total", "Connections to other nodes that were tried.", peers.Dials)
+	s.gauge("disk_reserve_bytes", "The free space under which new work is refused.", uint64(c.host.ReserveBytes()))
 	var disk syscall.Statfs_t
 	if syscall.Statfs(c.config.DataDir, &disk) == nil {
 		s.gauge("disk_available_bytes", "Space left on the data directory's file system.", disk.Bavail*uint64(disk.Bsize))

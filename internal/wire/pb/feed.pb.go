@@ -205,7 +205,9 @@ type Deliver struct {
 	Offset uint64      `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Items  []*FeedItem `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// Roots whose leaves the shard wants.
-	Wanted        [][]byte `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted [][]byte `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// Only in the partition's own log: the shard's latest Renewed.reserve_bytes.
+	ReserveBytes  *uint64 `protobuf:"varint,10,opt,name=reserve_bytes,json=reserveBytes,proto3,oneof" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *Deliver) GetWanted() [][]byte {
 	return nil
 }
 
+func (x *Deliver) GetReserveBytes() uint64 {
+	if x != nil && x.ReserveBytes != nil {
+		return *x.ReserveBytes
+	}
+	return 0
+}
+
 // Also sent unasked, when a leaf closes. Its reply is then Empty.
 type Delivered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -325,8 +334,10 @@ func (x *Delivered) GetLeaves() []*PartitionLeaf {
 
 // Partition to shard. Reply: Renewed, after the shard has confirmed its leadership.
 type Renew struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The partition has no room for the fences of more roots.
+	LowOnDisk     bool `protobuf:"varint,2,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,10 +379,19 @@ func (x *Renew) GetPartition() uint32 {
 	return 0
 }
 
+func (x *Renew) GetLowOnDisk() bool {
+	if x != nil {
+		return x.LowOnDisk
+	}
+	return false
+}
+
 type Renewed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of the feed. The answer counts once the partition has applied that many items.
-	Length        uint64 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
+	Length uint64 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
+	// The disk space that the partition needs for the fences that this shard may yet send.
+	ReserveBytes  uint64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +429,13 @@ func (*Renewed) Descriptor() ([]byte, []int) {
 func (x *Renewed) GetLength() uint64 {
 	if x != nil {
 		return x.Length
+	}
+	return 0
+}
+
+func (x *Renewed) GetReserveBytes() uint64 {
+	if x != nil {
+		return x.ReserveBytes
 	}
 	return 0
 }
@@ -664,19 +691,24 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x05Grant\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\x86\x01\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xc2\x01\n" +
 	"\aDeliver\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x125\n" +
 	"\x05items\x18\x03 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\x12\x16\n" +
-	"\x06wanted\x18\x04 \x03(\fR\x06wanted\"c\n" +
+	"\x06wanted\x18\x04 \x03(\fR\x06wanted\x12(\n" +
+	"\rreserve_bytes\x18\n" +
+	" \x01(\x04H\x00R\freserveBytes\x88\x01\x01B\x10\n" +
+	"\x0e_reserve_bytes\"c\n" +
 	"\tDelivered\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12<\n" +
-	"\x06leaves\x18\x02 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\"%\n" +
+	"\x06leaves\x18\x02 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\"E\n" +
 	"\x05Renew\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\"!\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1e\n" +
+	"\vlow_on_disk\x18\x02 \x01(\bR\tlowOnDisk\"F\n" +
 	"\aRenewed\x12\x16\n" +
-	"\x06length\x18\x01 \x01(\x04R\x06length\"k\n" +
+	"\x06length\x18\x01 \x01(\x04R\x06length\x12#\n" +
+	"\rreserve_bytes\x18\x02 \x01(\x04R\freserveBytes\"k\n" +
 	"\x06Enroll\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
@@ -747,6 +779,7 @@ func file_rootfence_internal_v1_feed_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_shard_proto_init()
+	file_rootfence_internal_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

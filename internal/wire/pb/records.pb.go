@@ -729,6 +729,8 @@ type RootRecord struct {
 	Holdings []*Holding `protobuf:"bytes,6,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// Keys other than the issuer that got the epoch's token, or rebound a carrier to it.
 	OtherIssuers []string `protobuf:"bytes,20,rep,name=other_issuers,json=otherIssuers,proto3" json:"other_issuers,omitempty"`
+	// The shard's version when the epoch began, or 0 for version 1.
+	Version uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
 	// The rest is set from the cut on.
 	Cut        *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
 	Carriers   uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
@@ -818,6 +820,13 @@ func (x *RootRecord) GetOtherIssuers() []string {
 		return x.OtherIssuers
 	}
 	return nil
+}
+
+func (x *RootRecord) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *RootRecord) GetCut() *CutRecord {
@@ -1066,6 +1075,61 @@ func (x *Feed) GetItems() []*FeedItem {
 	return nil
 }
 
+// The disk space that revoking all of a shard's roots could take.
+type Reserve struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In each replica of the shard.
+	EvidenceBytes int64 `protobuf:"varint,1,opt,name=evidence_bytes,json=evidenceBytes,proto3" json:"evidence_bytes,omitempty"`
+	// In each replica of a partition, by partition.
+	FenceBytes    map[uint32]int64 `protobuf:"bytes,2,rep,name=fence_bytes,json=fenceBytes,proto3" json:"fence_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Reserve) GetEvidenceBytes() int64 {
+	if x != nil {
+		return x.EvidenceBytes
+	}
+	return 0
+}
+
+func (x *Reserve) GetFenceBytes() map[uint32]int64 {
+	if x != nil {
+		return x.FenceBytes
+	}
+	return nil
+}
+
 type Counter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Value         uint64                 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
@@ -1075,7 +1139,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1151,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1164,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1125,7 +1189,7 @@ type SinkRoot struct {
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1201,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1214,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1192,7 +1256,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1268,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1281,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -1242,13 +1306,15 @@ type PartitionRecord struct {
 	GrantingShards []uint32        `protobuf:"varint,2,rep,packed,name=granting_shards,json=grantingShards,proto3" json:"granting_shards,omitempty"`
 	Attempts       uint64          `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Permits        []*PermitRecord `protobuf:"bytes,4,rep,name=permits,proto3" json:"permits,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each shard, the disk space that its fences may need.
+	ReserveBytes  map[uint32]uint64 `protobuf:"bytes,20,rep,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1326,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1339,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -1304,6 +1370,13 @@ func (x *PartitionRecord) GetPermits() []*PermitRecord {
 	return nil
 }
 
+func (x *PartitionRecord) GetReserveBytes() map[uint32]uint64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return nil
+}
+
 type PermitRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1317,7 +1390,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1402,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1415,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -1429,7 +1502,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdb\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x04\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1439,7 +1512,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"created_ms\x18\x04 \x01(\x03R\tcreatedMs\x129\n" +
 	"\aadopted\x18\x05 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\aadopted\x12:\n" +
 	"\bholdings\x18\x06 \x03(\v2\x1e.rootfence.internal.v1.HoldingR\bholdings\x12#\n" +
-	"\rother_issuers\x18\x14 \x03(\tR\fotherIssuers\x122\n" +
+	"\rother_issuers\x18\x14 \x03(\tR\fotherIssuers\x12\x18\n" +
+	"\aversion\x18\x15 \x01(\rR\aversion\x122\n" +
 	"\x03cut\x18\a \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12\x1a\n" +
 	"\bcarriers\x18\b \x01(\rR\bcarriers\x12\x1e\n" +
 	"\n" +
@@ -1466,7 +1540,14 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"rebound_to\x18\x06 \x03(\fR\treboundTo\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
-	"\x05items\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\"\x1f\n" +
+	"\x05items\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\"\xc0\x01\n" +
+	"\aReserve\x12%\n" +
+	"\x0eevidence_bytes\x18\x01 \x01(\x03R\revidenceBytes\x12O\n" +
+	"\vfence_bytes\x18\x02 \x03(\v2..rootfence.internal.v1.Reserve.FenceBytesEntryR\n" +
+	"fenceBytes\x1a=\n" +
+	"\x0fFenceBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\x92\x02\n" +
 	"\bSinkRoot\x12\x1f\n" +
@@ -1481,13 +1562,17 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xa0\x02\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xc0\x03\n" +
 	"\x0fPartitionRecord\x12M\n" +
 	"\aapplied\x18\x01 \x03(\v23.rootfence.internal.v1.PartitionRecord.AppliedEntryR\aapplied\x12'\n" +
 	"\x0fgranting_shards\x18\x02 \x03(\rR\x0egrantingShards\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\x04R\battempts\x12=\n" +
-	"\apermits\x18\x04 \x03(\v2#.rootfence.internal.v1.PermitRecordR\apermits\x1a:\n" +
+	"\apermits\x18\x04 \x03(\v2#.rootfence.internal.v1.PermitRecordR\apermits\x12]\n" +
+	"\rreserve_bytes\x18\x14 \x03(\v28.rootfence.internal.v1.PartitionRecord.ReserveBytesEntryR\freserveBytes\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
+	"\x11ReserveBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"k\n" +
 	"\fPermitRecord\x12\x18\n" +
@@ -1508,7 +1593,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Route)(nil),             // 1: rootfence.internal.v1.Route
@@ -1523,63 +1608,68 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Survivors)(nil),         // 10: rootfence.internal.v1.Survivors
 	(*Holding)(nil),           // 11: rootfence.internal.v1.Holding
 	(*Feed)(nil),              // 12: rootfence.internal.v1.Feed
-	(*Counter)(nil),           // 13: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 14: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 15: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 16: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 17: rootfence.internal.v1.PermitRecord
-	nil,                       // 18: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 19: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 20: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 21: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	(*Authorize)(nil),         // 22: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 23: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 24: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 25: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 26: rootfence.internal.v1.Pin
-	(*apiv1.CarrierSpec)(nil), // 27: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 28: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 29: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 30: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 31: rootfence.internal.v1.CutRecord
-	(*apiv1.Survivor)(nil),    // 32: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 33: rootfence.internal.v1.FeedItem
+	(*Reserve)(nil),           // 13: rootfence.internal.v1.Reserve
+	(*Counter)(nil),           // 14: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 15: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 16: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 17: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 18: rootfence.internal.v1.PermitRecord
+	nil,                       // 19: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 20: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 21: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 22: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 23: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 24: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 25: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 26: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 27: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 28: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 29: rootfence.internal.v1.Pin
+	(*apiv1.CarrierSpec)(nil), // 30: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 31: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 32: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 33: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 34: rootfence.internal.v1.CutRecord
+	(*apiv1.Survivor)(nil),    // 35: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 36: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	22, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	25, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	3,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	5,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	23, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	26, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	7,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	24, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	25, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	27, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	28, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	8,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	26, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	29, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
 	2,  // 10: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
 	4,  // 11: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
 	6,  // 12: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	27, // 13: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	28, // 14: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	29, // 15: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	18, // 16: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	19, // 17: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	30, // 18: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	30, // 13: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	31, // 14: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	32, // 15: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	19, // 16: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	20, // 17: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	33, // 18: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
 	11, // 19: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	31, // 20: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	34, // 20: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
 	10, // 21: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	32, // 22: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	29, // 23: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	33, // 24: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	20, // 25: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	21, // 26: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	17, // 27: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	15, // 28: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	35, // 22: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	32, // 23: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	36, // 24: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	21, // 25: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	22, // 26: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	23, // 27: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	18, // 28: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	24, // 29: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	16, // 30: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1606,7 +1696,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,10 +69,15 @@ tests:
     interval: 1m
     input_series:
       - {series: 'rootfence_disk_available_bytes{instance="days"}', values: 100000000000-40000000x120}
+      - {series: 'rootfence_disk_reserve_bytes{instance="days"}', values: 536870912x120}
       - {series: 'rootfence_disk_available_bytes{instance="reserve"}', values: 800000000-1000000x120}
+      - {series: 'rootfence_disk_reserve_bytes{instance="reserve"}', values: 536870912x120}
       - {series: 'rootfence_disk_available_bytes{instance="months"}', values: 100000000000-1000000x120}
+      - {series: 'rootfence_disk_reserve_bytes{instance="months"}', values: 536870912x120}
       - {series: 'rootfence_disk_available_bytes{instance="still"}', values: 1000000000x120}
+      - {series: 'rootfence_disk_reserve_bytes{instance="still"}', values: 536870912x120}
       - {series: 'rootfence_disk_available_bytes{instance="freed"}', values: 1000000000+1000000x120}
+      - {series: 'rootfence_disk_reserve_bytes{instance="freed"}', values: 536870912x120}
     alert_rule_test:
       - {eval_time: 30m, alertname: RootfenceDiskRunway}
       - eval_time: 90m

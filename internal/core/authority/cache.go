@@ -1,0 +1,42 @@
+package authority
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// What each replica of a shard caches, in bytes. A table keeps up to twice its capacity.
+const (
+	cachedRootBytes     = 32 << 20
+	cachedRecordBytes   = 2 << 20
+	cachedManifestBytes = 8 << 20
+)
+
+// openRecords returns a table of values that never change once they are stored, and may be large.
+func openRecords[M any, V interface {
+	*M
+	proto.Message
+}](state store.Reader, prefix byte) *store.Table[V] {
+	// Decoded, a message takes about twice its encoded size.
+	weigh := func(value V) int { return 2 * proto.Size(value) }
+	return store.NewTable[M, V](state, prefix, cachedRecordBytes).Immutable().Weighed(weigh)
+}
+
+// weighRoot runs at each change of a record, so it takes a typical size for each shared carrier.
+func weighRoot(record *pb.RootRecord) int {
+	const recordBytes, itemBytes, sharedBytes = 384, 32, 512
+	size := recordBytes + len(record.Cut.GetReason()) + proto.Size(record.Survivors)
+	size += itemBytes * (len(record.Services) + len(record.Partitions) + len(record.OtherIssuers))
+	for name, value := range record.Labels {
+		size += itemBytes + len(name) + len(value)
+	}
+	return size + sharedBytes*len(record.Holdings) + (sharedBytes+itemBytes*len(record.Services))*len(record.Adopted)
+}
+
+// size is the memory that a manifest takes.
+func (f *manifest) size() int {
+	const manifestBytes = 256
+	return manifestBytes + cap(f.data) + 4*(cap(f.offsets)+len(f.index))
+}

@@ -1,0 +1,103 @@
+package authority
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/api/leafv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// finish cuts a root that has carriers, and gives its shard the partition's closed leaf.
+func (g *rig) finish(root ident.Root, abandoned ...string) {
+	g.t.Helper()
+	g.want(g.cut(root), "")
+	leaf := &pb.PartitionLeaf{
+		Root: []byte(root), Partition: uint32(g.layout.Partitions("mail")[0].ID),
+		Signed: &leafv1.SignedLeaf{}, Abandoned: abandoned, Unknown: &pb.UnknownOutcomes{},
+	}
+	_, err := g.ask(root, &pb.Delivered{Leaves: []*pb.PartitionLeaf{leaf}})
+	g.want(err, "")
+	if !g.shardOf(root).machine.root(root).Final {
+		g.t.Fatalf("%s is not final", root)
+	}
+}
+
+func inStates(states ...string) *pb.ListRoots {
+	return &pb.ListRoots{Filter: &apiv1.ListRootsRequest{States: states}}
+}
+
+func TestListsOfUnfinishedRootsReadNoHistory(t *testing.T) {
+	const dead = 3 * pageReads
+	g := newRig(t)
+	for i := range dead {
+		g.want(g.cut(g.root(issuer, fmt.Sprint("dead", i), 0)), "")
+	}
+	live, pending, forced := g.root(issuer, "live", 0), g.root(issuer, "pending", 0), g.root(issuer, "forced", 0)
+	g.child(itself(pending), "worker")
+	g.want(g.cut(pending), "")
+	g.finish(forced, g.child(itself(forced), "worker").String())
+	g.restart()
+
+	for _, test := range []struct {
+		request proto.Message
+		want    []ident.Root
+	}{
+		{inStates("live"), []ident.Root{live}},
+		{inStates("cut", "fenced"), []ident.Root{pending}},
+		{inStates("forced"), []ident.Root{forced}},
+		{inStates("live", "cut"), []ident.Root{live, pending}},
+		// A forced revoke has ended. Selecting it again would make every later revoke by this issuer FORCED.
+		{&pb.SelectRoots{Issuer: issuer.name}, []ident.Root{live, pending}},
+	} {
+		g.reads = 0
+		slices.Sort(test.want)
+		if got := g.listed(live, test.request); !slices.Equal(got, test.want) || g.reads > 20 {
+			t.Errorf("%v found %v in %d reads, want %v", test.request, got, g.reads, test.want)
+		}
+	}
+	if got := g.listed(live, inStates("acknowledged")); len(got) != pageRoots {
+		t.Errorf("a page has %d acknowledged roots", len(got))
+	}
+}
+
+func heapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestDeadRootsLeaveMemory(t *testing.T) {
+	const roots, evidenceBytes = 100, 1 << 20
+	g := newRig(t)
+	var dead []ident.Root
+	for i := range roots {
+		root := g.root(issuer, fmt.Sprint("dead", i), 0)
+		g.child(itself(root), names10000()...)
+		g.finish(root)
+		leaf := &pb.PartitionLeaf{Signed: &leafv1.SignedLeaf{Body: make([]byte, evidenceBytes)}}
+		g.shardOf(root).machine.evidence.Put(string(root), &pb.Evidence{Leaves: []*pb.PartitionLeaf{leaf}})
+		dead = append(dead, root)
+	}
+	g.restart()
+	before := heapBytes()
+	for _, root := range dead {
+		epoch := &apiv1.RootEpoch{Root: root.Name()}
+		reply, err := g.ask(root, &pb.Inspect{Root: epoch, Manifest: true, Evidence: true})
+		g.want(err, "")
+		if size := proto.Size(reply); size < evidenceBytes+manifestLimit {
+			t.Fatalf("the dossier has %d bytes", size)
+		}
+	}
+	if grown := heapBytes() - before; grown > cachedManifestBytes+4*cachedRecordBytes {
+		t.Errorf("reading dead roots left %d bytes in memory", grown)
+	}
+	runtime.KeepAlive(g)
+}

@@ -1,0 +1,103 @@
+package authority
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A revoke writes when agents can no longer be refused, so its room is set aside as roots grow. Each root
+// that is not final has a share of the reserve, which depends only on its record and its manifest.
+
+// reserveKey names these sizes. To change one, change the key too: a shard then adds up its roots anew.
+const reserveKey = "1"
+
+// What a revoke stores, in bytes, besides names and labels.
+const (
+	// cutBytes covers the cut, its audit event and the certificate's signature.
+	cutBytes     = 512
+	leafBytes    = 512
+	tallyBytes   = 8
+	releaseBytes = 64
+	fenceBytes   = 64
+	// copies allows for the log, which holds it all until a checkpoint, or for a compaction of the store.
+	copies = 2
+)
+
+// lowMemory is how long a partition's word that it is low on disk stands.
+const lowMemory = 5 * time.Second
+
+// Reserve implements replica.Reserver.
+func (m *machine) Reserve() int64 { return copies * m.reserve.EvidenceBytes }
+
+// openReserve adds up the roots if the store has no total, as one of version 1 has not.
+func (m *machine) openReserve() {
+	m.reserve = &pb.Reserve{FenceBytes: map[uint32]int64{}}
+	if stored := m.reserves.Get(reserveKey); stored != nil {
+		m.reserve.EvidenceBytes = stored.EvidenceBytes
+		maps.Copy(m.reserve.FenceBytes, stored.FenceBytes)
+		return
+	}
+	m.unacknowledged.Scan("", func(key string, _ []byte) bool {
+		if record := m.root(ident.Root(key)); !record.Final {
+			m.reserveRoot(ident.Root(key), record, +1)
+		}
+		m.roots.Trim()
+		return true
+	})
+}
+
+// reserveRoot adds a root's whole share, or with the sign -1 takes it away.
+func (m *machine) reserveRoot(root ident.Root, record *pb.RootRecord, sign int) {
+	size := cutBytes + 4*len(root) + bornBytes(root, record, m.manifests.get(root, record))
+	for name, value := range record.Labels {
+		size += len(name) + len(value)
+	}
+	m.reserve.EvidenceBytes += int64(sign * size)
+	m.reserveFences(root, m.partitions(record.Services, root.Slot()), sign)
+	for _, a := range record.Adopted {
+		m.reserveAdoption(root, a, sign)
+	}
+}
+
+// bornBytes is the evidence of the carriers that were born under the root, if each acts at all of its services.
+func bornBytes(root ident.Root, record *pb.RootRecord, f *manifest) int {
+	tally := tallyBytes
+	if record.Version < uint32(topology.LowestVersion) {
+		tally += len(root) + tallyOverhead // Each carrier's rows of version 1 have a digest of their own.
+	}
+	return f.tallies*tally + bits.OnesCount64(uint64(f.reach))*(leafBytes+2*len(root))
+}
+
+// reserveAdoption also covers the release, which both roots of the carrier store.
+func (m *machine) reserveAdoption(root ident.Root, a *pb.Adoption, sign int) {
+	partitions := m.adoptedPartitions(a)
+	size := len(partitions)*(leafBytes+len(a.Carrier)) + 4*(releaseBytes+len(a.Carrier)+len(root))
+	m.reserve.EvidenceBytes += int64(sign * size)
+	m.reserveFences(root, partitions, sign)
+}
+
+func (m *machine) reserveFences(root ident.Root, partitions []uint32, sign int) {
+	for _, partition := range partitions {
+		m.reserve.FenceBytes[partition] += int64(sign * (fenceBytes + len(root)))
+	}
+}
+
+// checkPartitionDisks refuses a new root whose fence a partition has no room for.
+func (r *role) checkPartitionDisks(services []string, slot ident.Slot) error {
+	// A service without a route has had no root, and is refused from its second on.
+	routed := slices.DeleteFunc(slices.Clone(services), func(s string) bool { return r.routes.Get(s) == nil })
+	for i, partition := range r.partitions(routed, slot) {
+		if r.leader.Now() < r.lowUntil[partition] {
+			return reason.Overloaded.Errorf(
+				"a disk of the service %q is nearly full; try again once an operator has freed space", routed[i])
+		}
+	}
+	return nil
+}

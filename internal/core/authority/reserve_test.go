@@ -1,0 +1,74 @@
+package authority
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestTheReserveFollowsWhatIsStillToBeRevoked(t *testing.T) {
+	g := newRig(t)
+	big, far := g.root(issuer, "big", 0), g.root(issuer, "far", 1)
+	reserve := func() int64 { return g.shardOf(big).machine.Reserve() }
+	empty := reserve()
+	g.child(itself(big), names10000()[:300]...)
+	spawned := reserve()
+	g.want(g.rebind(issuer, g.child(itself(far), "guest"), big), "")
+	rebound := reserve()
+	if empty == 0 || spawned < empty+300*tallyBytes || rebound <= spawned {
+		t.Errorf("the reserve went from %d to %d and %d", empty, spawned, rebound)
+	}
+	g.restart()
+	g.want(g.cut(big), "")
+	if reserve() != rebound {
+		t.Errorf("before the evidence is stored, the reserve went from %d to %d", rebound, reserve())
+	}
+	g.finish(big)
+	renewed, err := g.ask(big, &pb.Renew{Partition: uint32(g.layout.Partitions("mail")[0].ID)})
+	g.want(err, "")
+	if reserve() != 0 || renewed.(*pb.Renewed).ReserveBytes != 0 {
+		t.Errorf("with no root left, the reserve is %d, and %v at the partition", reserve(), renewed)
+	}
+}
+
+func TestAStoreOfTheFirstVersionGetsItsReserve(t *testing.T) {
+	g := newRig(t)
+	g.version = topology.FirstVersion
+	g.restart()
+	live, pending, forced := g.root(issuer, "live", 0), g.root(issuer, "pending", 0), g.root(issuer, "forced", 0)
+	g.child(itself(live), names10000()...)
+	g.child(itself(pending), "worker")
+	g.want(g.cut(pending), "")
+	g.finish(forced, g.child(itself(forced), "worker").String())
+	g.restart()
+	s := g.shardOf(live)
+	want := s.machine.reserve
+
+	g.want(s.Commit(func(w store.Writer) { w.Delete([]byte("q" + reserveKey)) }), "")
+	g.version = topology.HighestVersion
+	s.open()
+	if got := s.machine.reserve; !proto.Equal(got, want) || got.EvidenceBytes < manifestLimit*tallyOverhead {
+		t.Errorf("the reserve is %v, want %v", got, want)
+	}
+}
+
+func TestAPartitionThatIsLowOnDiskGetsNoNewRoot(t *testing.T) {
+	g := newRig(t)
+	live, dead := g.root(issuer, "live", 0), g.root(issuer, "dead", 0)
+	report := func(low bool) {
+		_, err := g.ask(live, &pb.Renew{Partition: uint32(g.layout.Partitions("mail")[0].ID), LowOnDisk: low})
+		g.want(err, "")
+	}
+	report(true)
+	g.want(g.cut(dead), "")
+	g.want(g.authorize(issuer, g.nameIn("new", 0)), reason.Overloaded)
+	g.want(g.authorize(issuer, nextEpoch(dead)), reason.Overloaded)
+	g.want(g.authorize(issuer, live), "")
+	report(false)
+	g.want(g.authorize(issuer, nextEpoch(dead)), "")
+}
