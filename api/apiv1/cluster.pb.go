@@ -807,10 +807,13 @@ func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 
 // What one node says of itself.
 type NodeStatus struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	MapVersion uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From GetNodeStatus only: the name of the key that asked, and whether it may revoke.
+	Caller          string `protobuf:"bytes,30,opt,name=caller,proto3" json:"caller,omitempty"`
+	CallerMayRevoke bool   `protobuf:"varint,31,opt,name=caller_may_revoke,json=callerMayRevoke,proto3" json:"caller_may_revoke,omitempty"`
+	Id              uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name            string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	MapVersion      uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Its API keys were confirmed recently enough to be used.
 	KeysCurrent bool             `protobuf:"varint,4,opt,name=keys_current,json=keysCurrent,proto3" json:"keys_current,omitempty"`
 	Replicas    []*ReplicaStatus `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -860,6 +863,20 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NodeStatus) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetCallerMayRevoke() bool {
+	if x != nil {
+		return x.CallerMayRevoke
+	}
+	return false
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -2542,9 +2559,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xac\x03\n" +
+	"\x14GetNodeStatusRequest\"\xf0\x03\n" +
 	"\n" +
-	"NodeStatus\x12\x0e\n" +
+	"NodeStatus\x12\x16\n" +
+	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
+	"\x11caller_may_revoke\x18\x1f \x01(\bR\x0fcallerMayRevoke\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +

@@ -104,8 +104,12 @@ func (r *role) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.Lis
 			return false
 		}
 	}
+	id, part := root.Name(), filter.GetContains()
+	if filter.GetIgnoreCase() {
+		id, part = strings.ToLower(id), strings.ToLower(part)
+	}
 	return (filter.GetIssuer() == "" || issuedBy(record, filter.Issuer)) &&
-		strings.Contains(root.Name(), filter.GetContains()) &&
+		strings.Contains(id, part) &&
 		(len(filter.GetStates()) == 0 || slices.Contains(filter.States, r.state(root, record)))
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -13,7 +15,11 @@ func (s *Server) GetNodeStatus(ctx context.Context, _ *apiv1.GetNodeStatusReques
 	if err := s.mayLook(ctx); err != nil {
 		return nil, err
 	}
-	return s.status(), nil
+	status := s.status()
+	status.Caller, _ = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker)
+	_, refusal := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Revoker)
+	status.CallerMayRevoke = refusal == nil
+	return status, nil
 }
 
 func (s *Server) status() *apiv1.NodeStatus {

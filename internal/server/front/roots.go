@@ -96,7 +96,10 @@ func (a *authorityServer) ListRoots(ctx context.Context, r *apiv1.ListRootsReque
 		return nil, err
 	}
 	filter := func(size int) *apiv1.ListRootsRequest {
-		return &apiv1.ListRootsRequest{Labels: r.Labels, Issuer: r.Issuer, Contains: r.Contains, States: r.States, PageSize: uint32(size)}
+		return &apiv1.ListRootsRequest{
+			Labels: r.Labels, Issuer: r.Issuer, Contains: r.Contains, IgnoreCase: r.IgnoreCase, States: r.States,
+			PageSize: uint32(size),
+		}
 	}
 	list := listingOf(filter(0))
 	shards, at, err := list.resume(r.PageToken, a.config.Caller.Map().Shards)

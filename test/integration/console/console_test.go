@@ -51,6 +51,10 @@ func TestAnIncident(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services}), "incident.test.js")
 }
 
+func TestSurvivorsAndAnOperatorsHabits(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "operator.test.js")
+}
+
 func TestKeysAndHostileTextOverTLS(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true, TLS: true}), "safety.test.js")
 }

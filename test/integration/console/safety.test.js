@@ -29,9 +29,15 @@ scenario("only a reader's key signs in, and only for as long as it works", async
 scenario("an auditor looks, and cannot revoke", async (tab) => {
   await createRoot("audited", ["tickets"]);
   await tab.signIn(await createKey("auditor", "auditor"));
+  await tab.sees("Signed in as auditor (read only)");
+  await tab.open("roots?contains=audited");
+  await tab.sees("Page 1: 1 root");
+  assert.equal(await tab.control("Revoke").or(tab.page.getByRole("checkbox")).count(), 0);
   await tab.press("audited");
-  await tab.press("Revoke…");
-  await tab.sees("FORBIDDEN");
+  await tab.sees("No carriers");
+  assert.equal(await tab.control("Revoke").count(), 0);
+  await tab.open("revoke?root=audited");
+  await tab.sees("This key cannot revoke");
   assert.equal(await tab.control("Revoke 1 root").count(), 0);
 });
 

@@ -3,6 +3,8 @@
 /** @import {Calls, Root, RootFilter} from "./messages.js" */
 
 const KEY_ITEM = "rootfence.key";
+const NAME_ITEM = "rootfence.name";
+const REVOKER_ITEM = "rootfence.revoker";
 // A node retries through a failover for 5 s, so this is reached only if the node itself is silent.
 const TIMEOUT_MS = 20_000;
 const PAGE_LIMIT = 1000;
@@ -10,9 +12,16 @@ const PASSING = ["STALE_VIEW", "UNAVAILABLE", "OVERLOADED", "OUTCOME_UNKNOWN"];
 
 export const session = {
   key: () => sessionStorage.getItem(KEY_ITEM) ?? "",
-  /** @param {string} key */
-  begin: (key) => sessionStorage.setItem(KEY_ITEM, key),
-  end: () => sessionStorage.removeItem(KEY_ITEM),
+  name: () => sessionStorage.getItem(NAME_ITEM) ?? "",
+  /** It only decides what is offered. The node checks every call. */
+  mayRevoke: () => sessionStorage.getItem(REVOKER_ITEM) !== "false",
+  /** @param {string} key @param {string} name @param {boolean} mayRevoke */
+  begin(key, name, mayRevoke) {
+    sessionStorage.setItem(KEY_ITEM, key);
+    sessionStorage.setItem(NAME_ITEM, name);
+    sessionStorage.setItem(REVOKER_ITEM, String(mayRevoke));
+  },
+  end: () => sessionStorage.clear(),
 };
 
 export class ApiError extends Error {
@@ -73,7 +82,7 @@ export async function listRoots(filter, pageToken, wanted, signal) {
   let next = pageToken;
   do {
     const pageSize = Math.min(wanted - roots.length, PAGE_LIMIT);
-    const page = await call("Authority/ListRoots", { ...filter, pageSize, pageToken: next }, signal);
+    const page = await call("Authority/ListRoots", { ...filter, ignoreCase: true, pageSize, pageToken: next }, signal);
     roots.push(...page.roots);
     next = page.nextPageToken;
   } while (next && roots.length < wanted);

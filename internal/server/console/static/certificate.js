@@ -1,8 +1,8 @@
 // Shows what a certificate says. It checks nothing: a page that came from the cluster cannot vouch for the cluster.
 
-/** @import {Carrier, Predicate} from "./messages.js" */
+/** @import {Carrier, Ground, Predicate} from "./messages.js" */
 import { el } from "./dom.js";
-import { count } from "./format.js";
+import { count, number } from "./format.js";
 import { outcome } from "./tree.js";
 import { button, card, listing, muted, named, notice, row, TONES } from "./widgets.js";
 
@@ -22,9 +22,15 @@ function predicateOf(envelope) {
   return JSON.parse(new TextDecoder().decode(bytes)).predicate;
 }
 
-/** The name is safe to paste into a shell. @param {Predicate} predicate */
-const fileName = ({ root, epoch, final }) =>
-  `${root.replace(/^-|[^A-Za-z0-9-]/g, "_")}.${epoch}${final ? "" : ".provisional"}.dsse.json`;
+/** The name is safe to paste into a shell, and is no other root's. @param {Predicate} predicate */
+async function fileName({ root, epoch, final }) {
+  let stem = root.replace(/^-|[^A-Za-z0-9-]/gu, "_");
+  if (stem !== root) {
+    const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(root));
+    stem += `-${new DataView(digest).getBigUint64(0).toString(16).padStart(16, "0")}`;
+  }
+  return `${stem}.${epoch}${final ? "" : ".provisional"}.dsse.json`;
+}
 
 /** @param {string} envelope @param {string} name */
 function download(envelope, name) {
@@ -33,10 +39,10 @@ function download(envelope, name) {
   setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_PATIENCE_MS);
 }
 
-/** @param {string} envelope @param {Predicate} predicate */
-function summary(envelope, predicate) {
+/** @param {string} envelope @param {Predicate} predicate @param {string} name */
+function summary(envelope, predicate, name) {
   const [verdict = "", meaning] = VERDICTS[predicate.verdict];
-  const name = fileName(predicate);
+  const rebound = predicate.carriers.filter(({ bucket }) => bucket === "rebound").length;
   const totals = ` ${count(predicate.carriers.length, "carrier")}, ${count(predicate.counts.effects, "known effect")} before the cut.`;
   const howToVerify = el(
     "p",
@@ -48,6 +54,7 @@ function summary(envelope, predicate) {
   return card(
     "Certificate",
     notice(TONES[predicate.verdict], verdict, meaning, totals),
+    rebound > 0 && notice("moved", `${count(rebound, "rebound carrier")} may still act under another root.`),
     el(
       "div",
       "verify",
@@ -60,6 +67,15 @@ function summary(envelope, predicate) {
 /** @param {Carrier} carrier */
 const exceptionRow = (carrier) =>
   row([named(carrier.name), " ", muted(carrier.kind)], el("code", {}, named(carrier.id)), outcome(carrier));
+
+/** @param {Ground} ground */
+const groundRow = ({ service, outcome, count: rows, declaration = "", carrier = "", settledBy, note = "" }) =>
+  row(
+    settledBy ? [named(settledBy), ": ", named(note)] : declaration,
+    `${number(rows)} ${outcome}`,
+    service,
+    carrier && el("code", {}, named(carrier)),
+  );
 
 /**
  * Returns the function that shows a version of one epoch's certificate, and keeps the reader's place between versions.
@@ -74,7 +90,8 @@ export function certificateView(showTree) {
       show: listing(["Carrier", "Id", "Held by"], exceptionRow, FIRST_ROWS),
     },
   ];
-  return (/** @type {string} */ envelope) => {
+  const showGrounds = listing(["Stands on", "Outcome", "Service", "Carrier"], groundRow, FIRST_ROWS);
+  return async (/** @type {string} */ envelope) => {
     const predicate = predicateOf(envelope);
     const cards = exceptions.flatMap(({ bucket, title, show }) => {
       const carriers = predicate.carriers.filter((carrier) => carrier.bucket === bucket);
@@ -82,6 +99,13 @@ export function certificateView(showTree) {
         ? card(`${title}: ${count(carriers.length, `${bucket} carrier`)}`, show(carriers))
         : [];
     });
-    return [summary(envelope, predicate), ...cards, card("Delegation tree", showTree(predicate.carriers))];
+    const { grounds = [], unlistedGrounds = 0 } = predicate;
+    const unlisted = unlistedGrounds > 0 && el("div", "footer", muted("The ledger has more."));
+    return [
+      summary(envelope, predicate, await fileName(predicate)),
+      ...cards,
+      grounds.length > 0 && card("On a person's word, or a declaration", showGrounds(grounds), unlisted),
+      card("Delegation tree", showTree(predicate.carriers)),
+    ];
   };
 }

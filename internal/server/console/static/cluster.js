@@ -2,7 +2,7 @@
 
 /** @import {GroupHealth, Health, NodeHealth} from "./messages.js" */
 import { call } from "./api.js";
-import { el, fill } from "./dom.js";
+import { el, fill, refill } from "./dom.js";
 import { count, duration, number } from "./format.js";
 import { address } from "./links.js";
 import { watch } from "./watch.js";
@@ -24,6 +24,14 @@ export async function clusterPage(page, signal) {
   const showShards = listing(["Group", "Replicas", "Live roots", "Pending revokes"], shardRow, FIRST_ROWS);
   const showNodes = listing(["Node", "Status", "Hosts", "Zone", "Address"], nodeRow, FIRST_ROWS);
 
+  const overview = el("section", "card");
+  const cards = [
+    overview,
+    card("Sink partitions", showPartitions([])),
+    card("Authority", showShards([])),
+    card("Nodes", showNodes([])),
+  ];
+
   await watch(page, signal, REFRESH_MS, async () => {
     const health = await call("Cluster/GetHealth", {}, signal);
     const { problems, groups, nodes } = health;
@@ -31,13 +39,11 @@ export async function clusterPage(page, signal) {
       problems.length > 0
         ? notice("bad", `${count(problems.length, "problem")}.`)
         : notice("good", "Healthy.", "Every node answers, and every group is led and current.");
-    fill(
-      body,
-      el("section", "card", verdict, totals(health), problems.length > 0 && showProblems(problems)),
-      card("Sink partitions", showPartitions(groups.filter(({ kind }) => kind === "sink"))),
-      card("Authority", showShards(groups.filter(({ kind }) => kind !== "sink"))),
-      card("Nodes", showNodes(nodes)),
-    );
+    refill(overview, verdict, totals(health), problems.length > 0 && showProblems(problems));
+    showPartitions(groups.filter(({ kind }) => kind === "sink"));
+    showShards(groups.filter(({ kind }) => kind !== "sink"));
+    showNodes(nodes);
+    refill(body, cards);
     return false;
   });
 }

@@ -18,6 +18,49 @@ export function fill(parent, ...children) {
 }
 
 /**
+ * Is fill for a refresh: it changes only what differs, so that selection, focus and scroll stay.
+ * @param {Element} parent @param {(Child | Child[])[]} children
+ */
+export function refill(parent, ...children) {
+  const nodes = children.flat().flatMap((child) => {
+    if (!child) return [];
+    return typeof child === "string" ? new Text(printable(child)) : child;
+  });
+  updateChildren(parent, nodes);
+}
+
+/** @param {Element} parent @param {Node[]} nodes */
+function updateChildren(parent, nodes) {
+  for (const [i, node] of nodes.entries()) {
+    const old = parent.childNodes[i];
+    if (old === node) continue;
+    if (!old || node.parentNode === parent || nodes.includes(old)) parent.insertBefore(node, old ?? null);
+    else if (!update(old, node)) parent.replaceChild(node, old);
+  }
+  while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+}
+
+/** Makes a node like another of its kind, and reports whether it could. @param {Node} old @param {Node} node */
+function update(old, node) {
+  if (old instanceof Text && node instanceof Text) {
+    if (old.data !== node.data) old.data = node.data;
+    return true;
+  }
+  if (!(old instanceof HTMLElement && node instanceof HTMLElement)) return false;
+  if (old.tagName !== node.tagName || old.className !== node.className) return false;
+  for (const name of new Set([...old.getAttributeNames(), ...node.getAttributeNames()])) {
+    const value = node.getAttribute(name);
+    if (value === null) old.removeAttribute(name);
+    // The page's policy allows styles only through the object model.
+    else if (name === "style") old.style.cssText = value;
+    else if (value !== old.getAttribute(name)) old.setAttribute(name, value);
+  }
+  old.onclick = node.onclick;
+  updateChildren(old, [...node.childNodes]);
+  return true;
+}
+
+/**
  * Makes an element, with a class or with properties.
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag @param {string | Partial<HTMLElementTagNameMap[Tag]>} properties @param {(Child | Child[])[]} children

@@ -7,9 +7,9 @@ import { address, go } from "./links.js";
 import { permitsPage } from "./permits.js";
 import { revokePage } from "./revoke.js";
 import { rootPage } from "./root.js";
-import { rootsPage } from "./roots.js";
+import { rootsPage, ticked } from "./roots.js";
 import { signInPage } from "./signin.js";
-import { button, empty, failure } from "./widgets.js";
+import { button, empty, failure, named } from "./widgets.js";
 
 /** @typedef {(page: HTMLElement, signal: AbortSignal, query: URLSearchParams) => Promise<void>} Page */
 
@@ -37,7 +37,8 @@ function navigation(current) {
     },
     "quiet",
   );
-  return [el("nav", {}, tabs), signOut];
+  const who = el("span", "muted who", "Signed in as ", named(session.name()), !session.mayRevoke() && " (read only)");
+  return [el("nav", {}, tabs), who, signOut];
 }
 
 /** @param {unknown} [refusal] why the last key was forgotten */
@@ -51,7 +52,10 @@ async function route(refusal) {
   const brand = el("span", "brand", el("img", { src: "icon.svg", alt: "" }), "rootfence");
   fill(document.body, el("header", {}, brand, session.key() && navigation(found?.tab)), page);
   scrollTo(0, 0);
-  if (!session.key()) return signInPage(page, signal, refusal);
+  if (!session.key()) {
+    ticked.clear();
+    return signInPage(page, signal, refusal);
+  }
   if (!found) return fill(page, empty("There is no such page", "Choose one at the top."));
   try {
     await found.open(page, signal, new URLSearchParams(query));

@@ -3,9 +3,12 @@
 /**
  * @typedef {{root: string, epoch: number}} RootEpoch
  * @typedef {"live" | "cut" | "fenced" | "acknowledged" | "forced"} State
- * @typedef {{step: string, service: string, group: string, carrier: string, attemptId: string}} Wait
+ * @typedef {{step: string, service: string, group: string, carrier: string, attemptId: string,
+ *   operation: string, holderState: string, wouldEnd: string}} Wait
+ * @typedef {{carrier: string, name: string, why: string, reboundTo: string, reboundToEpoch: number}} Survivor
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
- *   revokedBy: string, reason: string, revokedAt: string}} Revocation
+ *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
+ *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number}} Revocation
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
  *   revocation: Revocation}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter
@@ -29,13 +32,16 @@
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "pending" | "indeterminate", carriers: Carrier[],
- *   counts: {effects: number}}} Predicate
+ *   counts: {effects: number}, grounds?: Ground[], unlistedGrounds?: number}} Predicate
+ * @typedef {{service: string, outcome: string, count: number, declaration?: string, carrier?: string,
+ *   settledBy?: string, note?: string}} Ground
  */
 
 /**
  * Each call's request and reply.
  * @typedef {{
- *   "Authority/ListRoots": [RootFilter & {pageSize: number, pageToken: string}, {roots: Root[], nextPageToken: string}],
+ *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
+ *     {roots: Root[], nextPageToken: string}],
  *   "Authority/GetRoot": [RootEpoch, Root],
  *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
  *   "Authority/GetCertificate": [RootEpoch, {envelope: string}],
@@ -43,7 +49,7 @@
  *     {revocations: Revocation[]}],
  *   "Authority/ListPermits": [{dueOnly: boolean}, {permits: Permit[], unreachable: string[], nextPageToken: string}],
  *   "Cluster/GetHealth": [{}, Health],
- *   "Cluster/GetNodeStatus": [{}, {name: string}],
+ *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean}],
  * }} Calls
  */
 

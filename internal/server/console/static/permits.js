@@ -2,7 +2,7 @@
 
 /** @import {Permit} from "./messages.js" */
 import { call } from "./api.js";
-import { el, fill } from "./dom.js";
+import { el, fill, refill } from "./dom.js";
 import { duration } from "./format.js";
 import { address } from "./links.js";
 import { watch } from "./watch.js";
@@ -26,11 +26,11 @@ export async function permitsPage(page, signal, query) {
   await watch(page, signal, REFRESH_MS, async () => {
     const { permits, unreachable, nextPageToken } = await call("Authority/ListPermits", { dueOnly }, signal);
     const advice = [
-      "A resolver settles a permit whose holder is gone. Without one, see ",
-      el("code", {}, "rootfence permit --help"),
+      "A resolver settles a permit whose holder is gone. Without one, ask the upstream what happened, and run ",
+      el("code", {}, "rootfence permit settle --outcome OUTCOME --note TEXT ATTEMPT"),
       ".",
     ];
-    fill(
+    refill(
       body,
       unreachable.length > 0 && notice("bad", "This list is incomplete.", `No answer from ${unreachable.join(", ")}.`),
       nextPageToken &&

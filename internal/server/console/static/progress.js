@@ -4,6 +4,7 @@
 /** @import {Tone} from "./widgets.js" */
 import { el } from "./dom.js";
 import { count, number } from "./format.js";
+import { pendingNotice, survivorNotice } from "./survivors.js";
 import { badge, card, mark, muted, named, notice, row, table } from "./widgets.js";
 
 const NAMED_WAITS = 3;
@@ -16,7 +17,7 @@ const STEPS = [
     reachedIn: ["cut", "fenced", "acknowledged", "forced"],
   },
   { name: "Fenced", meaning: "Every service refuses new effects.", reachedIn: ["fenced", "acknowledged", "forced"] },
-  { name: "Acknowledged", meaning: "No effect is under way.", reachedIn: ["acknowledged"] },
+  { name: "Acknowledged", meaning: "No effect is under way on this authority.", reachedIn: ["acknowledged"] },
 ];
 
 /** @param {Revocation} revocation */
@@ -34,6 +35,8 @@ export function progress(revocations) {
       "steps",
       STEPS.map((step) => stepItem(step, revocations)),
     ),
+    survivorNotice(revocations),
+    pendingNotice(revocations.filter((r) => r.state !== "live" && !isFinal(r))),
     forced > 0 &&
       notice(
         "bad",
@@ -101,7 +104,9 @@ function someWaits(waits) {
 }
 
 /** @param {Wait} wait */
-function spellWait({ step, group, carrier, attemptId }) {
+function spellWait({ step, group, carrier, attemptId, operation, holderState }) {
   if (step === "fence") return `the partition ${group}`;
-  return step === "permit" ? `attempt ${attemptId} of ${carrier}` : `${carrier}, at ${group}`;
+  if (step !== "permit") return `${carrier}, at ${group}`;
+  const parts = [`attempt ${attemptId} of ${carrier}`, operation, holderState && `its holder is ${holderState}`];
+  return parts.filter(Boolean).join("; ");
 }

@@ -2,11 +2,13 @@
 // showed, so a root or an epoch that appears in between is never revoked unseen, and repeating it is safe.
 
 /** @import {Revocation, RootEpoch} from "./messages.js" */
-import { call, hasReason, isPassing, listRoots } from "./api.js";
-import { el, fill } from "./dom.js";
+import { call, hasReason, isPassing, listRoots, session } from "./api.js";
+import { el, fill, refill } from "./dom.js";
 import { count, number } from "./format.js";
 import { address, filterParameters, readEpochs, readFilter, selects } from "./links.js";
 import { isFinal, progress } from "./progress.js";
+import { ticked } from "./roots.js";
+import { survivorBadges, total } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
 import {
   card,
@@ -57,6 +59,10 @@ async function chosen(query, signal) {
 export async function revokePage(page, signal, query) {
   const stage = el("div", "stack", el("p", "loading", "Finding the roots…"));
   fill(page, heading("Revoke roots"), stage);
+  if (!session.mayRevoke()) {
+    const cannot = empty("This key cannot revoke", "Sign in with a key that has the role revoker.");
+    return fill(stage, el("section", "card", cannot));
+  }
   const revocations = await look(await chosen(query, signal), signal);
   if (revocations.length === 0)
     return fill(
@@ -67,7 +73,9 @@ export async function revokePage(page, signal, query) {
   const rootsTable = listing(["Root", "Epoch", "State", "Carriers", "Services"], revocationRow, FIRST_ROWS);
   const summary = el("div", "stack");
   fill(stage, summary, card("Roots", rootsTable(revocations)));
-  if (revocations.some(isLive)) await confirmAndCut(summary, revocations.filter(isLive), query, signal);
+  const live = revocations.filter(isLive);
+  const reason = live.length > 0 ? await confirmAndCut(summary, live, query, signal) : undefined;
+  ticked.clear();
 
   const update = onChange();
   await watch(page, signal, REFRESH_MS, async () => {
@@ -78,10 +86,8 @@ export async function revokePage(page, signal, query) {
     );
     for (const [i, [place, old]] of places.entries()) revocations[place] = fresh[i] ?? old;
     await update(fresh, () => {
-      fill(summary, progress(revocations));
-      rootsTable(
-        revocations.toSorted((a, b) => Number(a.state === "acknowledged") - Number(b.state === "acknowledged")),
-      );
+      refill(summary, earlierNotice(revocations, reason), progress(revocations));
+      rootsTable(revocations.toSorted((a, b) => Number(isClean(a)) - Number(isClean(b))));
     });
     if (!revocations.every(isFinal)) return false;
     summary.prepend(await conclusion(query, signal));
@@ -90,23 +96,33 @@ export async function revokePage(page, signal, query) {
 }
 
 /** @param {Revocation} r */
-const revocationRow = (r) =>
-  row(rootLink(r), String(r.epoch), status(r.state), number(r.carriers), r.services.join(", "));
+const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate === 0;
 
 /**
- * Says what the finished revoke does not cover: rebound carriers, and a root or an epoch that came after the preview.
+ * Names the epochs that another revoke cut first, since only the first reason is kept.
+ * @param {Revocation[]} revocations @param {string | undefined} reason
+ */
+function earlierNotice(revocations, reason) {
+  const earlier = revocations.filter((r) => !isLive(r) && (r.reason !== reason || r.revokedBy !== session.name()));
+  const lines = earlier
+    .slice(0, FIRST_ROWS)
+    .map((r) => el("div", {}, named(r.root), ", by ", named(r.revokedBy), ": ", named(r.reason)));
+  const lost = reason !== undefined && "Only the first reason is kept, so yours is not recorded for:";
+  return earlier.length > 0 && notice("caution", `Already revoked: ${count(earlier.length, "root")}.`, lost, lines);
+}
+
+/** @param {Revocation} r */
+const revocationRow = (r) =>
+  row(rootLink(r), String(r.epoch), [status(r.state), ...survivorBadges(r)], number(r.carriers), r.services.join(", "));
+
+/**
+ * Says what the finished revoke does not cover: a root or an epoch that came after the preview.
  * @param {URLSearchParams} query @param {AbortSignal} signal
  */
 async function conclusion(query, signal) {
   const newest = (await chosen(query, signal)).map(({ root }) => ({ root, epoch: 0 }));
   const live = (await look(newest, signal)).filter(isLive);
-  if (live.length === 0) {
-    return notice(
-      "calm",
-      "The certificates are final.",
-      "Open a root to see whether a carrier runs on, or has an unknown effect.",
-    );
-  }
+  if (live.length === 0) return notice("calm", "The certificates are final.", "Open a root to read or download one.");
   const links = live.slice(0, FIRST_ROWS).map((r) => el("div", {}, rootLink(r), `, epoch ${r.epoch}`));
   return notice(
     "bad",
@@ -128,17 +144,23 @@ function previewFacts(live, query) {
     ["Chosen by", query.has("root") ? "id" : matching],
     ["Live roots", number(live.length)],
     ["Carriers", number(live.reduce((sum, r) => sum + r.carriers, 0))],
+    ["Shared with other roots", number(total(live, "shared"))],
     ["Services", [...new Set(live.flatMap((r) => r.services))].sort().join(", ") || "none"],
   ]);
 }
 
 /**
- * Resolves once the user has confirmed, and every epoch is cut.
+ * Resolves with the reason, once the user has confirmed, and every epoch is cut.
  * @param {HTMLElement} summary @param {Revocation[]} live @param {URLSearchParams} query @param {AbortSignal} signal
- * @returns {Promise<void>}
+ * @returns {Promise<string>}
  */
 function confirmAndCut(summary, live, query, signal) {
-  const reason = el("input", { required: true, placeholder: "It goes into the certificates" });
+  const reason = el("input", {
+    required: true,
+    pattern: ".*\\S.*",
+    title: "Say why.",
+    placeholder: "It goes into the certificates",
+  });
   const typed = el("input", { inputMode: "numeric" });
   const submit = el("button", "danger", `Revoke ${count(live.length, "root")}`);
   const problem = el("div", "slot");
@@ -153,9 +175,10 @@ function confirmAndCut(summary, live, query, signal) {
     async function revoke() {
       submit.disabled = typed.disabled = true;
       try {
-        await cut(live, reason.value, signal);
+        const given = reason.value;
+        await cut(live, given, signal);
         fill(summary, el("p", "loading", "Every root is cut. Asking how far the revoke has come…"));
-        resolve();
+        resolve(given);
       } catch (error) {
         uncertain ||= isPassing(error);
         const title = uncertain

@@ -2,12 +2,13 @@
 
 /** @import {Root} from "./messages.js" */
 /** @import {Child} from "./dom.js" */
-import { call } from "./api.js";
+import { call, session } from "./api.js";
 import { certificateView } from "./certificate.js";
-import { el, fill } from "./dom.js";
+import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
 import { address, epochParameters, readEpochs } from "./links.js";
 import { isFinal, progress } from "./progress.js";
+import { survivorBadges } from "./survivors.js";
 import { carrierTree } from "./tree.js";
 import { onChange, watch } from "./watch.js";
 import { card, facts, heading, labelChips, muted, named, notice, status } from "./widgets.js";
@@ -24,6 +25,7 @@ export async function rootPage(page, signal, query) {
     el("div", "slot"),
   ];
   fill(page, top, evidence);
+  const manifest = card("Carriers");
   const showTree = carrierTree();
   const showCertificate = certificateView(showTree);
   const [updateTop, updateEvidence] = [onChange(), onChange()];
@@ -35,15 +37,21 @@ export async function rootPage(page, signal, query) {
     const { revocation } = root;
     const live = revocation.state === "live";
     await updateTop([root, newest], () => {
-      fill(top, title(root), newest.epoch > root.epoch && newerEpoch(newest), el("section", "card", rootFacts(root)));
-      fill(steps, !live && progress([revocation]));
+      refill(top, title(root), newest.epoch > root.epoch && newerEpoch(newest), el("section", "card", rootFacts(root)));
+      refill(steps, !live && progress([revocation]));
       // What matters most comes first: the revoke until it is acknowledged, and then the certificate.
-      (revocation.state === "acknowledged" ? evidence : top).after(steps);
+      const above = revocation.state === "acknowledged" ? evidence : top;
+      if (above.nextSibling !== steps) above.after(steps);
     });
-    await updateEvidence(revocation, async () => {
-      if (live)
-        fill(evidence, card("Carriers", showTree((await call("Authority/ListCarriers", wanted, signal)).carriers)));
-      else fill(evidence, showCertificate((await call("Authority/GetCertificate", wanted, signal)).envelope));
+    await updateEvidence({ ...revocation, waitingOn: revocation.waitingOn.length }, async () => {
+      if (live) {
+        const { carriers } = await call("Authority/ListCarriers", wanted, signal);
+        refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
+        refill(evidence, manifest);
+      } else {
+        const { envelope } = await call("Authority/GetCertificate", wanted, signal);
+        fill(evidence, await showCertificate(envelope));
+      }
     });
     return isFinal(revocation);
   });
@@ -54,9 +62,11 @@ function title(root) {
   const { state } = root.revocation;
   const earlier = address("root", epochParameters([{ root: root.root, epoch: root.epoch - 1 }]));
   return heading(
-    [named(root.root), muted(`epoch ${root.epoch}`), status(state)],
+    [named(root.root), muted(`epoch ${root.epoch}`), status(state), ...survivorBadges(root.revocation)],
     root.epoch > 1 && el("a", { className: "button", href: earlier }, "Previous epoch"),
-    state === "live" && el("a", { className: "button", href: address("revoke", epochParameters([root])) }, "Revoke…"),
+    state === "live" &&
+      session.mayRevoke() &&
+      el("a", { className: "button", href: address("revoke", epochParameters([root])) }, "Revoke…"),
   );
 }
 

@@ -1,11 +1,12 @@
 // Finds roots. The node filters and pages, so the page never holds more than one page of them.
 
-/** @import {Root, RootFilter} from "./messages.js" */
+/** @import {Root, RootEpoch, RootFilter} from "./messages.js" */
 /** @import {Parameter} from "./links.js" */
-import { listRoots } from "./api.js";
+import { listRoots, session } from "./api.js";
 import { el, fill } from "./dom.js";
 import { count, number, time } from "./format.js";
 import { address, epochParameters, filterParameters, go, readFilter, selects } from "./links.js";
+import { survivorBadges } from "./survivors.js";
 import {
   button,
   empty,
@@ -30,6 +31,9 @@ const STATES = {
   forced: "Forced",
 };
 
+/** The ticked epochs, which outlast a change of page or of filter. @type {Map<string, RootEpoch>} */
+export const ticked = new Map();
+
 /** @param {RootFilter} filter */
 const search = (filter) => go(address("roots", filterParameters(filter)));
 
@@ -40,21 +44,24 @@ export async function rootsPage(page, signal, query) {
   const tokens = query.getAll("page");
   const actions = el("div", "actions");
   const results = el("div", {}, el("p", "loading", "Searching…"));
-  fill(page, heading("Roots", actions), el("section", "card", filterForm(filter), results));
+  const filters = filterForm(filter);
+  fill(page, heading("Roots", actions), el("section", "card", filters, results));
 
+  let matchesShown = false;
+  let edited = false;
+  const showActions = () => fill(actions, session.mayRevoke() && revokeLinks(filter, matchesShown, edited));
+  filters.oninput = () => {
+    edited = true;
+    showActions();
+  };
   const { roots, next } = await listRoots(filter, tokens.at(-1) ?? "", PAGE_SIZE, signal);
-  if (roots.length === 0 && tokens.length === 0) return fill(results, nothingFound(filter));
-  /** @type {Set<Root>} */
-  const ticked = new Set();
-  const showActions = () => fill(actions, revokeLinks(filter, [...ticked]));
-  const rows = roots.map((root) =>
-    rootRow(root, (checked) => {
-      if (checked) ticked.add(root);
-      else ticked.delete(root);
-      showActions();
-    }),
-  );
+  matchesShown = roots.length > 0 || tokens.length > 0;
   showActions();
+  if (!matchesShown) {
+    const meant = otherMeaning(filter);
+    return meant ? location.replace(meant) : fill(results, nothingFound(filter));
+  }
+  const rows = roots.map((root) => rootRow(root, showActions));
   fill(
     results,
     table(["", "Root", "Epoch", "State", "Carriers", "Issuer", "Labels", "Created"], rows),
@@ -62,11 +69,24 @@ export async function rootsPage(page, signal, query) {
   );
 }
 
+/**
+ * Returns the address for a search that no id contains, if it is NAME=VALUE, ROOT/EPOCH or a carrier's id.
+ * @param {RootFilter} filter
+ */
+function otherMeaning(filter) {
+  const [, root, epoch] = /^(.+?)\/([1-9]\d*)(?:\/[1-9]\d*)?$/.exec(filter.contains) ?? [];
+  if (root) return address("root", epochParameters([{ root, epoch: Number(epoch) }]));
+  const [, name, value] = /^(.+?)\s*=\s*(.+)$/.exec(filter.contains) ?? [];
+  if (!name || !value) return undefined;
+  return address("roots", filterParameters({ ...filter, contains: "", labels: { ...filter.labels, [name]: value } }));
+}
+
 /** @param {RootFilter} filter */
 function filterForm(filter) {
   /** @param {string} value */
   const input = (value) => el("input", { value, spellcheck: false });
   const [contains, issuer, name, value] = [input(filter.contains), input(filter.issuer), input(""), input("")];
+  contains.placeholder = "or a carrier's id, or name=value";
   const options = Object.entries(STATES).map(([states, text]) =>
     el("option", { value: states, selected: states === filter.states.join(",") }, text),
   );
@@ -76,9 +96,9 @@ function filterForm(filter) {
   };
   const submit = () =>
     search({
-      contains: contains.value,
-      issuer: issuer.value,
-      labels: name.value ? { ...filter.labels, [name.value]: value.value } : filter.labels,
+      contains: contains.value.trim(),
+      issuer: issuer.value.trim(),
+      labels: name.value ? { ...filter.labels, [name.value.trim()]: value.value.trim() } : filter.labels,
       states: state.value ? [state.value] : [],
     });
   const fields = [
@@ -115,33 +135,46 @@ function nothingFound(filter) {
   }
   return empty(
     "No root matches",
-    "Case and spaces count, and every filter must match. ",
+    "Every filter must match, and case counts in issuers and labels. ",
     el("a", { href: address("roots") }, "Clear the filters"),
   );
 }
 
-/** @param {RootFilter} filter @param {Root[]} ticked */
-function revokeLinks(filter, ticked) {
+/** @param {RootFilter} filter @param {boolean} matchesShown @param {boolean} edited since the search */
+function revokeLinks(filter, matchesShown, edited) {
   /** @param {string} text @param {Parameter[]} parameters */
   const link = (text, parameters) => el("a", { className: "button", href: address("revoke", parameters) }, text);
   const showsLive = filter.states.length === 0 || filter.states.includes("live");
+  const clear = button("Clear the selection", () => {
+    ticked.clear();
+    go();
+  });
+  const all = edited
+    ? muted("Search again to revoke all that match.")
+    : link("Revoke all that match…", filterParameters({ ...filter, states: [] }));
   return [
-    ticked.length > 0 && link(`Revoke ${number(ticked.length)} selected…`, epochParameters(ticked)),
-    selects(filter) && showsLive && link("Revoke all that match…", filterParameters({ ...filter, states: [] })),
+    ticked.size > 0 && clear,
+    ticked.size > 0 && link(`Revoke ${number(ticked.size)} selected…`, epochParameters([...ticked.values()])),
+    selects(filter) && showsLive && matchesShown && all,
   ];
 }
 
-/** @param {Root} root @param {(checked: boolean) => void} tick */
-function rootRow(root, tick) {
+/** @param {Root} root @param {() => void} onTick */
+function rootRow(root, onTick) {
   const { state, carriers } = root.revocation;
-  const box = el("input", { type: "checkbox", ariaLabel: `Select ${root.root}` });
-  box.onchange = () => tick(box.checked);
+  const key = `${root.root}/${root.epoch}`;
+  const box = el("input", { type: "checkbox", checked: ticked.has(key), ariaLabel: `Select ${root.root}` });
+  box.onchange = () => {
+    if (box.checked) ticked.set(key, root);
+    else ticked.delete(key);
+    onTick();
+  };
   const created = el("span", "muted unbroken", time(root.createdAt));
   return row(
-    state === "live" && box,
+    state === "live" && session.mayRevoke() && box,
     rootLink(root),
     String(root.epoch),
-    status(state),
+    [status(state), ...survivorBadges(root.revocation)],
     number(carriers),
     named(root.issuer),
     labelChips(root.labels),

@@ -12,8 +12,8 @@ export function signInPage(page, signal, refusal) {
     try {
       if (!/^[!-~]+$/.test(key)) throw new Error("A key is rfk_ and 64 hexadecimal digits. Copy it again.");
       // This call works while the authority is down, which is when the cluster's page is needed most.
-      await call("Cluster/GetNodeStatus", {}, signal, key);
-      session.begin(key);
+      const { caller, callerMayRevoke } = await call("Cluster/GetNodeStatus", {}, signal, key);
+      session.begin(key, caller, callerMayRevoke);
       go();
     } catch (error) {
       fill(problem, failure("Could not sign in.", error));

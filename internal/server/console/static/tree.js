@@ -2,7 +2,7 @@
 
 /** @import {Bucket, Carrier} from "./messages.js" */
 /** @import {Line} from "./outline.js" */
-import { el, fill } from "./dom.js";
+import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
 import { MAX_INDENT, matching, outline, unfolded } from "./outline.js";
 import { badge, button, empty, listing, mark, muted, named, rootLink, row, status, TONES } from "./widgets.js";
@@ -43,6 +43,7 @@ class Tree {
     ariaLabel: "Find a carrier",
     oninput: () => this.draw(),
   });
+  searchRow = el("div", "filters", this.search);
   body = el("div", "tree");
   showLines = listing(
     ["Carrier", "Id", "Status", "Known effects", "Note"],
@@ -56,7 +57,7 @@ class Tree {
     this.lines = outline(carriers);
     fill(this.legend, carriers[0]?.bucket && BUCKETS.map(([bucket, meaning]) => this.bucketButton(bucket, meaning)));
     this.draw();
-    return [this.legend, carriers.length > SEARCH_FROM && el("div", "filters", this.search), this.body];
+    return [this.legend, carriers.length > SEARCH_FROM && this.searchRow, this.body];
   }
 
   /** @param {Bucket} bucket @param {string} meaning */
@@ -96,7 +97,7 @@ class Tree {
       (!this.bucket || bucket === this.bucket) &&
       (name.toLowerCase().includes(text) || id.toLowerCase().includes(text));
     const lines = this.filtered ? matching(this.lines, matches) : unfolded(this.lines, (line) => this.isOpen(line));
-    fill(
+    refill(
       this.body,
       lines.length > 0 ? this.showLines(lines) : empty("No carrier matches", "Clear the search, or the chosen bucket."),
     );

@@ -3,7 +3,7 @@
 /** @import {Child} from "./dom.js" */
 /** @import {Bucket, RootEpoch, State} from "./messages.js" */
 import { ApiError } from "./api.js";
-import { el, fill } from "./dom.js";
+import { el, refill } from "./dom.js";
 import { number } from "./format.js";
 import { address, epochParameters } from "./links.js";
 
@@ -115,26 +115,15 @@ export const row = (...cells) =>
     cells.map((cell) => el("td", {}, cell)),
   );
 
-/** @param {Child[]} headers @param {HTMLElement[]} rows */
-export const table = (headers, rows) =>
-  el(
-    "div",
-    "scroll",
-    el(
-      "table",
-      {},
-      el(
-        "thead",
-        {},
-        el(
-          "tr",
-          {},
-          headers.map((header) => el("th", { scope: "col" }, header)),
-        ),
-      ),
-      el("tbody", {}, rows),
-    ),
-  );
+/** @param {string[]} headers @param {HTMLTableRowElement[]} rows */
+export function table(headers, rows) {
+  // On a narrow screen each cell shows its own heading.
+  for (const { cells } of rows) {
+    for (const [i, cell] of [...cells].entries()) cell.dataset.heading = headers[i];
+  }
+  const headings = headers.map((header) => el("th", { scope: "col" }, header));
+  return el("div", "scroll", el("table", {}, el("thead", {}, el("tr", {}, headings)), el("tbody", {}, rows)));
+}
 
 // What one click adds to a listing.
 const MORE_ROWS = 200;
@@ -142,10 +131,10 @@ const MORE_ROWS = 200;
 /**
  * A table that draws only its first rows, and more on request. How many it shows outlasts a change of its items.
  * @template Item
- * @param {string[]} headers @param {(item: Item) => HTMLElement} draw @param {number} firstRows
+ * @param {string[]} headers @param {(item: Item) => HTMLTableRowElement} draw @param {number} firstRows
  */
 export function listing(headers, draw, firstRows) {
-  const element = el("div");
+  const element = el("div", "listing");
   let limit = firstRows;
   /** @param {Item[]} items */
   function show(items) {
@@ -153,7 +142,7 @@ export function listing(headers, draw, firstRows) {
       limit += MORE_ROWS;
       show(items);
     });
-    fill(
+    refill(
       element,
       table(headers, items.slice(0, limit).map(draw)),
       items.length > limit && el("div", "footer", muted(`Showing ${number(limit)} of ${number(items.length)}`), more),

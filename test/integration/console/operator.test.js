@@ -1,0 +1,120 @@
+import assert from "node:assert/strict";
+import { scenario } from "./browser.js";
+import { admit, api, createKey, createRoot, rebind, revoke, settle, spawn, stateOf } from "./cluster.js";
+
+/** @import {Tab} from "./browser.js" */
+
+const PHONE = { width: 390, height: 800 };
+
+/** Checks that nothing lies beyond the right edge of the screen. @param {Tab} tab @param {string} name */
+async function fits(tab, name) {
+  const outside = await tab.page.evaluate(() =>
+    [...document.querySelectorAll("body *")]
+      .filter((element) => element.getBoundingClientRect().right > innerWidth)
+      .map((element) => `${element.tagName} ${element.textContent}`),
+  );
+  await tab.screenshot(name);
+  assert.deepEqual(outside, []);
+}
+
+scenario("every view of a revoke shows what it has not stopped, on a phone too", async (tab) => {
+  const root = await createRoot("mixed", ["crm"]);
+  await createRoot("heir", ["crm"]);
+  await rebind(await spawn(root, "mover", "job", ["crm"]), "heir");
+  const writer = await spawn(root, "writer", "task", ["crm"]);
+  const [lost, done] = [await admit(writer, "lost"), await admit(writer, "done")];
+  await tab.page.setViewportSize(PHONE);
+  await tab.signIn();
+  await tab.open("revoke?root=mixed");
+  await tab.sees("Shared with other roots1");
+  await tab.confirm("leak", 1);
+  await tab.sees("Fenced, with 2 calls that may still land.");
+  await tab.sees(`rootfence permit settle --outcome OUTCOME --note TEXT ${lost.attemptId}`);
+  await fits(tab, "phone-pending");
+
+  await settle(done, "committed");
+  await settle(lost, "unknown");
+  await tab.seesRow("Revoke", "Acknowledged done");
+  await tab.sees("This revoke leaves 1 rebound carrier and 1 indeterminate carrier.");
+  await tab.sees("mover (mixed/1/1) was rebound to heir, epoch 1");
+  await tab.sees("writer (mixed/1/2) is indeterminate: unknown outcome at crm");
+  await tab.seesRow("Roots", "acknowledged", "1 rebound", "1 indeterminate");
+  await fits(tab, "phone-survivors");
+  await tab.open("roots");
+  await tab.sees(/^acknowledged1 rebound1 indeterminate$/);
+  await fits(tab, "phone-roots");
+  await tab.press("mixed");
+  await tab.seesRow("Delegation tree", "writer", "indeterminate", "unknown outcome at crm");
+  await fits(tab, "phone-certificate");
+  await tab.press("Cluster");
+  await tab.sees("Nodes that answer");
+  await fits(tab, "phone-cluster");
+});
+
+scenario("a blank reason is refused, and a second operator learns that theirs is not kept", async (tab) => {
+  await createRoot("twice", ["tickets"]);
+  await tab.signIn(await createKey("second", "revoker"));
+  await tab.sees("Signed in as second");
+  await tab.open("revoke?root=twice");
+  await tab.confirm("   ", 1);
+  assert.equal(await tab.page.locator("input:invalid").count(), 1);
+  assert.equal(await stateOf("twice"), "live");
+  await api("Authority/Revoke", { roots: [{ root: "twice", epoch: 1 }], reason: "the first" });
+  await tab.confirm("the second", 1);
+  await tab.sees(/Already revoked: 1 root.*yours is not recorded.*twice, by operator: the first/);
+});
+
+scenario("a refresh keeps the selection and the focus", async (tab) => {
+  const permit = await admit(await spawn(await createRoot("slow", ["crm"]), "holder", "task", ["crm"]), "k");
+  await tab.signIn();
+  for (const [address, method, text, link] of /** @type {const} */ ([
+    ["permits?all=yes", "ListPermits", permit.attemptId, "tbody a"],
+    ["cluster", "GetHealth", "crm.0", "dd a"],
+  ])) {
+    await tab.open(address);
+    await tab.page.locator(link).first().focus();
+    await tab.page.getByText(text, { exact: true }).selectText();
+    const focused = await tab.page.evaluateHandle(() => document.activeElement);
+    // The second request leaves only after the first answer is drawn.
+    await tab.page.waitForRequest(`**/${method}`);
+    await tab.page.waitForRequest(`**/${method}`);
+    assert.equal(await tab.page.evaluate(() => String(getSelection())), text);
+    assert.ok(await focused.evaluate((element) => element === document.activeElement && element?.tagName === "A"));
+  }
+  await settle(permit, "committed");
+});
+
+scenario("a search takes what an operator pastes, and ticks outlast it", async (tab) => {
+  const { id } = await spawn(await createRoot("Find-1", ["crm"], { desk: "east" }), "needle", "task", ["crm"]);
+  await createRoot("Find-2", ["crm"]);
+  await tab.signIn();
+  /** @param {string} text */
+  async function search(text) {
+    await tab.type("Id contains", text);
+    await tab.press("Search");
+  }
+  await search(" find-2 ");
+  await tab.sees("Page 1: 1 root");
+  await tab.page.getByLabel("Select Find-2").check();
+  await tab.type("Id contains", "desk=east");
+  await tab.sees("Search again to revoke all that match.");
+  assert.equal(await tab.control("Revoke all").count(), 0);
+  await tab.press("Search");
+  await tab.page.getByLabel("Select Find-1").check();
+  await tab.sees("Revoke 2 selected");
+  await search(id);
+  await tab.seesRow("Carriers", "needle");
+});
+
+scenario("roots with non-Latin ids download to different files", async (tab) => {
+  await tab.signIn();
+  const names = new Set();
+  for (const root of ["東京", "大阪"]) {
+    await createRoot(root, ["crm"]);
+    await revoke(root);
+    await tab.openRoot(root);
+    await tab.sees(root);
+    names.add((await tab.download()).name);
+  }
+  assert.equal(names.size, 2);
+});
