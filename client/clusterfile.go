@@ -96,7 +96,7 @@ func (f *ClusterFile) Config() (Config, error) {
 		return Config{}, fmt.Errorf("reading the cluster's caFile: %w", err)
 	}
 	config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-	if !config.TLS.RootCAs.AppendCertsFromPEM(pem) {
+	if !config.TLS.RootCAs.AppendCertsFromPEM(textfile.TrimLines(pem)) {
 		return Config{}, fmt.Errorf("%s holds no PEM certificate; set caFile to the cluster's CA certificate", f.CAFile)
 	}
 	return config, nil

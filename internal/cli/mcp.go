@@ -100,7 +100,7 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 	var security *tls.Config
 	if f.keyFile != "" {
-		identity, err := tls.LoadX509KeyPair(f.certificateFile, f.keyFile)
+		identity, err := config.ReadKeyPair(f.certificateFile, f.keyFile)
 		if err != nil {
 			return nil, "", fmt.Errorf("%w; check --tls-certificate and --tls-key", err)
 		}

@@ -7,6 +7,7 @@
 package textfile
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -40,4 +41,14 @@ func ReadAll(r io.Reader, name string, limit int64) ([]byte, error) {
 		return nil, fmt.Errorf("%s has more than the limit of %d bytes; check that it is the right file", name, limit)
 	}
 	return text, nil
+}
+
+// TrimLines drops the blanks around each line, and the byte-order marks of files that were joined.
+// PEM needs it, since its parser skips an indented block without a word.
+func TrimLines(text []byte) []byte {
+	var trimmed []byte
+	for line := range bytes.Lines(text) {
+		trimmed = append(append(trimmed, bytes.Trim(line, " \t\r\n\u00a0\ufeff")...), '\n')
+	}
+	return trimmed
 }

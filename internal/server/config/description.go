@@ -127,11 +127,16 @@ func (d *Description) check() error {
 		checkRange("the number of machines", len(d.Machines), 1, maxNodes),
 		checkRange("the number of services", len(d.Services), 1, maxNodes/Replicas),
 	}
+	problems = append(problems, checkPath("dataDir", d.DataDir))
+	for i, m := range d.Machines[:min(len(d.Machines), maxNodes)] {
+		problems = append(problems, checkSpelling(m, d.Machines[:i]))
+	}
 	var names []string
 	nodes := d.AuthorityNodes
 	for _, s := range d.Services {
 		names = append(names, s.Name)
 		problems = append(problems,
+			s.hosted().checkSpelling(),
 			checkRange(fmt.Sprintf("nodes of %q", s.Name), s.Nodes, Replicas, maxNodes),
 			checkRange(fmt.Sprintf("partitions of %q", s.Name), s.Partitions, 1, limits.PartitionsPerService))
 		if !d.Colocate {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -67,6 +68,23 @@ func readSecretJSON(path string, into any) error {
 		return fmt.Errorf("%s holds secrets, and its mode %04o lets every user at them; run chmod 600 on it", path, mode)
 	}
 	return ReadJSON(path, into)
+}
+
+// ReadKeyPair reads a TLS identity from two PEM files.
+func ReadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	chain, chainErr := textfile.Read(certificateFile, maxFileSize)
+	key, keyErr := textfile.Read(keyFile, maxFileSize)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	if bytes.Contains(key, []byte("ENCRYPTED")) {
+		return tls.Certificate{}, fmt.Errorf("%s needs a passphrase; save it without one, as `openssl pkey` does", keyFile)
+	}
+	identity, err := tls.X509KeyPair(textfile.TrimLines(chain), textfile.TrimLines(key))
+	if err != nil {
+		return identity, fmt.Errorf("%s and %s are not a PEM certificate and its key: %w", certificateFile, keyFile, err)
+	}
+	return identity, nil
 }
 
 // WriteJSON replaces a file, with mode 0600. Readers and crashes see the old content or the new.

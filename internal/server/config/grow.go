@@ -155,7 +155,11 @@ func (p *Plan) machineAt(site Site) (*machineLoad, error) {
 	d := &p.Description
 	at := slices.IndexFunc(d.Machines, func(m Machine) bool { return m.Host == site.Host })
 	if at < 0 {
-		at, d.Machines = len(d.Machines), append(d.Machines, Machine{Host: site.Host, Zone: cmp.Or(site.Zone, site.Host)})
+		added := Machine{Host: site.Host, Zone: cmp.Or(site.Zone, site.Host)}
+		if err := checkSpelling(added, d.Machines); err != nil {
+			return nil, err
+		}
+		at, d.Machines = len(d.Machines), append(d.Machines, added)
 	}
 	m := &machineLoad{Machine: d.Machines[at]}
 	if site.Zone != "" && site.Zone != m.Zone {

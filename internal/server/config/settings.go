@@ -193,12 +193,17 @@ func (s *Settings) check() error {
 		return errors.New("tls has only one of certificateFile and keyFile; set both, or neither")
 	}
 	problems := []error{
+		checkPath("dataDir", s.DataDir),
 		s.checkClientAddress("listen", s.Listen),
 		checkAddress("peerListen", s.PeerListen),
 		checkRange("ledgerMemoryMiB", s.LedgerMemoryMiB, 1, maxMiB),
 		checkRange("runtime.maxProcs", s.Runtime.MaxProcs, 0, maxCores),
 		checkRange("runtime.gcPercent", s.Runtime.GCPercent, 0, 10_000),
 		checkRange("runtime.timerSlackMicros", s.Runtime.TimerSlackMicros, 0, 10_000),
+	}
+	if s.TLS != nil {
+		problems = append(problems,
+			checkPath("tls.certificateFile", s.TLS.CertificateFile), checkPath("tls.keyFile", s.TLS.KeyFile))
 	}
 	if s.PeerProxy != "" {
 		problems = append(problems, checkAddress("peerProxy", s.PeerProxy))
@@ -207,6 +212,7 @@ func (s *Settings) check() error {
 		problems = append(problems, checkAddress("the new address of "+move.Node+" in movedPeers", move.To))
 	}
 	for _, service := range s.Services {
+		problems = append(problems, service.checkSpelling())
 		if service.Listen != "" {
 			problems = append(problems, s.checkClientAddress("listen of "+service.Name, service.Listen))
 		}
@@ -258,11 +264,11 @@ func checkServiceNames(names []string) error {
 }
 
 func checkAddress(field, address string) error {
-	_, port, err := net.SplitHostPort(address)
+	host, port, err := net.SplitHostPort(address)
 	if number, _ := strconv.Atoi(port); err != nil || number < 1 || number > lastPort {
 		return fmt.Errorf("%s is %q; write HOST:PORT, with a port from 1 to %d", field, address, lastPort)
 	}
-	return nil
+	return errors.Join(checkEdges(field, address), checkNumericHost(host))
 }
 
 func checkRange(field string, value, least, most int) error {
