@@ -112,9 +112,10 @@ func (l *List) addTitle(e entry) {
 	}
 }
 
-// isRemark reports that a line looks like a comment, or like the rule under a heading.
+// isRemark reports that a line looks like a comment, the rule under a heading, or Markdown's fence around text.
 func isRemark(line string) bool {
-	return strings.HasPrefix(strings.TrimLeftFunc(line, isBlankOrQuote), "#") || isRule(line)
+	return strings.HasPrefix(strings.TrimLeftFunc(line, isBlankOrQuote), "#") || isRule(line) ||
+		strings.HasPrefix(line, "```")
 }
 
 func isRule(line string) bool {

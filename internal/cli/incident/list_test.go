@@ -76,6 +76,8 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"Format-Table, columns": "\n   n root epoch note\n   - ---- ----- ----\n1234 a        2 x y\n   2 b c      2\n",
 		"as root list prints":   "ROOT  EPOCH  STATE  NOT STOPPED\na     2      live   -\nb c   2      live   -\n",
 		"Markdown":              "| root | note |\n|---|---|\n| a | x |\n| b c | y |\n",
+		"pasted from a chat":    "```csv\nn,root\n1,a\n2,b c\n```\n",
+		"a quoted tab":          "note\troot\n\"x\ty\"\ta\nz\tb c\n",
 		"as revoke prints":      "a/2\n\"b c/2\"\n",
 		"a quoted word":         "note,root\nsaid \"hi\",a\n\"hi\" he said,b c\n",
 		"quotes among tabs":     "x\ty\troot\n\"5\tinch\"\ta\n\"open\t\tb c\n",

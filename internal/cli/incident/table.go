@@ -65,6 +65,8 @@ func (t *tableReader) readRecord(number int, lines []string, joined string) (tak
 		case err == nil && spanned > 1:
 			cells, taken = whole, spanned
 			t.checkQuotedLines(number, lines[:spanned], whole)
+		case err == nil && len(cells) != len(t.names): // The quotes are around a tab.
+			cells = whole
 		case err != nil && t.separator != '\t':
 			t.list.complain(number, "a quote is not closed; put the whole cell in quotes, and double those inside it")
 			return 1

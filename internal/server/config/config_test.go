@@ -137,6 +137,7 @@ func TestBadDescriptions(t *testing.T) {
 		"dataDir, machines or service":     func(d *config.Description) { d.Services = nil },
 		`"east" and "East" differ only`:    func(d *config.Description) { d.Machines[0].Zone, d.Machines[1].Zone = "east", "East" },
 		`"a b" and "a\u00a0b" differ only`: func(d *config.Description) { d.Machines[0].Zone, d.Machines[1].Zone = "a b", "a\u00a0b" },
+		`"us-east" and "us_east." differ`:  func(d *config.Description) { d.Machines[0].Zone, d.Machines[1].Zone = "us-east", "us_east." },
 		`"east ", with a space`:            func(d *config.Description) { d.Machines[2].Zone = "east " },
 		`dataDir is " /var/lib", with a`:   func(d *config.Description) { d.DataDir = " /var/lib" },
 		"no shell expands":                 func(d *config.Description) { d.DataDir = "~/data" },
@@ -152,6 +153,12 @@ func TestBadDescriptions(t *testing.T) {
 		_, err := config.Generate(d)
 		wantError(t, err, want)
 	}
+}
+
+func TestZonesThatOnlyLookAlikeAreDistinct(t *testing.T) {
+	d := described(3)
+	d.Machines[0].Zone, d.Machines[1].Zone, d.Machines[2].Zone = "rack 1-11", "rack 11-1", "rack 111"
+	must.Get(config.Generate(d))
 }
 
 func TestASinkGetsOnlyItsOwnKeys(t *testing.T) {

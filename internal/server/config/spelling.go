@@ -49,12 +49,18 @@ func checkNumericHost(host string) error {
 // Taken for distinct, they would get replicas that fail together.
 func checkSpelling(m Machine, others []Machine) error {
 	host, zone := plainHost(m.Host), plainZone(m.Zone)
+	compared := map[string]bool{m.Zone: true}
 	for _, other := range others {
 		if other.Host != m.Host && plainHost(other.Host) == host {
 			return fmt.Errorf("the hosts %q and %q are one machine; list it once", other.Host, m.Host)
 		}
-		if other.Zone != m.Zone && plainZone(other.Zone) == zone {
-			return fmt.Errorf("the zones %q and %q differ only in case or spaces; "+
+		// A machine that is a zone by itself has been compared by its host.
+		if compared[other.Zone] || other.Zone == other.Host {
+			continue
+		}
+		compared[other.Zone] = true
+		if plainZone(other.Zone) == zone {
+			return fmt.Errorf("the zones %+q and %+q differ only in case, spaces, punctuation or encoding; "+
 				"spell them alike, or give them distinct names", other.Zone, m.Zone)
 		}
 	}
@@ -75,11 +81,13 @@ func plainHost(host string) string {
 	return strings.ToLower(host)
 }
 
+var (
+	betweenDigits = regexp.MustCompile(`(\d)[\pP\pZ]+(\d)`)
+	punctuation   = regexp.MustCompile(`[\pP\pZ\p{Cf}]`)
+)
+
+// plainZone keeps a gap between numbers, since "rack 1-11" is not "rack 11-1".
 func plainZone(zone string) string {
-	return strings.Map(func(r rune) rune {
-		if isUnseen(r) {
-			return -1
-		}
-		return unicode.ToLower(r)
-	}, norm.NFKC.String(zone))
+	zone = betweenDigits.ReplaceAllString(strings.ToLower(norm.NFKC.String(zone)), "$1+$2")
+	return punctuation.ReplaceAllString(zone, "")
 }
