@@ -261,6 +261,7 @@ func aServiceThatIsDown(s *shift) {
 	s.each("payments", s.cluster.Pause)
 	revoke := s.run("revoke", "down", "elsewhere", "--reason", "leak", "--yes", "--out", "out", "--wait", "1h").
 		await("1 of 2 acknowledged.*\n.*1 root waiting for the fence at payments")
+	s.run("revocation", "down").ends(3, "down/1: cut, but effects may still land at payments", "rootfence status")
 	s.run("ledger", "export", "down", "--out", "rows.jsonl").ends(1, "UNAVAILABLE")
 	s.files("*rows*", 0)
 	s.verify(s.files("out/*.dsse.json", 1)[0]).ends(0, "elsewhere")

@@ -78,6 +78,7 @@ type nextStep struct {
 // nextSteps returns the commands that deal with what the set waits for, and with what it has not stopped.
 func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	repair := nextStep{Purpose: "To see which nodes must come back"}
+	follow := nextStep{Purpose: "To see how far it has come"}
 	look := nextStep{Purpose: "To see the calls that may still land"}
 	declare := nextStep{Purpose: "If the service's owner vouches for it, this ends such calls, now and later"}
 	settle := nextStep{Purpose: "Once the upstream shows a call's OUTCOME (committed, failed or unknown)"}
@@ -92,6 +93,9 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	}
 	cut := epochsOf(set)
 	for _, r := range set {
+		if incident.IsPending(r) && r.OpenPermits == 0 {
+			add(&follow, fmt.Sprint("revocation --epoch ", r.Epoch), r.Root)
+		}
 		for _, wait := range r.WaitingOn {
 			if wait.Step != "permit" {
 				add(&repair, "status", "")
@@ -113,7 +117,7 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 			add(&evidence, fmt.Sprint("certificate --epoch ", r.Epoch), r.Root)
 		}
 	}
-	steps := []nextStep{repair, look, declare, settle, abandon, holders, evidence}
+	steps := []nextStep{repair, follow, look, declare, settle, abandon, holders, evidence}
 	return slices.DeleteFunc(steps, func(step nextStep) bool { return len(step.Commands) == 0 })
 }
 

@@ -71,6 +71,7 @@ func moreSurvivorsThanAreNamed(s *shift) {
 	}
 	s.run("revoke", "many", "--reason", "leak", "--yes").
 		ends(0, "1 of 1 acknowledged; 12 rebound carriers", "and 2 more", "rootfence certificate --epoch 1 many")
+	s.run("bundle", "many", "--out", "bundle.zip").ends(0, `look at +many/1: quiescent \(12 rebound`)
 }
 
 func callsThatMayStillLand(s *shift) {

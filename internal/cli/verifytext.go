@@ -7,7 +7,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 )
 
-// verifyListed is how many of a bundle's certificates that are not quiescent are named without --tree.
+// verifyListed is how many of a bundle's certificates with survivors are named without --tree.
 const verifyListed = 50
 
 func (r *verifyResult) writeText(out io.Writer, tree bool) error {
@@ -37,17 +37,21 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	var carriers certificate.Counts
 	var rows certificate.LedgerReport
 	var unsettled []certificate.Summary
+	quiescent := 0
 	for _, s := range bundle.Summaries {
 		carriers.Add(s.Counts)
 		rows.Matched, rows.Unsettled = rows.Matched+s.Ledger.Matched, rows.Unsettled+s.Ledger.Unsettled
-		if s.Verdict != certificate.VerdictQuiescent {
+		if s.Verdict == certificate.VerdictQuiescent {
+			quiescent++
+		}
+		if s.Verdict != certificate.VerdictQuiescent || s.Counts.Rebound > 0 {
 			unsettled = append(unsettled, s)
 		}
 	}
 	writeVerifyLine(out, "valid", "the bundle holds exactly the certificates of its signed index, and each is valid")
 	writeVerifyLine(out, "incident", "%s", bundle.Index.Incident)
 	writeVerifyLine(out, "indexed", "%s for %s", bundle.Index.IssuedAt, bundle.Index.RequestedBy)
-	writeVerifyLine(out, "verdict", "%d of %d quiescent", len(bundle.Summaries)-len(unsettled), len(bundle.Summaries))
+	writeVerifyLine(out, "verdict", "%d of %d quiescent", quiescent, len(bundle.Summaries))
 	writeVerifyLine(out, "carriers", "%s", carriers)
 	writeVerifyLine(out, "ledger", "%s", describeLedger(rows))
 	for i, s := range unsettled {

@@ -43,6 +43,7 @@ func takeOver(t *testing.T, fixture string) {
 	envelopes := map[string]string{}
 	for _, root := range certified {
 		envelopes[root] = s.envelope(root, 1)
+		s.checkSurvivors(root)
 	}
 	s.restart()
 	for root, envelope := range envelopes {
@@ -130,6 +131,17 @@ func (s *site) pay(token, key string, cents, balance int) (root string) {
 
 func (s *site) envelope(root string, epoch int) string {
 	return upgrade.Text(s.do(upgrade.AtAuthority("GetCertificate", upgrade.Epoch(root, epoch))), "envelope")
+}
+
+// checkSurvivors holds that a status counts what the certificate does, also from the release's evidence.
+func (s *site) checkSurvivors(root string) {
+	trust := must.Get(certificate.ReadTrust(filepath.Join(s.Dir, "trust.json")))
+	counts := must.Get(certificate.Verify([]byte(s.envelope(root, 1)), trust)).Counts
+	status := s.do(upgrade.AtAuthority("GetRevocation", upgrade.Epoch(root, 1)))
+	got, want := fmt.Sprint(status["rebound"], status["indeterminate"]), fmt.Sprint(counts.Rebound, counts.Indeterminate)
+	if got != want {
+		s.t.Errorf("the rebound and indeterminate carriers of %s are %s, and in its certificate %s", root, got, want)
+	}
 }
 
 // certify revokes an epoch, and compares its certificate's counts of effects with those wanted, in the manifest's order.

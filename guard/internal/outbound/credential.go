@@ -1,13 +1,13 @@
 package outbound
 
 import (
-	"bytes"
 	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -70,13 +70,18 @@ func readCredential(path string, user *url.Userinfo) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the upstream's credential: %w", err)
 	}
-	if len(bytes.TrimSpace(text)) == 0 {
+	lines := textfile.Lines(textfile.TrimLines(text))
+	isRemark := func(line string) bool { return line == "" || line[0] == '#' }
+	if !slices.ContainsFunc(lines, func(line string) bool { return !isRemark(line) }) {
 		return nil, fmt.Errorf("%s is empty; write a header in it, such as \"Authorization: Bearer SECRET\"", path)
 	}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range lines {
 		name, value, kind := parseLine(line)
 		switch {
-		case strings.TrimSpace(line) == "":
+		case isRemark(line):
+		case strings.ContainsFunc(value, isPastedMark):
+			return nil, fmt.Errorf("line %d of %s has a curly quote, a non-breaking space or an invisible character; "+
+				"type it again", i+1, path)
 		case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
 			return nil, fmt.Errorf("line %d of %s is not a header; write it like \"Authorization: Bearer SECRET\"", i+1, path)
 		case c.header.Get(name) != "":
@@ -87,6 +92,11 @@ func readCredential(path string, user *url.Userinfo) (*Credential, error) {
 		}
 	}
 	return c, nil
+}
+
+// isPastedMark reports a character that an editor or a web page slips into a value, and no upstream expects.
+func isPastedMark(r rune) bool {
+	return r > unicode.MaxASCII && unicode.In(r, unicode.Z, unicode.Cf, unicode.Pi, unicode.Pf)
 }
 
 func parseLine(line string) (name, value string, kind secrecy) {

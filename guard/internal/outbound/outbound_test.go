@@ -100,6 +100,9 @@ func TestCredentials(t *testing.T) {
 		{"http://host", "X-Key: 1\nsesame", "", "line 2"},
 		{"http://host", "Bearer sesame: x", "", "line 1"},
 		{"http://host", " \r\n", "", "empty"},
+		{"http://host", "# rotated\rX-Key: 1\rAuthorization: Bearer sesame-sesame\r", "Bearer sesame-sesame", ""},
+		{"http://host", "#Authorization: Bearer sesame-sesame\n", "", "empty"},
+		{"http://host", "Authorization: Bearer\u00a0sesame-sesame", "", "non-breaking space"},
 		{"me:sesame@host", "X-Key: 1", "", "not of the form"},
 		{"http://me:sesame@ho st", "X-Key: 1", "", "not of the form"},
 	} {

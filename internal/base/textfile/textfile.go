@@ -7,10 +7,10 @@
 package textfile
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -43,12 +43,17 @@ func ReadAll(r io.Reader, name string, limit int64) ([]byte, error) {
 	return text, nil
 }
 
+// Lines splits text at LF, CRLF or CR. The last is empty if the text ends with a line break.
+func Lines(text []byte) []string {
+	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n")
+}
+
 // TrimLines drops the blanks around each line, and the byte-order marks of files that were joined.
 // PEM needs it, since its parser skips an indented block without a word.
 func TrimLines(text []byte) []byte {
 	var trimmed []byte
-	for line := range bytes.Lines(text) {
-		trimmed = append(append(trimmed, bytes.Trim(line, " \t\r\n\u00a0\ufeff")...), '\n')
+	for _, line := range Lines(text) {
+		trimmed = append(append(trimmed, strings.Trim(line, " \t\u00a0\ufeff")...), '\n')
 	}
 	return trimmed
 }

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rootfence/rootfence/internal/base/textfile"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
@@ -72,15 +74,14 @@ func Named(ids []string, epoch uint32) *List {
 // ParseList reads decoded text: one root to a line, or a table with a header row. The column, if it is given,
 // is the heading of the roots. What is wrong with single lines is kept for Resolve to report.
 func ParseList(source string, content []byte, column string) (*List, error) {
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
-	if strings.ContainsRune(text, 0) {
+	if bytes.IndexByte(content, 0) >= 0 {
 		return nil, fmt.Errorf("%s is not plain text: it may be a workbook, or UTF-16 without a byte-order mark; "+
 			"save it as CSV UTF-8", source)
 	}
-	if strings.Count(text, "\n") > maxEntries {
+	if max(bytes.Count(content, []byte("\n")), bytes.Count(content, []byte("\r"))) > maxEntries {
 		return nil, fmt.Errorf("%s has more than %d lines; split it", source, maxEntries)
 	}
-	l, lines := &List{source: source}, strings.Split(text, "\n")
+	l, lines := &List{source: source}, textfile.Lines(content)
 	if separatorHint.MatchString(lines[0]) {
 		lines[0] = ""
 	}

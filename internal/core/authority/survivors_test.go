@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -8,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestALeafOfVersionOneStillShowsItsUnknownOutcomes(t *testing.T) {
@@ -36,5 +39,24 @@ func TestARevokeWithoutSurvivorsReadsNeitherTalliesNorManifest(t *testing.T) {
 	new(machine).recordSurvivors(ident.NewRoot("run", 1), record, gathered)
 	if mustReadEvidence(record) || proto.Size(record.Survivors) != 0 {
 		t.Errorf("it recorded %v, want an empty list", record.Survivors)
+	}
+}
+
+// BenchmarkFindSurvivors compares two ways to learn that 300 carriers at 12 services have no unknown outcome.
+func BenchmarkFindSurvivors(b *testing.B) {
+	body := &leafv1.Leaf{}
+	for i := range 300 {
+		body.Tallies = append(body.Tallies,
+			&leafv1.Tally{Carrier: fmt.Sprint("run/1/", i+1), Committed: 1, Digest: make([]byte, 32)})
+	}
+	signed := &leafv1.SignedLeaf{Body: must.Get(proto.Marshal(body))}
+	for name, unknown := range map[string]*pb.UnknownOutcomes{"listed": {}, "decoded": nil} {
+		leaves := slices.Repeat([]*pb.PartitionLeaf{{Signed: signed, Unknown: unknown}}, 12)
+		m, record, gathered := new(machine), &pb.RootRecord{}, evidence{&pb.Evidence{Leaves: leaves}}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				m.findSurvivors("", record, gathered)
+			}
+		})
 	}
 }

@@ -35,6 +35,7 @@ func TestPEMFilesAsPeopleSaveThem(t *testing.T) {
 	for name, respell := range map[string]func(string) string{
 		"a byte-order mark on each part": func(text string) string { return strings.ReplaceAll(text, "-----B", "\ufeff-----B") },
 		"CRLF":                           func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
+		"CR":                             func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
 		"indented":                       func(text string) string { return strings.ReplaceAll(text, "\n", "\n    ") },
 		"UTF-16": func(text string) string {
 			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))

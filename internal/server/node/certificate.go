@@ -49,7 +49,7 @@ func loadCertificates(c *config.Node) (*certificates, error) {
 }
 
 func (c *certificates) reload() error {
-	pair, err := tls.LoadX509KeyPair(c.files.CertificateFile, c.files.KeyFile)
+	pair, err := config.ReadKeyPair(c.files.CertificateFile, c.files.KeyFile)
 	if err == nil {
 		c.loaded.Store(&pair)
 	}
