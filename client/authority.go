@@ -156,6 +156,16 @@ func (c *Client) AbandonPermits(ctx context.Context, request *apiv1.AbandonPermi
 	return c.writer("").AbandonPermits(ctx, request)
 }
 
+// SettlePermit ends a permit on the word of this client's key, and returns its first settlement, whoever made that.
+func (c *Client) SettlePermit(ctx context.Context, request *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
+	return c.writer("").SettlePermit(ctx, request)
+}
+
+// AmendOutcome says, on the word of this client's key, what became of an effect whose outcome is unknown.
+func (c *Client) AmendOutcome(ctx context.Context, request *apiv1.AmendOutcomeRequest) (*apiv1.Receipt, error) {
+	return c.writer("").AmendOutcome(ctx, request)
+}
+
 // GetRevocation says how far the revoke of an epoch has come.
 func (c *Client) GetRevocation(ctx context.Context, epoch *apiv1.RootEpoch) (*apiv1.Revocation, error) {
 	return c.reader(epoch.GetRoot()).GetRevocation(ctx, epoch)

@@ -59,3 +59,13 @@ func (o Outcome) Accepted() bool {
 
 // FreesKey reports whether the key may run again after an attempt with this outcome.
 func (o Outcome) FreesKey() bool { return o == Failed || o == NotProcessed }
+
+// What a sink knows of an open permit's holder, as the API spells it.
+const (
+	// HolderAlive means that it has checked its permit in the last few seconds, or that the sink cannot tell yet.
+	HolderAlive = "alive"
+	// HolderSilent means that it may be dead, or only paused.
+	HolderSilent = "silent"
+	// HolderStopped means that it has said that it sends no more, or is proved dead.
+	HolderStopped = "stopped"
+)

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -30,22 +33,47 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	if err != nil {
 		return nil, err
 	}
+	declarations, err := declared.For(add.Service.External, add.Service.Declarations)
+	if err != nil {
+		return nil, err
+	}
 	groups := d.newPartitions(name, partitions, nodes)
 	if old := d.service(name); old != nil {
 		existing := slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool { return g.Service != name })
 		sameMembers := func(a, b *apiv1.Group) bool { return slices.Equal(a.Members, b.Members) }
-		if old.External == add.Service.External && slices.EqualFunc(existing, groups, sameMembers) {
+		same := old.External == add.Service.External && proto.Equal(old.Declarations, declarations)
+		if same && slices.EqualFunc(existing, groups, sameMembers) {
 			return nil, nil
 		}
-		return nil, reason.Invalid.Errorf("the service %q exists with another way of committing, other partitions or other nodes; choose another name", name)
+		return nil, reason.Invalid.Errorf("the service %q exists with another way of committing, "+
+			"or other declarations, partitions or nodes; choose another name", name)
 	}
 	if err := limits.Count("groups", len(d.Map.Groups)+partitions, limits.Groups); err != nil {
 		return nil, err
 	}
-	d.Map.Services = append(d.Map.Services, &apiv1.Service{Name: name, External: add.Service.External})
+	added := &apiv1.Service{Name: name, External: add.Service.External, Declarations: declarations}
+	d.Map.Services = append(d.Map.Services, added)
 	d.Map.Groups = append(d.Map.Groups, groups...)
-	detail := fmt.Sprintf("external: %t, partitions: %d, nodes: %s", add.Service.External, partitions, strings.Join(add.Nodes, ", "))
+	detail := fmt.Sprintf("external: %t, partitions: %d, nodes: %s",
+		added.External, partitions, strings.Join(add.Nodes, ", "))
+	if declarations != nil {
+		detail += "; declared: " + declared.Spell(declarations)
+	}
 	return &apiv1.AuditEvent{Action: "add-service", Target: name, Detail: detail}, nil
+}
+
+func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error) {
+	service := d.service(request.GetService())
+	if service == nil {
+		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them", request.GetService())
+	}
+	declarations, err := declared.For(service.External, request.Declarations)
+	if err != nil || proto.Equal(service.Declarations, declarations) {
+		return nil, err
+	}
+	detail := fmt.Sprintf("%s (before: %s)", declared.Spell(declarations), declared.Spell(service.Declarations))
+	service.Declarations = declarations
+	return &apiv1.AuditEvent{Action: "declare", Target: service.Name, Detail: detail}, nil
 }
 
 func (d *draft) distinctNodes(names []string) ([]uint64, error) {

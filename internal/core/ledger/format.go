@@ -191,12 +191,16 @@ const (
 	hasResult = 1 << iota
 	hasAttempt
 	flagBits = iota
+
+	// hasBasis lies past the outcome, where rows of version 1 have nothing.
+	hasBasis = 1 << (flagBits + 8)
 )
 
 func maxEncodedSize(row *Row) int {
-	const numbers = 11
+	const numbers = 15
 	return numbers*binary.MaxVarintLen64 + len(row.PayloadDigest) + len(row.Carrier.Birth) + len(row.Key) +
-		len(row.Result) + len(row.Holder) + len(row.Operation) + len(row.ExternalRef)
+		len(row.Result) + len(row.Holder) + len(row.Operation) + len(row.ExternalRef) +
+		len(row.Declaration) + len(row.SettledBy) + len(row.Note)
 }
 
 func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
@@ -207,6 +211,9 @@ func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
 	if row.Attempt != 0 {
 		flags |= hasAttempt
 	}
+	if len(row.Declaration)+len(row.SettledBy)+len(row.Note) > 0 || row.Amends != 0 {
+		flags |= hasBasis
+	}
 	b = binary.AppendVarint(codec.AppendNumbers(b, flags, row.Sequence-from.sequence), row.TimeMs-from.timeMs)
 	b = append(codec.AppendBytes(appendCarrier(b, root, row.Carrier), row.Key), row.PayloadDigest[:]...)
 	if flags&hasResult != 0 {
@@ -215,6 +222,10 @@ func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
 	if flags&hasAttempt != 0 {
 		b = codec.AppendBytes(binary.AppendUvarint(b, row.Attempt), row.Holder)
 		b = codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef)
+	}
+	if flags&hasBasis != 0 {
+		b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, row.Declaration), row.SettledBy), row.Note)
+		b = binary.AppendUvarint(b, row.Amends)
 	}
 	return b
 }
@@ -237,6 +248,11 @@ func readRow(r *codec.Reader, root ident.Root, row *Row, from origin) {
 		row.Attempt, row.Holder, row.Operation, row.ExternalRef = r.Uvarint(), r.Bytes(), r.Bytes(), r.Bytes()
 		r.Failed = r.Failed || row.Attempt == 0
 	}
+	row.Declaration, row.SettledBy, row.Note, row.Amends = nil, nil, nil, 0
+	if flags&hasBasis != 0 {
+		row.Declaration, row.SettledBy, row.Note, row.Amends = r.Bytes(), r.Bytes(), r.Bytes(), r.Uvarint()
+	}
+	r.Failed = r.Failed || flags >= 2*hasBasis
 }
 
 // scanChunk decodes into row, and visits those with a sequence above after.

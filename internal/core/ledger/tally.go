@@ -64,7 +64,7 @@ func (s *tallySet) of(c ident.Carrier) *Tally {
 
 // add always returns true, so that it can be a scan's visitor.
 func (s *tallySet) add(row *Row) bool {
-	if !row.Outcome.Accepted() {
+	if !row.Outcome.Accepted() || row.Amends != 0 {
 		return true
 	}
 	t := s.of(row.Carrier)
@@ -76,7 +76,7 @@ func (s *tallySet) add(row *Row) bool {
 	case ident.Abandoned:
 		t.Abandoned++
 	}
-	certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.Key)
+	certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.AgentKey())
 	return true
 }
 

@@ -41,7 +41,7 @@ func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
 	page, count := &pb.AcceptancePage{}, 0
 	packed := make([]byte, countBytes, 4<<10)
 	m.ledger.Book(root).Scan(request.After, func(row *ledger.Row) bool {
-		if row.Outcome.Accepted() {
+		if row.Outcome.Accepted() && row.Amends == 0 {
 			birth := row.Carrier.Birth
 			if birth == root {
 				birth = ""
@@ -51,7 +51,7 @@ func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
 			}
 			packed = (&Result{Status: Recorded, Row: *row}).append(packed)
 			packed = binary.AppendUvarint(codec.AppendBytes(packed, birth), uint64(row.Carrier.Ordinal))
-			packed = codec.AppendBytes(packed, row.Key)
+			packed = codec.AppendBytes(packed, row.AgentKey())
 			count++
 		}
 		if limit--; limit == 0 || len(packed)+count*spelling >= pageBytes {

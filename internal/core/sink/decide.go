@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -73,7 +72,7 @@ func (m *machine) authorize(s standing, view slotRanges) (ident.Root, Status) {
 // known answers a Commit, Admit or GiveUp whose key has a past, or returns 0.
 func (m *machine) known(op *Op, s standing, digest *[32]byte) Status {
 	recalled := m.recallKey(op, s)
-	if recalled && m.result.Row.Outcome != ident.Failed {
+	if recalled && !m.result.Row.Outcome.FreesKey() {
 		if m.result.Row.PayloadDigest != *digest {
 			return keyReused
 		}
@@ -87,6 +86,10 @@ func (m *machine) known(op *Op, s standing, digest *[32]byte) Status {
 	case !bytes.Equal(open.admit.PayloadDigest, digest[:]):
 		return keyReused
 	case !bytes.Equal(open.admit.Holder, op.Holder):
+		if op.Kind == Admit && open.stop != nil && len(open.stop.Payload) > 0 {
+			m.result.Root, m.result.Row = open.root, open.row()
+			return Replayed
+		}
 		open.contested = true
 		return inProgress
 	default:
@@ -105,8 +108,11 @@ func (o *Op) digest() [32]byte {
 // run applies one operation, and leaves the rest of its answer in m.result.
 func (m *machine) run(op *Op, at stamp, out *applied) Status {
 	s := m.standing(op.Carrier)
-	if op.Kind == Settle {
+	switch op.Kind {
+	case Settle:
 		return m.settle(op, s, at, out)
+	case Amend:
+		return m.amend(op, s, at)
 	}
 	digest := op.digest()
 	status := m.known(op, s, &digest)
@@ -132,7 +138,9 @@ func (m *machine) run(op *Op, at stamp, out *applied) Status {
 }
 
 func (m *machine) commit(op *Op, root ident.Root) (ident.Outcome, []byte) {
-	effect := service.Effect{Carrier: op.Carrier, Root: root, Sequence: m.ledger.Rows() + 1, Key: op.Key, Payload: op.Payload}
+	effect := service.Effect{
+		Carrier: op.Carrier, Root: root, Sequence: m.ledger.Rows() + 1, Key: op.Key, Payload: op.Payload,
+	}
 	result, err := m.atomic.Apply(&m.state, effect)
 	if err == nil {
 		err = limits.Count("bytes of result", len(result), limits.Result)
@@ -144,59 +152,4 @@ func (m *machine) commit(op *Op, root ident.Root) (ident.Outcome, []byte) {
 	}
 	m.state.keep()
 	return ident.Committed, result
-}
-
-func (m *machine) settle(op *Op, s standing, at stamp, out *applied) Status {
-	open := m.permits.find(op.Carrier, op.Key)
-	if open == nil || open.attempt != op.Attempt {
-		if m.recallAttempt(op, s) {
-			return Replayed
-		}
-		return noSuchPermit
-	}
-	ref := op.ExternalRef
-	if op.Outcome == ident.Abandoned {
-		ref = slices.Concat([]byte("abandoned by "), op.Holder, []byte(": "), op.ExternalRef)
-		m.audit.Append(&apiv1.AuditEvent{
-			TimeMs: at.timeMs, Actor: string(op.Holder), Action: "abandon", Target: m.names.AttemptID(open.attempt), Detail: string(op.ExternalRef),
-		})
-	}
-	row := attemptRow(&open.admit, open.attempt, op.Outcome, at)
-	row.Result, row.ExternalRef = op.Payload, ref
-	return m.close(s, open, row, out)
-}
-
-func (m *machine) close(s standing, open *permit, row *ledger.Row, out *applied) Status {
-	if last := m.permits.close(open); last && m.fencedFor(s, open.root) {
-		out.drained = append(out.drained, open.root)
-	}
-	return m.file(s, open.root, row)
-}
-
-// giveUp makes sure that the holder has no open attempt, and never gets one.
-func (m *machine) giveUp(op *Op, s standing, known Status, at stamp, out *applied) Status {
-	switch {
-	case known == Permitted:
-		open := m.permits.find(op.Carrier, op.Key)
-		return m.close(s, open, attemptRow(&open.admit, open.attempt, ident.Failed, at), out)
-	case m.result.Row.Outcome != 0: // The key or the holder is spent already.
-		return known
-	case s.ended && known == 0:
-		return revoked
-	case s.ended:
-		return known
-	}
-	// The holder's Admit may still be on its way. A failed row turns it away.
-	m.record.Attempts++
-	if status := m.file(s, op.Carrier.Birth, attemptRow(op, m.record.Attempts, ident.Failed, at)); known == 0 {
-		return status
-	}
-	return known
-}
-
-func attemptRow(admit *Op, attempt uint64, outcome ident.Outcome, at stamp) *ledger.Row {
-	return &ledger.Row{
-		Carrier: admit.Carrier, Key: admit.Key, PayloadDigest: admit.digest(), Outcome: outcome, TimeMs: at.timeMs,
-		Attempt: attempt, Holder: admit.Holder, Operation: admit.Operation,
-	}
 }

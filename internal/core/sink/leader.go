@@ -16,6 +16,9 @@ type role struct {
 	leader replica.Leader
 	view   *view
 	lists  lists
+	expiry expiry
+	// since is when it began to lead.
+	since replica.Instant
 
 	scheduler *schedule.Scheduler[waitingOp]
 	reserved  reservations
@@ -24,7 +27,7 @@ type role struct {
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	r := &role{machine: m, leader: leader, view: newView(leader, m.names.Group, m.record)}
+	r := &role{machine: m, leader: leader, view: newView(leader, m.names.Group, m.record), since: leader.Now()}
 	r.scheduler, r.reserved.byRoot = schedule.New(r.proposeOps, r.shedOps), map[ident.Root]int{}
 	return r
 }
@@ -39,6 +42,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeListAcceptances(request, reply)
 	case *pb.ListPermits:
 		r.takeList(request, reply)
+	case *pb.AwaitFence:
+		r.takeAwaitFence(request, reply)
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
 	case *pb.GetGauges:
@@ -51,5 +56,6 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
-	return min(r.view.step(r.names.Group.ID, now), r.scheduler.Step(now), r.answerDeliveries(now), r.serveLists(now))
+	return min(r.view.step(r.names.Group.ID, now), r.endDeclared(now), r.scheduler.Step(now),
+		r.answerDeliveries(now), r.serveLists(now), r.wakeResolvers(now))
 }

@@ -2,10 +2,12 @@ package sink
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/reason"
@@ -29,6 +31,13 @@ type lists struct {
 	// waiting has the requests whose read is confirmed. Any later page is right for them.
 	waiting []waitingList
 	rested  replica.Instant
+	// resolvers wait for a fence.
+	resolvers []waitingResolver
+}
+
+type waitingResolver struct {
+	until replica.Instant
+	reply replica.Reply
 }
 
 type waitingList struct {
@@ -37,19 +46,47 @@ type waitingList struct {
 }
 
 type listQuery struct {
-	root    string
-	dueOnly bool
-	after   uint64
+	root, holderPrefix    string
+	dueOnly, voidableOnly bool
+	after                 uint64
 }
 
 func (r *role) takeList(request *pb.ListPermits, reply replica.Reply) {
 	r.leader.Read(func() {
 		if len(r.lists.waiting) >= maxWaitingLists {
-			reply(nil, reason.Overloaded.Errorf("too many lists of permits are waiting at %s; poll less often", r.names.Group.Name))
+			reply(nil, r.errTooManyLists())
 			return
 		}
-		r.lists.waiting = append(r.lists.waiting, waitingList{listQuery{request.Root, request.DueOnly, request.After}, reply})
+		query := listQuery{request.Root, request.HolderPrefix, request.DueOnly, request.VoidableOnly, request.After}
+		r.lists.waiting = append(r.lists.waiting, waitingList{query, reply})
 	})
+}
+
+func (r *role) errTooManyLists() error {
+	return reason.Overloaded.Errorf("too many lists of permits are waiting at %s; poll less often", r.names.Group.Name)
+}
+
+func (r *role) takeAwaitFence(request *pb.AwaitFence, reply replica.Reply) {
+	if len(r.lists.resolvers) >= maxWaitingLists {
+		reply(nil, r.errTooManyLists())
+		return
+	}
+	until := r.leader.Now() + time.Duration(request.WaitMs)*time.Millisecond
+	r.lists.resolvers = append(r.lists.resolvers, waitingResolver{until, reply})
+}
+
+// wakeResolvers answers those that have a fence to look at or have waited long enough, and returns when the next has.
+func (r *role) wakeResolvers(now replica.Instant) replica.Instant {
+	wake, held := replica.Never, r.lists.resolvers[:0]
+	for _, w := range r.lists.resolvers {
+		if r.permits.newlyFenced || w.until <= now {
+			w.reply(&pb.Empty{}, nil)
+		} else {
+			wake, held = min(wake, w.until), append(held, w)
+		}
+	}
+	r.lists.resolvers = held
+	return wake
 }
 
 // serveLists gives one page to all who ask the same, and returns when it next has work.
@@ -60,6 +97,10 @@ func (r *role) serveLists(now replica.Instant) replica.Instant {
 		}
 		query := l.waiting[0].listQuery
 		page, rest := r.listPermits(query)
+		if query.dueOnly && query.voidableOnly && query.after == 0 {
+			r.wakeResolvers(now)
+			r.permits.newlyFenced = false
+		}
 		l.rested = max(l.rested, now) + rest
 		l.waiting = slices.DeleteFunc(l.waiting, func(w waitingList) bool {
 			if w.listQuery == query {
@@ -81,7 +122,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 		}
 		all := !query.dueOnly || r.fenced(root)
 		for _, p := range open {
-			if p.attempt > query.after && (all || p.neglected(now)) {
+			if query.selects(p) && (all || p.neglected(now)) {
 				matches = append(matches, p)
 			}
 		}
@@ -95,20 +136,37 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 	if len(page.Permits) == pageRows {
 		page.Next = matches[pageRows-1].attempt
 	}
-	return page, time.Duration(looked)*restToLook + time.Duration(len(matches))*restToSort + time.Duration(len(page.Permits))*restToSpell
+	return page, time.Duration(looked)*restToLook + time.Duration(len(matches))*restToSort +
+		time.Duration(len(page.Permits))*restToSpell
+}
+
+func (q *listQuery) selects(p *permit) bool {
+	return p.attempt > q.after && (p.admit.Voidable || !q.voidableOnly) &&
+		strings.HasPrefix(codec.View(p.admit.Holder), q.holderPrefix)
 }
 
 // neglected reports that resolvers should take the permit, even if no fence waits for it.
 func (p *permit) neglected(now time.Time) bool {
 	silence := p.silence(now)
-	return silence >= OverdueAfter || p.contested && silence >= contestedAfter
+	unanswered := p.stop != nil && len(p.stop.Payload)+len(p.stop.ExternalRef) == 0
+	return silence >= OverdueAfter || (p.contested || unanswered) && silence >= contestedAfter
 }
 
 func (r *role) describe(p *permit, now time.Time) *apiv1.Permit {
-	id := permitid.ID{Cluster: r.names.Cluster, Service: r.names.Group.Service, Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt}
-	return &apiv1.Permit{
-		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service, Carrier: id.Carrier.String(), Key: string(id.Key),
-		Root: p.root.Name(), Epoch: p.root.Epoch(), Holder: string(p.admit.Holder), Operation: string(p.admit.Operation),
-		AgeMs: uint64(p.age(now).Milliseconds()), Fenced: r.fenced(p.root), Overdue: p.silence(now) >= OverdueAfter,
+	id := permitid.ID{
+		Cluster: r.names.Cluster, Service: r.names.Group.Service,
+		Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,
 	}
+	out := &apiv1.Permit{
+		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service,
+		Carrier: id.Carrier.String(), Key: string(id.Key), Root: p.root.Name(), Epoch: p.root.Epoch(),
+		Holder: string(p.admit.Holder), Operation: string(p.admit.Operation), PayloadDigest: p.admit.PayloadDigest,
+		AgeMs: uint64(p.age(now).Milliseconds()), Fenced: r.fenced(p.root), Overdue: p.silence(now) >= OverdueAfter,
+		Voidable: p.admit.Voidable, VoidScope: string(p.admit.VoidScope), HolderState: r.holderState(p),
+	}
+	if p.stop != nil {
+		out.ExternalRef = string(p.stop.ExternalRef)
+		out.WouldEnd, out.EndsInMs = r.prospect(p)
+	}
+	return out
 }

@@ -7,7 +7,7 @@
 //     that the entry names. A leader's own checks only ever refuse or replay.
 //   - No permit opens and no atomic effect commits under a root after its fence,
 //     so a leaf without open permits never changes.
-//   - A (carrier, key) has at most one open permit, and at most one row that is not failed.
+//   - A (carrier, key) has at most one open permit, and at most one row that does not free the key.
 package sink
 
 import (
@@ -181,6 +181,7 @@ func (m *machine) applyFeed(entry replica.Entry) {
 			root := m.editRoot(ident.Root(item.Fence.Root))
 			root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, item.Fence.ManifestDigest
 			m.ledger.Book(ident.Root(item.Fence.Root)).Retire()
+			m.permits.noteFence(ident.Root(item.Fence.Root))
 		case item.Grant != nil:
 			grants := m.editGrants(ident.CarrierFromKey(item.Grant.Carrier))
 			grants.Roots = append(grants.Roots, item.Grant.Root)

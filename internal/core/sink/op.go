@@ -20,9 +20,21 @@ const (
 	GiveUp OpKind = 3
 	// Check asks whether the holder of Attempt should still act.
 	Check OpKind = 4
-	// Settle ends Attempt with Outcome, ExternalRef and, in Payload, the result.
-	// With ident.Abandoned, Holder names the operator and ExternalRef is the note.
+	// Settle ends Attempt with Outcome, ExternalRef, Declaration and, in Payload, the result. With ident.Open it
+	// only records those, and that the holder has stopped sending. A person's has SettledBy and Note.
 	Settle OpKind = 5
+	// Amend corrects the key's unknown row to Outcome, with ExternalRef, SettledBy and Note.
+	Amend OpKind = 6
+
+	// extended is set in the stored kind of an operation that has a field which version 1 lacked.
+	extended = 0x80
+)
+
+// The flags of an extended operation.
+const (
+	flagVoidable = 1 << iota
+	flagRead
+	knownFlags = 1<<iota - 1
 )
 
 // Op is one operation on one (carrier, key). Its sender has verified the token,
@@ -39,10 +51,26 @@ type Op struct {
 	Attempt       uint64
 	Outcome       ident.Outcome
 	ExternalRef   []byte
+
+	Voidable, Read  bool
+	VoidScope       []byte
+	Declaration     []byte
+	SettledBy, Note []byte
+}
+
+func (o *Op) flags() (flags byte) {
+	if o.Voidable {
+		flags |= flagVoidable
+	}
+	if o.Read {
+		flags |= flagRead
+	}
+	return flags
 }
 
 // Append encodes the operation. The same bytes travel to the leader and into its log.
 func (o *Op) Append(b []byte) []byte {
+	kindAt := len(b)
 	b = codec.AppendBytes(append(b, byte(o.Kind)), o.Carrier.Birth)
 	b = binary.AppendUvarint(b, uint64(o.Carrier.Ordinal))
 	b = codec.AppendBytes(codec.AppendBytes(b, o.Key), o.Payload)
@@ -50,19 +78,34 @@ func (o *Op) Append(b []byte) []byte {
 		return b
 	}
 	b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, o.PayloadDigest), o.Holder), o.Operation)
-	return codec.AppendBytes(append(binary.AppendUvarint(b, o.Attempt), byte(o.Outcome)), o.ExternalRef)
+	b = codec.AppendBytes(append(binary.AppendUvarint(b, o.Attempt), byte(o.Outcome)), o.ExternalRef)
+	if o.flags() == 0 && len(o.VoidScope)+len(o.Declaration)+len(o.SettledBy)+len(o.Note) == 0 {
+		return b
+	}
+	b[kindAt] |= extended
+	b = codec.AppendBytes(codec.AppendBytes(append(b, o.flags()), o.VoidScope), o.Declaration)
+	return codec.AppendBytes(codec.AppendBytes(b, o.SettledBy), o.Note)
 }
 
 // decode reads one operation, and reports whether it is well formed. Every
 // field, the birth root too, points into the buffer: clone what is kept.
 func (o *Op) decode(r *codec.Reader) bool {
-	*o = Op{Kind: OpKind(r.Byte())}
+	kind := r.Byte()
+	*o = Op{Kind: OpKind(kind &^ extended)}
 	o.Carrier.Birth = viewRoot(r.Bytes())
 	o.Carrier.Ordinal = uint32(r.Uvarint())
 	o.Key, o.Payload = r.Bytes(), r.Bytes()
 	if o.Kind != Commit {
 		o.PayloadDigest, o.Holder, o.Operation = r.Bytes(), r.Bytes(), r.Bytes()
 		o.Attempt, o.Outcome, o.ExternalRef = r.Uvarint(), ident.Outcome(r.Byte()), r.Bytes()
+	}
+	if kind&extended != 0 {
+		flags := r.Byte()
+		o.Voidable, o.Read = flags&flagVoidable != 0, flags&flagRead != 0
+		o.VoidScope, o.Declaration, o.SettledBy, o.Note = r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
+		if flags&^knownFlags != 0 || o.Kind == Commit {
+			return false
+		}
 	}
 	if n := ident.RootLen(o.Carrier.Birth); r.Failed || n == 0 || n != len(o.Carrier.Birth) || o.Carrier.Ordinal == 0 {
 		return false
@@ -73,7 +116,9 @@ func (o *Op) decode(r *codec.Reader) bool {
 	case Admit, GiveUp:
 		return len(o.PayloadDigest) == 32 && len(o.Holder) > 0
 	case Settle:
-		return o.Attempt != 0 && (o.Outcome.Accepted() || o.Outcome == ident.Failed)
+		return o.Attempt != 0 && (o.Outcome.Accepted() || o.Outcome == ident.Failed || o.Outcome == ident.Open)
+	case Amend:
+		return len(o.SettledBy) > 0 && (o.Outcome == ident.Committed || o.Outcome == ident.Failed)
 	}
 	return false
 }

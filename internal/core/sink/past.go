@@ -3,23 +3,30 @@ package sink
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 )
 
-// A key has at most one lasting row, and any number of failed ones. Only the
-// first failure is filed under the key itself, or a key that is retried all day
+// A key has at most one lasting row, and any number of rows that free it: failed and not processed ones.
+// Only the first of those is filed under the key itself, or a key that is retried all day
 // against a dead upstream would slow its partition more with each try. A later one
-// is filed under attemptKey, with a second row under holderKey that names the
+// is filed under attemptKey, with a second, failed row under holderKey that names the
 // attempt. No caller's key has a control character, and no export has a failed row.
 
 func attemptKey(key []byte, attempt uint64) []byte {
 	return binary.AppendUvarint(slices.Concat(key, []byte{0}), attempt)
 }
 
+// amendmentKey is free for the key's amendment, because attempts count from 1.
+func amendmentKey(key []byte) []byte { return attemptKey(key, 0) }
+
 func holderKey(key, holder []byte) []byte { return slices.Concat(key, []byte{1}, holder) }
+
+// anyRow, as the attempt of a search, takes the first row that it meets.
+const anyRow = math.MaxUint64
 
 // past is a search of the ledger for the row that answers an operation.
 type past struct {
@@ -34,14 +41,20 @@ type past struct {
 }
 
 func (p *past) consider(row *ledger.Row) bool {
-	failed := row.Outcome == ident.Failed
+	failed := row.Outcome.FreesKey()
 	p.sawFailure = p.sawFailure || failed
-	if p.attempt != 0 && row.Attempt != p.attempt || p.attempt == 0 && failed && !bytes.Equal(row.Holder, p.holder) {
+	wanted := p.attempt == anyRow || p.attempt == row.Attempt
+	if p.attempt == 0 {
+		wanted = !failed || bytes.Equal(row.Holder, p.holder)
+	}
+	if !wanted {
 		return true
 	}
 	p.found.Root, p.found.Row = p.root, *row
-	p.found.Row.Result, p.found.Row.Operation = bytes.Clone(row.Result), bytes.Clone(row.Operation)
-	p.found.Row.ExternalRef = bytes.Clone(row.ExternalRef)
+	kept := &p.found.Row
+	kept.Result, kept.Operation = bytes.Clone(row.Result), bytes.Clone(row.Operation)
+	kept.ExternalRef, kept.Declaration = bytes.Clone(row.ExternalRef), bytes.Clone(row.Declaration)
+	kept.SettledBy, kept.Note = bytes.Clone(row.SettledBy), bytes.Clone(row.Note)
 	p.done = p.attempt != 0 || !failed
 	return !p.done
 }
@@ -80,9 +93,13 @@ func (m *machine) recallAttempt(op *Op, s standing) bool {
 
 // file appends the row to the ledger, and makes it the result.
 func (m *machine) file(s standing, root ident.Root, row *ledger.Row) Status {
-	if row.Outcome == ident.Failed {
-		if m.search(s, row.Key, row.Attempt, nil); m.past.sawFailure {
-			pointer := ledger.Row{Carrier: row.Carrier, Key: holderKey(row.Key, row.Holder), Outcome: ident.Failed, Attempt: row.Attempt, Holder: row.Holder}
+	if row.Outcome.FreesKey() {
+		m.search(s, row.Key, row.Attempt, nil)
+		if m.past.sawFailure {
+			pointer := ledger.Row{
+				Carrier: row.Carrier, Key: holderKey(row.Key, row.Holder), Outcome: ident.Failed,
+				Attempt: row.Attempt, Holder: row.Holder,
+			}
 			m.ledger.Book(root).Append(&pointer)
 			row.Key = attemptKey(row.Key, row.Attempt)
 		}

@@ -6,7 +6,10 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -20,12 +23,33 @@ type permit struct {
 	encoded []byte
 	// position is its place in permits.byRoot.
 	position int
+	// stop is the operation that said that the holder has stopped sending, or nil. It points into encodedStop.
+	stop        *Op
+	encodedStop []byte
+	// status is the one whose being final would have ended the attempt, or 0.
+	status int
 
 	// Hints for resolvers, which are not replicated and decide no outcome: when the
 	// holder last checked the permit, and whether another holder is waiting for its key.
 	checkedMs int64
 	contested bool
+	// heardAt is the last check, and stoppedAt when this node first saw stop, by its own clock. 0 is never.
+	heardAt, stoppedAt replica.Instant
 }
+
+// row describes a permit whose holder has stopped.
+func (p *permit) row() ledger.Row {
+	row := attemptRow(&p.admit, p.attempt, ident.Open, stamp{timeMs: p.timeMs})
+	row.Result, row.ExternalRef = p.stop.Payload, p.stop.ExternalRef
+	return *row
+}
+
+// Answers that open permits keep are stored with them, so they are bounded. The same
+// key gets IN_PROGRESS in place of an answer for which there was no room.
+const (
+	maxKeptBytes     = 16 << 20
+	maxKeptBytesRoot = 2 << 20
+)
 
 type effectID struct {
 	carrier ident.Carrier
@@ -38,12 +62,26 @@ type permits struct {
 	byEffect map[effectID]*permit
 	byRoot   map[ident.Root][]*permit
 	bytes    int
+	// stopped has, by attempt, those whose holder has stopped sending.
+	stopped map[uint64]*permit
+	// kept and keptByRoot are the bytes of their answers, which bytes leaves out.
+	kept       int
+	keptByRoot map[ident.Root]int
+	// newlyFenced is a hint for resolvers: a fence has met a voidable permit since one last listed them.
+	newlyFenced bool
 }
 
 func loadPermits(records []*pb.PermitRecord) permits {
-	ps := permits{byEffect: map[effectID]*permit{}, byRoot: map[ident.Root][]*permit{}}
+	ps := permits{
+		byEffect: map[effectID]*permit{}, byRoot: map[ident.Root][]*permit{},
+		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{},
+	}
 	for _, r := range records {
-		ps.add(&permit{attempt: r.Attempt, root: ident.Root(r.Root), timeMs: r.TimeMs, encoded: r.Admit})
+		p := &permit{attempt: r.Attempt, root: ident.Root(r.Root), timeMs: r.TimeMs, encoded: r.Admit}
+		ps.add(p)
+		if len(r.Stop) > 0 {
+			ps.setStop(p, r.Stop)
+		}
 	}
 	return ps
 }
@@ -51,7 +89,9 @@ func loadPermits(records []*pb.PermitRecord) permits {
 func (ps *permits) records() []*pb.PermitRecord {
 	var records []*pb.PermitRecord
 	for _, p := range ps.oldestFirst() {
-		records = append(records, &pb.PermitRecord{Attempt: p.attempt, Root: []byte(p.root), TimeMs: p.timeMs, Admit: p.encoded})
+		records = append(records, &pb.PermitRecord{
+			Attempt: p.attempt, Root: []byte(p.root), TimeMs: p.timeMs, Admit: p.encoded, Stop: p.encodedStop,
+		})
 	}
 	return records
 }
@@ -66,7 +106,8 @@ func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
 
 // open copies the operation, so that a permit does not keep its whole entry alive.
 func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64) {
-	size := len(root) + len(admit.Carrier.Birth) + len(admit.Key) + len(admit.Holder) + len(admit.Operation) + 56
+	size := len(root) + len(admit.Carrier.Birth) + len(admit.Key) + len(admit.Holder) + len(admit.Operation) +
+		len(admit.VoidScope) + 64
 	buf := admit.Append(append(make([]byte, 0, size), root...))
 	ps.add(&permit{attempt: attempt, root: viewRoot(buf[:len(root)]), timeMs: timeMs, encoded: buf[len(root):]})
 }
@@ -82,10 +123,53 @@ func (ps *permits) add(p *permit) {
 	ps.byRoot[p.root] = append(open, p)
 }
 
+// markStopped records that the holder has stopped sending. The first such report stands.
+func (ps *permits) markStopped(p *permit, report *Op) {
+	if p.stop != nil {
+		return
+	}
+	stop := *report
+	if size := len(stop.Payload); ps.kept+size > maxKeptBytes || ps.keptByRoot[p.root]+size > maxKeptBytesRoot {
+		stop.Payload = nil
+	}
+	ps.setStop(p, stop.Append(nil))
+}
+
+func (ps *permits) setStop(p *permit, encoded []byte) {
+	p.stop, p.encodedStop = new(Op), encoded
+	if !p.stop.decode(&codec.Reader{Rest: encoded}) {
+		panic("sink: a permit holds a malformed report")
+	}
+	p.status = declared.StatusOf(string(p.stop.Declaration))
+	ps.stopped[p.attempt] = p
+	ps.countStop(p, 1)
+}
+
+// countStop adds the report's size to the totals or, with the sign -1, takes it away.
+func (ps *permits) countStop(p *permit, sign int) {
+	answer := len(p.stop.Payload)
+	ps.bytes += sign * (len(p.encodedStop) - answer)
+	ps.kept += sign * answer
+	ps.keptByRoot[p.root] += sign * answer
+	if ps.keptByRoot[p.root] == 0 {
+		delete(ps.keptByRoot, p.root)
+	}
+}
+
+func (ps *permits) noteFence(root ident.Root) {
+	ps.newlyFenced = ps.newlyFenced || slices.ContainsFunc(ps.byRoot[root], func(p *permit) bool {
+		return p.admit.Voidable
+	})
+}
+
 // close removes the permit, and reports whether it was its root's last.
 func (ps *permits) close(p *permit) (last bool) {
 	delete(ps.byEffect, effectOf(p.admit.Carrier, p.admit.Key))
 	ps.bytes -= len(p.root) + len(p.encoded)
+	if p.stop != nil {
+		delete(ps.stopped, p.attempt)
+		ps.countStop(p, -1)
+	}
 	open := ps.byRoot[p.root]
 	end := len(open) - 1
 	if end == 0 {

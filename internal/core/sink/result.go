@@ -16,7 +16,7 @@ type Status uint8
 
 // The statuses.
 const (
-	// Recorded: this operation made the ledger row.
+	// Recorded: this operation made the ledger row. A Row whose outcome is ident.Open describes an open permit.
 	Recorded Status = iota + 1
 	// Replayed: an earlier operation made the row.
 	Replayed
@@ -34,6 +34,8 @@ const (
 	inProgress
 	keyReused
 	noSuchPermit
+	holderAlive
+	notUnknown
 )
 
 // Result answers one operation.
@@ -57,7 +59,11 @@ func (r *Result) append(b []byte) []byte {
 	b = binary.AppendUvarint(codec.AppendBytes(b, r.Root), row.Sequence)
 	b = binary.AppendUvarint(append(b, byte(row.Outcome)), uint64(row.TimeMs))
 	b = codec.AppendBytes(append(b, row.PayloadDigest[:]...), row.Result)
-	return codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef)
+	if row.Attempt == 0 {
+		return b
+	}
+	b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef), row.Declaration)
+	return binary.AppendUvarint(codec.AppendBytes(codec.AppendBytes(b, row.SettledBy), row.Note), row.Amends)
 }
 
 // Decode reads the next result of a pb.Results. Its fields point into the buffer.
@@ -73,18 +79,31 @@ func (r *Result) Decode(in *codec.Reader) {
 	r.Root, row.Sequence = viewRoot(in.Bytes()), in.Uvarint()
 	row.Outcome, row.TimeMs = ident.Outcome(in.Byte()), int64(in.Uvarint())
 	copy(row.PayloadDigest[:], in.Fixed(32))
-	row.Result, row.Operation, row.ExternalRef = in.Bytes(), in.Bytes(), in.Bytes()
+	row.Result = in.Bytes()
+	if row.Attempt != 0 {
+		row.Operation, row.ExternalRef, row.Declaration = in.Bytes(), in.Bytes(), in.Bytes()
+		row.SettledBy, row.Note, row.Amends = in.Bytes(), in.Bytes(), in.Uvarint()
+	}
 }
 
 var refusals = map[Status]error{
-	revoked:      reason.Revoked.Errorf("every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
-	staleView:    reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),
-	betweenRoots: reason.Unavailable.Errorf("this carrier's roots are fenced, and a rebind may still be under way; try again"),
-	overloaded:   reason.Overloaded.Errorf("too many effects are waiting, for this root or in all; slow down and try again"),
-	lowOnDisk:    reason.Overloaded.Errorf("a disk of this sink is nearly full; try again once an operator has freed space"),
-	inProgress:   reason.InProgress.Errorf("another holder has an open attempt with this key; try again with the same key"),
+	revoked: reason.Revoked.Errorf(
+		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
+	staleView: reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),
+	betweenRoots: reason.Unavailable.Errorf(
+		"this carrier's roots are fenced, and a rebind may still be under way; try again"),
+	overloaded: reason.Overloaded.Errorf(
+		"too many effects are waiting, for this root or in all; slow down and try again"),
+	lowOnDisk: reason.Overloaded.Errorf(
+		"a disk of this sink is nearly full; try again once an operator has freed space"),
+	inProgress: reason.InProgress.Errorf(
+		"another holder has an open attempt with this key; try again with the same key"),
 	keyReused:    reason.KeyReused.Errorf("this carrier has used this key with another payload; choose a new key"),
 	noSuchPermit: reason.NotFound.Errorf("this sink never issued that permit; send the permit as Admit returned it"),
+	holderAlive: reason.InProgress.Errorf("the permit's holder may be alive and still sending, so the attempt cannot "+
+		"be settled as failed; let the holder finish, or stop it and try again after %v", aliveFor),
+	notUnknown: reason.NotFound.Errorf("this carrier has no effect with this key whose outcome is unknown; " +
+		"only such an effect can be amended, so check the ledger"),
 }
 
 // Err returns the refusal, or nil.
@@ -109,14 +128,24 @@ func (n Names) FillReceipt(out *apiv1.Receipt, root ident.Root, row *ledger.Row)
 	out.Id, out.Root, out.Epoch = ident.AcceptanceID(n.Group.Name, row.Sequence), root.Name(), root.Epoch()
 	out.Outcome, out.TimeMs, out.Result = row.Outcome.String(), row.TimeMs, row.Result
 	if row.Attempt != 0 {
-		out.AttemptId, out.Operation, out.ExternalRef = n.AttemptID(row.Attempt), string(row.Operation), string(row.ExternalRef)
+		out.AttemptId, out.Operation = n.AttemptID(row.Attempt), string(row.Operation)
+		out.ExternalRef, out.Declaration = string(row.ExternalRef), string(row.Declaration)
+		out.SettledBy, out.Note = string(row.SettledBy), string(row.Note)
+	}
+	if row.Outcome == ident.Open {
+		out.Id = ""
+	}
+	if row.Amends != 0 {
+		out.Amends = ident.AcceptanceID(n.Group.Name, row.Amends)
 	}
 }
 
 // Receipt returns a whole receipt, which shares no memory with the row. The row needs its Carrier and Key.
 func (n Names) Receipt(root ident.Root, row *ledger.Row) *apiv1.Receipt {
 	digest := row.PayloadDigest
-	out := &apiv1.Receipt{Carrier: row.Carrier.String(), Service: n.Group.Service, Key: string(row.Key), PayloadDigest: digest[:]}
+	out := &apiv1.Receipt{
+		Carrier: row.Carrier.String(), Service: n.Group.Service, Key: string(row.AgentKey()), PayloadDigest: digest[:],
+	}
 	n.FillReceipt(out, root, row)
 	out.Result = append([]byte(nil), row.Result...)
 	return out

@@ -28,6 +28,9 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 	if op.Kind == Check {
 		return "", r.check(op, at.view)
 	}
+	if r.contradictsHolder(op) {
+		return "", holderAlive
+	}
 	if op.Kind != Commit && op.Kind != Admit {
 		return "", 0
 	}
@@ -39,7 +42,7 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 		refusal = lowOnDisk
 	case op.Kind == Admit && !r.hasRoomForPermit(root, size):
 		refusal = overloaded
-	case !at.findReplays || !r.recallKey(op, s) || r.result.Row.Outcome == ident.Failed:
+	case !at.findReplays || !r.recallKey(op, s) || r.result.Row.Outcome.FreesKey():
 		return root, 0
 	}
 	r.result = Result{}
@@ -57,19 +60,6 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 	default:
 		return "", status
 	}
-}
-
-func (r *role) check(op *Op, view slotRanges) Status {
-	open := r.permits.find(op.Carrier, op.Key)
-	if open == nil || open.attempt != op.Attempt {
-		return Stop
-	}
-	open.checkedMs = r.leader.WallTime().UnixMilli()
-	if r.fencedFor(r.standing(op.Carrier), open.root) || !view.contain(open.root.Slot()) {
-		return Stop
-	}
-	r.result.Row.Attempt = open.attempt
-	return Permitted
 }
 
 // hasRoomForPermit counts the root's other permits as being as large as this one, which only the greedy notice.

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/sink"
-	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
@@ -18,24 +16,34 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-func (a *authorityServer) AbandonPermits(ctx context.Context, r *apiv1.AbandonPermitsRequest) (*apiv1.AbandonPermitsResponse, error) {
+func (a *authorityServer) AbandonPermits(
+	ctx context.Context, r *apiv1.AbandonPermitsRequest,
+) (*apiv1.AbandonPermitsResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err != nil {
 		return nil, err
 	}
-	permits, partitions, err := a.checkAbandon(r)
-	if err != nil {
+	if len(r.Permits) == 0 {
+		return nil, reason.Invalid.Errorf("permits is empty; name at least one, as ListPermits gives it")
+	}
+	if err := cmp.Or(limits.Count("permits", len(r.Permits), limits.CallsPerBatch), checkNote(r.Note)); err != nil {
 		return nil, err
 	}
-	open, err := a.openPermits(ctx, distinct(slices.Clone(partitions)))
+	permits, err := a.findPermits(ctx, r.Permits)
 	if err != nil {
 		return nil, err
 	}
 	receipts := make([]*apiv1.Receipt, len(permits))
 	abandon := func(thoseOpen bool) error {
 		return leastSettled(concurrently(len(permits), func(i int) (err error) {
-			if open[permits[i].String()] == thoseOpen {
-				receipts[i], err = a.abandon(ctx, partitions[i], permits[i], actor, r.Note)
+			if permits[i].open == thoseOpen {
+				op := opOn(permits[i].ID, sink.Settle)
+				op.Outcome = ident.Abandoned
+				receipts[i], err = a.sendForPerson(ctx, permits[i].partition, op, actor, r.Note)
+			}
+			if reason.Of(err) == reason.NotFound {
+				return reason.NotFound.Errorf("%s never issued the permit %q, so nothing was abandoned; "+
+					"copy it from ListPermits", permits[i].partition.Name, permits[i].ID)
 			}
 			return err
 		}))
@@ -46,61 +54,81 @@ func (a *authorityServer) AbandonPermits(ctx context.Context, r *apiv1.AbandonPe
 		return nil, err
 	}
 	if err := abandon(true); err != nil {
-		return nil, reason.OutcomeUnknown.Errorf("not every permit is known to be abandoned (%v); send the same request again", err)
+		return nil, reason.OutcomeUnknown.Errorf("not every permit is known to be abandoned (%v); "+
+			"send the same request again", err)
 	}
 	return &apiv1.AbandonPermitsResponse{Receipts: receipts}, nil
 }
 
-func (a *authorityServer) checkAbandon(r *apiv1.AbandonPermitsRequest) (permits []permitid.ID, partitions []*topology.Group, err error) {
-	if len(r.Permits) == 0 {
-		return nil, nil, reason.Invalid.Errorf("permits is empty; name at least one, as ListPermits gives it")
-	}
-	if err := cmp.Or(limits.Count("permits", len(r.Permits), limits.CallsPerBatch), limits.Text("note", r.Note, limits.Note)); err != nil {
-		return nil, nil, err
-	}
-	m := a.config.Caller.Map()
-	for _, text := range r.Permits {
-		permit, err := permitid.Parse(text, a.cluster)
-		if err != nil {
-			return nil, nil, err
-		}
-		partition := m.Partition(permit.Service, permit.Carrier.Home())
-		if partition == nil || !partition.External {
-			return nil, nil, reason.NotFound.Errorf("this cluster has no external service %.60q, so nothing was abandoned; copy the permit from ListPermits", permit.Service)
-		}
-		permits, partitions = append(permits, permit), append(partitions, partition)
-	}
-	return permits, partitions, nil
+// namedPermit is a permit that a person has named.
+type namedPermit struct {
+	permitid.ID
+	partition *topology.Group
+	open      bool
 }
 
-func (a *authorityServer) openPermits(ctx context.Context, partitions []*topology.Group) (map[string]bool, error) {
-	open := map[string]bool{}
+// findPermits takes permits, and the ids of open attempts.
+func (a *authorityServer) findPermits(ctx context.Context, names []string) ([]namedPermit, error) {
+	permits := make([]namedPermit, len(names))
+	partitions := make([]*topology.Group, len(names))
+	for i, name := range names {
+		var err error
+		if partitions[i], err = a.partitionOfPermit(name); err != nil {
+			return nil, err
+		}
+	}
+	open, err := a.openPermits(ctx, distinct(slices.Clone(partitions)))
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range names {
+		id, err := permitid.Parse(cmp.Or(open[name], name), a.cluster)
+		if err != nil {
+			return nil, reason.NotFound.Errorf("no open permit is known as %s; "+
+				"it may have been settled, so list the open permits or look in the ledger", name)
+		}
+		permits[i] = namedPermit{ID: id, partition: partitions[i], open: open[name] != ""}
+	}
+	return permits, nil
+}
+
+// partitionOfPermit takes a permit or an attempt's id.
+func (a *authorityServer) partitionOfPermit(name string) (*topology.Group, error) {
+	m := a.config.Caller.Map()
+	permit, err := permitid.Parse(name, a.cluster)
+	if err == nil {
+		if partition := m.Partition(permit.Service, permit.Carrier.Home()); partition != nil && partition.External {
+			return partition, nil
+		}
+		return nil, reason.NotFound.Errorf("this cluster has no external service %.60q, so nothing was changed; "+
+			"copy the permit from ListPermits", permit.Service)
+	}
+	if origin, _, err := ident.ParseAcceptanceID(name); err == nil {
+		for _, partition := range m.Groups {
+			if partition.External && origin == a.cluster+"-"+partition.Name {
+				return partition, nil
+			}
+		}
+	}
+	return nil, reason.Invalid.Errorf("%.60q is neither a permit nor an attempt's id of this cluster; "+
+		"copy one from the list of open permits", name)
+}
+
+// openPermits returns each open permit, by itself and by its attempt's id.
+func (a *authorityServer) openPermits(ctx context.Context, partitions []*topology.Group) (map[string]string, error) {
+	open := map[string]string{}
 	for _, partition := range partitions {
 		for after, more := uint64(0), true; more; more = after != 0 {
-			page, err := ask[*pb.PermitPage](ctx, a.config.Caller, &question{to: partition, request: &pb.ListPermits{After: after}})
+			q := &question{to: partition, request: &pb.ListPermits{After: after}}
+			page, err := ask[*pb.PermitPage](ctx, a.config.Caller, q)
 			if err != nil {
 				return nil, err
 			}
 			for _, p := range page.Permits {
-				open[p.Permit] = true
+				open[p.Permit], open[p.AttemptId] = p.Permit, p.Permit
 			}
 			after = page.Next
 		}
 	}
 	return open, nil
-}
-
-// abandon returns the permit's first settlement, so it may be repeated through a failover.
-func (a *authorityServer) abandon(ctx context.Context, partition *topology.Group, permit permitid.ID, actor, note string) (receipt *apiv1.Receipt, err error) {
-	op := opOn(permit, sink.Settle)
-	op.Outcome, op.Holder, op.ExternalRef = ident.Abandoned, codec.BytesOf(actor), codec.BytesOf(note)
-	err = persist(ctx, &question{to: partition, writes: true}, func(time.Duration) error {
-		answer, err := a.send(partition, &op, false)
-		receipt = answer.Receipt
-		return err
-	})
-	if reason.Of(err) == reason.NotFound {
-		return nil, reason.NotFound.Errorf("%s never issued the permit %q, so nothing was abandoned; copy it from ListPermits", partition.Name, permit)
-	}
-	return receipt, err
 }

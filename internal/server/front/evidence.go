@@ -23,7 +23,7 @@ func (a *authorityServer) GetRevocation(ctx context.Context, r *apiv1.RootEpoch)
 	if err != nil {
 		return nil, err
 	}
-	return states[0], nil
+	return a.explainWaits(ctx, states[0])[0], nil
 }
 
 func (a *authorityServer) GetCertificate(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.GetCertificateResponse, error) {

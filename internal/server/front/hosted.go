@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -103,7 +104,11 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 		return reason.Invalid.Errorf("payloadDigest has %d bytes; send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
-	return cmp.Or(limits.Text("holder", r.Holder, limits.Holder), limits.OptionalText("operation", r.Operation, limits.Operation))
+	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
+	return cmp.Or(
+		limits.Text("holder", r.Holder, limits.Holder),
+		limits.OptionalText("operation", r.Operation, limits.Operation),
+		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope))
 }
 
 func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error {
@@ -127,13 +132,37 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 		return err
 	}
 	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
-	if op.Outcome != ident.Committed && op.Outcome != ident.Failed && op.Outcome != ident.Unknown {
-		return reason.Invalid.Errorf("the outcome %.40q cannot settle a permit; use committed, failed or unknown", r.Outcome)
+	op.Declaration = codec.BytesOf(r.Declaration)
+	return cmp.Or(
+		checkOutcome(op.Outcome, r),
+		limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef),
+		limits.Count("bytes of result", len(r.Result), limits.Result))
+}
+
+// checkOutcome checks the outcome of a holder's settlement, and the declaration that goes with it.
+func checkOutcome(outcome ident.Outcome, r *apiv1.SettleRequest) error {
+	fits := r.Declaration == ""
+	switch outcome {
+	case ident.Failed, ident.Refused, ident.NotProcessed:
+	case ident.Committed, ident.Unknown:
+		fits = fits || declared.StatusOf(r.Declaration) != 0
+	case ident.Read:
+		fits = r.Declaration == declared.Reads
+	case ident.Open:
+		fits = fits || declared.IsName(r.Declaration)
+	default:
+		return reason.Invalid.Errorf("the outcome %.40q cannot settle a permit; "+
+			"use committed, refused, read, not_processed, failed, unknown or open", r.Outcome)
 	}
-	if op.Outcome == ident.Unknown && !r.UpstreamFinished {
-		return reason.Invalid.Errorf("the outcome \"unknown\" needs upstreamFinished; while the call may still land, leave the permit open")
+	if !fits {
+		return reason.Invalid.Errorf("the declaration %.60q does not go with the outcome %q; read needs %s, "+
+			"and committed and unknown may name a final-status=STATUS", r.Declaration, r.Outcome, declared.Reads)
 	}
-	return cmp.Or(limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef), limits.Count("bytes of result", len(r.Result), limits.Result))
+	if outcome == ident.Unknown && !r.UpstreamFinished {
+		return reason.Invalid.Errorf(`the outcome "unknown" needs upstreamFinished; ` +
+			`while the call may still land, leave the permit open`)
+	}
+	return nil
 }
 
 // do carries out one call and waits for it.
@@ -157,7 +186,10 @@ func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitRe
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.AdmitResponse{Permit: answer.Permit, AttemptId: answer.AttemptId, Receipt: answer.Receipt, Replayed: answer.Replayed}, nil
+	return &apiv1.AdmitResponse{
+		Permit: answer.Permit, AttemptId: answer.AttemptId, Receipt: answer.Receipt, Replayed: answer.Replayed,
+		Declarations: answer.Declarations,
+	}, nil
 }
 
 func (h *hosted) CheckPermit(_ context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {

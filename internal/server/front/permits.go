@@ -6,16 +6,22 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// listPatience is how long a list of permits waits for a partition before it calls it unreachable.
-const listPatience = 1500 * time.Millisecond
+const (
+	// listPatience is how long a list of permits waits for a partition before it calls it unreachable.
+	listPatience = 1500 * time.Millisecond
+	maxFenceWait = time.Second
+)
 
 func (a *authorityServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
 	if err := a.authorizeRead(ctx); err != nil {
@@ -69,10 +75,18 @@ func externalPartitions(m *topology.Map, service string) ([]*topology.Group, err
 
 // listPermits asks all partitions at once, so that the unreachable ones cost one wait between them.
 func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group) (*apiv1.ListPermitsResponse, error) {
-	if err := limits.OptionalText("root", r.Root, limits.RootName); err != nil {
+	if err := cmp.Or(
+		limits.OptionalText("root", r.Root, limits.RootName),
+		limits.OptionalText("holderPrefix", r.HolderPrefix, limits.Holder),
+	); err != nil {
 		return nil, err
 	}
-	list := listingOf(&apiv1.ListPermitsRequest{Service: r.Service, Root: r.Root, DueOnly: r.DueOnly})
+	if r.DueOnly && r.WaitMs > 0 && r.PageToken == "" {
+		f.awaitFence(ctx, partitions, min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait))
+	}
+	list := listingOf(&apiv1.ListPermitsRequest{
+		Service: r.Service, Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly, HolderPrefix: r.HolderPrefix,
+	})
 	partitions, at, err := list.resume(r.PageToken, partitions)
 	if err != nil {
 		return nil, err
@@ -81,7 +95,9 @@ func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, pa
 	defer cancel()
 	pages := make([]*pb.PermitPage, len(partitions))
 	failures := concurrently(len(partitions), func(i int) (err error) {
-		request := &pb.ListPermits{Root: r.Root, DueOnly: r.DueOnly}
+		request := &pb.ListPermits{
+			Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly, HolderPrefix: r.HolderPrefix,
+		}
 		if i == 0 {
 			request.After = at.number
 		}
@@ -99,4 +115,20 @@ func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, pa
 		}
 	}
 	return out, nil
+}
+
+// awaitFence returns once a fence at one of the partitions has met a voidable permit, or after the wait.
+func (f *Front) awaitFence(ctx context.Context, partitions []*topology.Group, wait time.Duration) {
+	ctx, wake := context.WithTimeout(ctx, wait)
+	defer wake()
+	request := &pb.AwaitFence{WaitMs: uint32(wait.Milliseconds())}
+	options := replica.CallOptions{Timeout: wait + firstTimeout, Urgent: true}
+	for _, partition := range partitions {
+		f.config.Caller.Call(partition.ID, request, options, func(_ proto.Message, err error) {
+			if err == nil {
+				wake()
+			}
+		})
+	}
+	<-ctx.Done()
 }

@@ -61,7 +61,7 @@ func (a *authorityServer) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*
 	if err != nil {
 		return nil, explainCut(roots, states, err)
 	}
-	return concludeRevoke(states, time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
+	return concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
 }
 
 func waitOf(ctx context.Context, r *apiv1.RevokeRequest) time.Duration {

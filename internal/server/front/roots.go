@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
@@ -80,7 +82,12 @@ func (a *authorityServer) read(ctx context.Context, request *pb.Inspect) (*pb.Do
 
 func (a *authorityServer) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
 	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r})
-	return dossier.GetRoot(), err
+	if err != nil {
+		return nil, err
+	}
+	root := proto.CloneOf(dossier.Root)
+	root.Revocation = a.explainWaits(ctx, root.Revocation)[0]
+	return root, nil
 }
 
 func (a *authorityServer) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.ListCarriersResponse, error) {

@@ -4,6 +4,7 @@
 package declared
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -65,8 +66,13 @@ func StatusOf(name string) int {
 	return status
 }
 
-// Names returns the name of each declaration.
-func Names(d *apiv1.Declarations) []string {
+// IsName reports whether the text names a declaration that a holder can rely on, or be missing.
+func IsName(text string) bool { return text == Reads || text == AnyTime || StatusOf(text) != 0 }
+
+// Spell lists the declarations' names for people.
+func Spell(d *apiv1.Declarations) string { return cmp.Or(strings.Join(names(d), ", "), "nothing") }
+
+func names(d *apiv1.Declarations) []string {
 	var names []string
 	for _, status := range d.GetFinalStatuses() {
 		names = append(names, FinalStatus(int(status)))
@@ -80,8 +86,8 @@ func Names(d *apiv1.Declarations) []string {
 	return names
 }
 
-// Normalize checks declarations, and returns a copy whose statuses are sorted and distinct, or nil if it is empty.
-func Normalize(d *apiv1.Declarations) (*apiv1.Declarations, error) {
+// For checks a service's declarations, and returns a copy whose statuses are sorted and distinct, or nil for none.
+func For(external bool, d *apiv1.Declarations) (*apiv1.Declarations, error) {
 	for _, status := range d.GetFinalStatuses() {
 		if !CanBeFinal(int(status)) {
 			return nil, reason.Invalid.Errorf("%d is not a status that leaves a permit open; "+
@@ -91,8 +97,11 @@ func Normalize(d *apiv1.Declarations) (*apiv1.Declarations, error) {
 	if Time(d) > MaxTime {
 		return nil, reason.Invalid.Errorf("the declared time is %v; declare at most %v", Time(d), MaxTime)
 	}
-	if len(Names(d)) == 0 {
+	if len(names(d)) == 0 {
 		return nil, nil
+	}
+	if !external {
+		return nil, reason.Invalid.Errorf("an atomic service has no upstream to declare anything about; leave that out")
 	}
 	return &apiv1.Declarations{
 		FinalStatuses:      slices.Compact(slices.Sorted(slices.Values(d.FinalStatuses))),

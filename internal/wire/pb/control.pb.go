@@ -216,6 +216,7 @@ type ChangeControl struct {
 	//	*ChangeControl_RetireSecrets
 	//	*ChangeControl_CreateKey
 	//	*ChangeControl_RevokeKey
+	//	*ChangeControl_Declare
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -348,6 +349,15 @@ func (x *ChangeControl) GetRevokeKey() *apiv1.RevokeKeyRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetDeclare() *apiv1.DeclareRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_Declare); ok {
+			return x.Declare
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -395,6 +405,10 @@ type ChangeControl_RevokeKey struct {
 	RevokeKey *apiv1.RevokeKeyRequest `protobuf:"bytes,8,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
 }
 
+type ChangeControl_Declare struct {
+	Declare *apiv1.DeclareRequest `protobuf:"bytes,30,opt,name=declare,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -412,6 +426,8 @@ func (*ChangeControl_RetireSecrets) isChangeControl_Change() {}
 func (*ChangeControl_CreateKey) isChangeControl_Change() {}
 
 func (*ChangeControl_RevokeKey) isChangeControl_Change() {}
+
+func (*ChangeControl_Declare) isChangeControl_Change() {}
 
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
@@ -737,7 +753,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb8\x05\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xf2\x05\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -753,7 +769,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"create_key\x18\a \x01(\v2 .rootfence.internal.v1.StoredKeyH\x00R\tcreateKey\x12?\n" +
 	"\n" +
-	"revoke_key\x18\b \x01(\v2\x1e.rootfence.v1.RevokeKeyRequestH\x00R\trevokeKey\x12\x1f\n" +
+	"revoke_key\x18\b \x01(\v2\x1e.rootfence.v1.RevokeKeyRequestH\x00R\trevokeKey\x128\n" +
+	"\adeclare\x18\x1e \x01(\v2\x1c.rootfence.v1.DeclareRequestH\x00R\adeclare\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
@@ -816,8 +833,9 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.SetAddressRequest)(nil),    // 17: rootfence.v1.SetAddressRequest
 	(*apiv1.RetireSecretsRequest)(nil), // 18: rootfence.v1.RetireSecretsRequest
 	(*apiv1.RevokeKeyRequest)(nil),     // 19: rootfence.v1.RevokeKeyRequest
-	(*apiv1.AuditEvent)(nil),           // 20: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),           // 21: rootfence.v1.NodeStatus
+	(*apiv1.DeclareRequest)(nil),       // 20: rootfence.v1.DeclareRequest
+	(*apiv1.AuditEvent)(nil),           // 21: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),           // 22: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	10, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -832,17 +850,18 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	18, // 9: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
 	1,  // 10: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
 	19, // 11: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	20, // 12: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 13: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	20, // 14: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 15: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	21, // 16: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	9,  // 17: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 12: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	21, // 13: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 14: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	21, // 15: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 16: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	22, // 17: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	9,  // 18: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -860,6 +879,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RetireSecrets)(nil),
 		(*ChangeControl_CreateKey)(nil),
 		(*ChangeControl_RevokeKey)(nil),
+		(*ChangeControl_Declare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

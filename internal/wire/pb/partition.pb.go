@@ -263,6 +263,8 @@ type ListPermits struct {
 	DueOnly bool                   `protobuf:"varint,2,opt,name=due_only,json=dueOnly,proto3" json:"due_only,omitempty"`
 	// An attempt number.
 	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	VoidableOnly  bool   `protobuf:"varint,4,opt,name=voidable_only,json=voidableOnly,proto3" json:"voidable_only,omitempty"`
+	HolderPrefix  string `protobuf:"bytes,5,opt,name=holder_prefix,json=holderPrefix,proto3" json:"holder_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,65 @@ func (x *ListPermits) GetAfter() uint64 {
 	return 0
 }
 
+func (x *ListPermits) GetVoidableOnly() bool {
+	if x != nil {
+		return x.VoidableOnly
+	}
+	return false
+}
+
+func (x *ListPermits) GetHolderPrefix() string {
+	if x != nil {
+		return x.HolderPrefix
+	}
+	return ""
+}
+
+// Held until a fence has met a voidable permit that no resolver has listed since, or wait_ms has passed. Reply: Empty.
+type AwaitFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WaitMs        uint32                 `protobuf:"varint,1,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitFence) Reset() {
+	*x = AwaitFence{}
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitFence) ProtoMessage() {}
+
+func (x *AwaitFence) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitFence.ProtoReflect.Descriptor instead.
+func (*AwaitFence) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AwaitFence) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
 type PermitPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Permits []*apiv1.Permit        `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
@@ -329,7 +390,7 @@ type PermitPage struct {
 
 func (x *PermitPage) Reset() {
 	*x = PermitPage{}
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +402,7 @@ func (x *PermitPage) String() string {
 func (*PermitPage) ProtoMessage() {}
 
 func (x *PermitPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +415,7 @@ func (x *PermitPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitPage.ProtoReflect.Descriptor instead.
 func (*PermitPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PermitPage) GetPermits() []*apiv1.Permit {
@@ -380,7 +441,7 @@ type GetGauges struct {
 
 func (x *GetGauges) Reset() {
 	*x = GetGauges{}
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +453,7 @@ func (x *GetGauges) String() string {
 func (*GetGauges) ProtoMessage() {}
 
 func (x *GetGauges) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +466,7 @@ func (x *GetGauges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGauges.ProtoReflect.Descriptor instead.
 func (*GetGauges) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{7}
 }
 
 type Gauges struct {
@@ -427,7 +488,7 @@ type Gauges struct {
 
 func (x *Gauges) Reset() {
 	*x = Gauges{}
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +500,7 @@ func (x *Gauges) String() string {
 func (*Gauges) ProtoMessage() {}
 
 func (x *Gauges) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +513,7 @@ func (x *Gauges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gauges.ProtoReflect.Descriptor instead.
 func (*Gauges) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gauges) GetViewCurrent() bool {
@@ -536,11 +597,16 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\x04rows\x18\x03 \x01(\x04R\x04rows\"B\n" +
 	"\x0eAcceptancePage\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packedJ\x04\b\x01\x10\x02\"R\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packedJ\x04\b\x01\x10\x02\"\x9c\x01\n" +
 	"\vListPermits\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x19\n" +
 	"\bdue_only\x18\x02 \x01(\bR\adueOnly\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"P\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12#\n" +
+	"\rvoidable_only\x18\x04 \x01(\bR\fvoidableOnly\x12#\n" +
+	"\rholder_prefix\x18\x05 \x01(\tR\fholderPrefix\"%\n" +
+	"\n" +
+	"AwaitFence\x12\x17\n" +
+	"\await_ms\x18\x01 \x01(\rR\x06waitMs\"P\n" +
 	"\n" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
@@ -571,20 +637,21 @@ func file_rootfence_internal_v1_partition_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_partition_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*Ops)(nil),             // 0: rootfence.internal.v1.Ops
 	(*Results)(nil),         // 1: rootfence.internal.v1.Results
 	(*ListAcceptances)(nil), // 2: rootfence.internal.v1.ListAcceptances
 	(*AcceptancePage)(nil),  // 3: rootfence.internal.v1.AcceptancePage
 	(*ListPermits)(nil),     // 4: rootfence.internal.v1.ListPermits
-	(*PermitPage)(nil),      // 5: rootfence.internal.v1.PermitPage
-	(*GetGauges)(nil),       // 6: rootfence.internal.v1.GetGauges
-	(*Gauges)(nil),          // 7: rootfence.internal.v1.Gauges
-	(*apiv1.Permit)(nil),    // 8: rootfence.v1.Permit
+	(*AwaitFence)(nil),      // 5: rootfence.internal.v1.AwaitFence
+	(*PermitPage)(nil),      // 6: rootfence.internal.v1.PermitPage
+	(*GetGauges)(nil),       // 7: rootfence.internal.v1.GetGauges
+	(*Gauges)(nil),          // 8: rootfence.internal.v1.Gauges
+	(*apiv1.Permit)(nil),    // 9: rootfence.v1.Permit
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
-	8, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
+	9, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -603,7 +670,7 @@ func file_rootfence_internal_v1_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_partition_proto_rawDesc), len(file_rootfence_internal_v1_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

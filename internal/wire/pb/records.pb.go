@@ -1383,7 +1383,9 @@ type PermitRecord struct {
 	Root    []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	TimeMs  int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The operation that opened it.
-	Admit         []byte `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	Admit []byte `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	// The operation that said that its holder has stopped sending, if there was one.
+	Stop          []byte `protobuf:"bytes,5,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1442,6 +1444,13 @@ func (x *PermitRecord) GetTimeMs() int64 {
 func (x *PermitRecord) GetAdmit() []byte {
 	if x != nil {
 		return x.Admit
+	}
+	return nil
+}
+
+func (x *PermitRecord) GetStop() []byte {
+	if x != nil {
+		return x.Stop
 	}
 	return nil
 }
@@ -1574,12 +1583,13 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
 	"\x11ReserveBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x7f\n" +
 	"\fPermitRecord\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05admit\x18\x04 \x01(\fR\x05admitB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x05admit\x18\x04 \x01(\fR\x05admit\x12\x12\n" +
+	"\x04stop\x18\x05 \x01(\fR\x04stopB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_records_proto_rawDescOnce sync.Once

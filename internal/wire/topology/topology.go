@@ -2,7 +2,7 @@
 // slot, and which nodes hold a group.
 //
 // A Map never changes. From one version to the next, groups are only added and
-// keep their slots; only their members and the nodes change.
+// keep their slots; only their members, the nodes and the services' declarations change.
 package topology
 
 import (
@@ -71,6 +71,7 @@ type Map struct {
 	nodes      map[NodeID]*apiv1.Node
 	partitions map[string][]*Group
 	hostings   map[hosting]bool
+	services   map[string]*apiv1.Service
 }
 
 // New indexes a map, after checking that each slot has one shard and one partition of each service.
@@ -94,7 +95,9 @@ func New(p *apiv1.ClusterMap) (*Map, error) {
 	if err := sortAndCover("the authority", m.Shards); err != nil {
 		return nil, err
 	}
+	m.services = map[string]*apiv1.Service{}
 	for _, s := range p.GetServices() {
+		m.services[s.Name] = s
 		if err := sortAndCover("service "+s.Name, m.partitions[s.Name]); err != nil {
 			return nil, err
 		}
@@ -191,6 +194,11 @@ func (m *Map) Shard(slot ident.Slot) *Group { return owner(m.Shards, slot) }
 
 // Partitions returns a service's partitions, ascending by slot, or nil for an unknown service.
 func (m *Map) Partitions(service string) []*Group { return m.partitions[service] }
+
+// Declarations returns what the service's owner has declared, or nil. Do not change it.
+func (m *Map) Declarations(service string) *apiv1.Declarations {
+	return m.services[service].GetDeclarations()
+}
 
 // Partition returns the service's partition that owns the slot, or nil for an unknown service.
 func (m *Map) Partition(service string, slot ident.Slot) *Group {

@@ -1,0 +1,118 @@
+package sink
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+const (
+	// expiryInterval is how often a leader compares the permits of stopped holders with the declarations.
+	expiryInterval = 50 * time.Millisecond
+	// maxExpiring bounds the permits that it ends at one time.
+	maxExpiring = 1024
+	// clockMargin lengthens a declared time by this fraction of itself, in case the leader's clock runs fast.
+	clockMargin = 16
+)
+
+// expiry ends the permits that a declaration of the service's owner covers.
+//
+// It never touches a permit whose holder has not stopped, since a paused holder can still send. The declared
+// time runs on one node's own clock, from when that node first saw the stop, so a new leader waits it out again.
+type expiry struct {
+	next replica.Instant
+	// busy says that settlements are on their way through the log.
+	busy bool
+}
+
+func (r *role) declarations() *apiv1.Declarations {
+	return r.leader.Map().Declarations(r.names.Group.Service)
+}
+
+// endDeclared returns when it next has work.
+func (r *role) endDeclared(now replica.Instant) replica.Instant {
+	e := &r.expiry
+	if len(r.permits.stopped) == 0 {
+		return replica.Never
+	}
+	if now < e.next {
+		return e.next
+	}
+	e.next = now + expiryInterval
+	owner := r.declarations()
+	var due []*permit
+	for _, p := range r.permits.stopped {
+		p.stoppedAt = cmp.Or(p.stoppedAt, now)
+		if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
+			due = append(due, p)
+		}
+	}
+	if e.busy || len(due) == 0 {
+		return e.next
+	}
+	slices.SortFunc(due, byAttempt)
+	var ops []byte
+	for _, p := range due[:min(len(due), maxExpiring)] {
+		outcome, reliesOn := p.declaredEnd(owner, now)
+		settle := Op{
+			Kind: Settle, Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,
+			Outcome: outcome, Declaration: []byte(reliesOn),
+		}
+		ops = settle.Append(ops)
+	}
+	e.busy = true
+	r.takeOps(&pb.Ops{Data: ops}, func(proto.Message, error) { e.busy = false })
+	return e.next
+}
+
+// declaredEnd returns the outcome that the declarations give a permit now, and the one relied on, or ident.Open.
+// A declaration that was made after the holder stopped counts too.
+func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (ident.Outcome, string) {
+	switch {
+	case owner == nil:
+	case p.admit.Read && owner.ReadsHaveNoEffects:
+		return ident.Read, declared.Reads
+	case p.status == http.StatusAccepted && declared.IsFinal(owner, p.status):
+		return ident.Committed, declared.FinalStatus(p.status)
+	case declared.IsFinal(owner, p.status):
+		return ident.Unknown, declared.FinalStatus(p.status)
+	case declared.Time(owner) > 0 && p.timeLeft(owner, now) == 0:
+		return ident.Unknown, declared.FinishedWithin(declared.Time(owner))
+	}
+	return ident.Open, ""
+}
+
+func (p *permit) timeLeft(owner *apiv1.Declarations, now replica.Instant) time.Duration {
+	wait := declared.Time(owner) + declared.Time(owner)/clockMargin
+	return max(cmp.Or(p.stoppedAt, now)+wait-now, 0)
+}
+
+// prospect returns, for a permit whose holder has stopped, the declaration that would end it,
+// and how much of the declared time is left.
+func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
+	owner, now := r.declarations(), r.leader.Now()
+	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
+		return "", uint64(expiryInterval.Milliseconds())
+	}
+	if declared.Time(owner) > 0 {
+		endsInMs = uint64(p.timeLeft(owner, now).Milliseconds()) + 1
+	}
+	switch {
+	case p.admit.Read:
+		wouldEnd = declared.Reads
+	case p.status != 0:
+		wouldEnd = declared.FinalStatus(p.status)
+	case endsInMs == 0:
+		wouldEnd = declared.AnyTime
+	}
+	return wouldEnd, endsInMs
+}

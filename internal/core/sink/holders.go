@@ -1,0 +1,45 @@
+package sink
+
+import (
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+)
+
+// aliveFor is how long a holder counts as alive after its last check. A guard checks
+// three times a second, and gives a check that a failed leader has swallowed 5 s.
+const aliveFor = 6 * time.Second
+
+// check tells a holder whether to act, and notes that it is alive.
+func (r *role) check(op *Op, view slotRanges) Status {
+	open := r.permits.find(op.Carrier, op.Key)
+	if open == nil || open.attempt != op.Attempt || open.stop != nil {
+		return Stop
+	}
+	open.checkedMs, open.heardAt = r.leader.WallTime().UnixMilli(), r.leader.Now()
+	if r.fencedFor(r.standing(op.Carrier), open.root) || !view.contain(open.root.Slot()) {
+		return Stop
+	}
+	r.result.Row.Attempt = open.attempt
+	return Permitted
+}
+
+// holderState counts every holder as alive while the leader is new, since checks are not replicated.
+func (r *role) holderState(p *permit) string {
+	switch {
+	case p.stop != nil:
+		return ident.HolderStopped
+	case r.leader.Now()-max(p.heardAt, r.since) < aliveFor, p.heardAt == 0 && p.age(r.leader.WallTime()) < aliveFor:
+		return ident.HolderAlive
+	}
+	return ident.HolderSilent
+}
+
+// contradictsHolder reports that a person says "failed" of an attempt whose holder may be sending it right now.
+func (r *role) contradictsHolder(op *Op) bool {
+	if op.Kind != Settle || op.Outcome != ident.Failed || len(op.SettledBy) == 0 {
+		return false
+	}
+	open := r.permits.find(op.Carrier, op.Key)
+	return open != nil && open.attempt == op.Attempt && r.holderState(open) == ident.HolderAlive
+}

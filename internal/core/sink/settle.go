@@ -1,0 +1,108 @@
+package sink
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+)
+
+func (m *machine) settle(op *Op, s standing, at stamp, out *applied) Status {
+	open := m.permits.find(op.Carrier, op.Key)
+	if open == nil || open.attempt != op.Attempt {
+		if m.recallAttempt(op, s) {
+			return Replayed
+		}
+		return noSuchPermit
+	}
+	if op.Outcome == ident.Open {
+		m.permits.markStopped(open, op)
+		m.result.Root, m.result.Row = open.root, open.row()
+		return Recorded
+	}
+	row := attemptRow(&open.admit, open.attempt, op.Outcome, at)
+	if open.stop != nil && !op.Outcome.FreesKey() {
+		row.Result, row.ExternalRef = open.stop.Payload, open.stop.ExternalRef
+	}
+	if len(op.Payload) > 0 {
+		row.Result = op.Payload
+	}
+	if len(op.ExternalRef) > 0 {
+		row.ExternalRef = op.ExternalRef
+	}
+	row.Declaration, row.SettledBy, row.Note = op.Declaration, op.SettledBy, op.Note
+	switch {
+	case op.Outcome == ident.Abandoned:
+		person, note := op.SettledBy, op.Note
+		if len(person) == 0 { // Version 1 kept them in these fields.
+			person, note = op.Holder, op.ExternalRef
+		}
+		row.ExternalRef = slices.Concat([]byte("abandoned by "), person, []byte(": "), note)
+		m.auditAttempt("abandon", row, person, string(note))
+	case len(op.SettledBy) > 0:
+		m.auditAttempt("settle", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
+	}
+	return m.close(s, open, row, out)
+}
+
+// amend adds a row beside the key's unknown one, which stays the key's answer. The first amendment stands.
+func (m *machine) amend(op *Op, s standing, at stamp) Status {
+	if m.search(s, amendmentKey(op.Key), anyRow, nil) {
+		return Replayed
+	}
+	if !m.search(s, op.Key, 0, nil) || m.result.Row.Outcome != ident.Unknown {
+		return notUnknown
+	}
+	unknown := &m.result.Row
+	row := &ledger.Row{
+		Carrier: op.Carrier, Key: amendmentKey(op.Key), PayloadDigest: unknown.PayloadDigest, Outcome: op.Outcome,
+		TimeMs: at.timeMs, Attempt: unknown.Attempt, Operation: unknown.Operation, ExternalRef: op.ExternalRef,
+		SettledBy: op.SettledBy, Note: op.Note, Amends: unknown.Sequence,
+	}
+	m.ledger.Book(m.result.Root).Append(row)
+	m.auditAttempt("amend", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
+	m.result.Row = *row
+	return Recorded
+}
+
+func (m *machine) auditAttempt(action string, row *ledger.Row, person []byte, detail string) {
+	m.audit.Append(&apiv1.AuditEvent{
+		TimeMs: row.TimeMs, Actor: string(person), Action: action, Target: m.names.AttemptID(row.Attempt), Detail: detail,
+	})
+}
+
+func (m *machine) close(s standing, open *permit, row *ledger.Row, out *applied) Status {
+	if last := m.permits.close(open); last && m.fencedFor(s, open.root) {
+		out.drained = append(out.drained, open.root)
+	}
+	return m.file(s, open.root, row)
+}
+
+// giveUp makes sure that the holder has no open attempt, and never gets one.
+func (m *machine) giveUp(op *Op, s standing, known Status, at stamp, out *applied) Status {
+	switch {
+	case known == Permitted:
+		open := m.permits.find(op.Carrier, op.Key)
+		return m.close(s, open, attemptRow(&open.admit, open.attempt, ident.Failed, at), out)
+	case m.result.Row.Outcome != 0: // The key or the holder is spent already.
+		return known
+	case s.ended && known == 0:
+		return revoked
+	case s.ended:
+		return known
+	}
+	// The holder's Admit may still be on its way. A failed row turns it away.
+	m.record.Attempts++
+	if status := m.file(s, op.Carrier.Birth, attemptRow(op, m.record.Attempts, ident.Failed, at)); known == 0 {
+		return status
+	}
+	return known
+}
+
+func attemptRow(admit *Op, attempt uint64, outcome ident.Outcome, at stamp) *ledger.Row {
+	return &ledger.Row{
+		Carrier: admit.Carrier, Key: admit.Key, PayloadDigest: admit.digest(), Outcome: outcome, TimeMs: at.timeMs,
+		Attempt: attempt, Holder: admit.Holder, Operation: admit.Operation,
+	}
+}

@@ -1,0 +1,98 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func (a *authorityServer) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
+	actor, err := a.authorize(ctx, access.Revoker)
+	if err != nil {
+		return nil, err
+	}
+	outcome := ident.ParseOutcome(r.Outcome)
+	if outcome != ident.Committed && outcome != ident.Failed && outcome != ident.Unknown {
+		return nil, reason.Invalid.Errorf("a person cannot settle a permit as %.40q; use committed, failed or unknown",
+			r.Outcome)
+	}
+	err = cmp.Or(checkNote(r.Note), limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef))
+	if err != nil {
+		return nil, err
+	}
+	permits, err := a.findPermits(ctx, []string{r.Permit})
+	if err != nil {
+		return nil, err
+	}
+	op := opOn(permits[0].ID, sink.Settle)
+	op.Outcome, op.ExternalRef = outcome, codec.BytesOf(r.ExternalRef)
+	return a.sendForPerson(ctx, permits[0].partition, op, actor, r.Note)
+}
+
+func (a *authorityServer) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest) (*apiv1.Receipt, error) {
+	actor, err := a.authorize(ctx, access.Revoker)
+	if err != nil {
+		return nil, err
+	}
+	op := sink.Op{
+		Kind: sink.Amend, Key: codec.BytesOf(r.Key),
+		Outcome: ident.ParseOutcome(r.Outcome), ExternalRef: codec.BytesOf(r.ExternalRef),
+	}
+	if op.Outcome != ident.Committed && op.Outcome != ident.Failed {
+		return nil, reason.Invalid.Errorf("an outcome cannot be amended to %.40q; use committed or failed", r.Outcome)
+	}
+	if op.Carrier, err = ident.ParseCarrier(r.Carrier); err != nil {
+		return nil, reason.Invalid.Errorf("%.60q is not a carrier's id; copy it from the ledger", r.Carrier)
+	}
+	if err := cmp.Or(
+		checkNote(r.Note), limits.Text("service", r.Service, limits.ServiceName), limits.Text("key", r.Key, limits.Key),
+		limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef),
+	); err != nil {
+		return nil, err
+	}
+	m := a.config.Caller.Map()
+	if _, err := externalPartitions(m, r.Service); err != nil {
+		return nil, err
+	}
+	amendment, err := a.sendForPerson(ctx, m.Partition(r.Service, op.Carrier.Home()), op, actor, r.Note)
+	if err == nil && amendment.Outcome != r.Outcome {
+		return nil, reason.Invalid.Errorf("%s has amended this outcome to %s already (%s); an amendment is for good",
+			amendment.SettledBy, amendment.Outcome, amendment.Note)
+	}
+	return amendment, err
+}
+
+func checkNote(note string) error {
+	if strings.TrimSpace(note) == "" {
+		return reason.Invalid.Errorf("note is empty; say how you know, since the certificate will stand on your word")
+	}
+	return limits.Text("note", note, limits.Note)
+}
+
+// sendForPerson returns the first settlement or amendment, so it may be repeated through a failover.
+// The receipt lacks the upstream's answer, which is only for the agent.
+func (a *authorityServer) sendForPerson(
+	ctx context.Context, partition *topology.Group, op sink.Op, actor, note string,
+) (receipt *apiv1.Receipt, err error) {
+	op.SettledBy, op.Note = codec.BytesOf(actor), codec.BytesOf(note)
+	err = persist(ctx, &question{to: partition, writes: true}, func(time.Duration) error {
+		answer, err := a.send(partition, &op, false)
+		receipt = answer.Receipt
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	receipt.Result = nil
+	return receipt, nil
+}

@@ -1,0 +1,76 @@
+package front
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// explainPatience is how long an answer about a revoke waits for what the partitions know of its permits.
+const explainPatience = 300 * time.Millisecond
+
+// explainWaits returns the states, with what would end each permit that they wait for. It asks each
+// partition for one page, and leaves a wait as it is if that does not come or does not have it.
+func (f *Front) explainWaits(ctx context.Context, states ...*apiv1.Revocation) []*apiv1.Revocation {
+	named := map[string]bool{}
+	for _, state := range states {
+		for _, wait := range state.GetWaitingOn() {
+			if wait.AttemptId != "" {
+				named[wait.Group] = true
+			}
+		}
+	}
+	if len(named) == 0 {
+		return states
+	}
+	partitions := slices.DeleteFunc(slices.Clone(f.config.Caller.Map().Groups), func(g *topology.Group) bool {
+		return !named[g.Name]
+	})
+	request := &pb.ListPermits{DueOnly: true}
+	if len(states) == 1 {
+		request.Root = states[0].Root
+	}
+	permits := f.firstPermits(ctx, partitions, request)
+	explained := make([]*apiv1.Revocation, len(states))
+	for i, state := range states {
+		// A leader's reply must not be changed.
+		explained[i] = proto.CloneOf(state)
+		for _, wait := range explained[i].GetWaitingOn() {
+			if p := permits[wait.AttemptId]; p != nil {
+				wait.Operation, wait.HolderState, wait.Voidable = p.Operation, p.HolderState, p.Voidable
+				wait.WouldEnd, wait.EndsInMs = p.WouldEnd, p.EndsInMs
+			}
+		}
+	}
+	return explained
+}
+
+// firstPermits returns, by attempt id, the first page of each partition that answers soon.
+func (f *Front) firstPermits(
+	ctx context.Context, partitions []*topology.Group, request *pb.ListPermits,
+) map[string]*apiv1.Permit {
+	patience := explainPatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	pages := make([]*pb.PermitPage, len(partitions))
+	concurrently(len(partitions), func(i int) (err error) {
+		pages[i], err = ask[*pb.PermitPage](ctx, f.config.Caller, &question{to: partitions[i], request: request})
+		return err
+	})
+	permits := map[string]*apiv1.Permit{}
+	for _, page := range pages {
+		for _, p := range page.GetPermits() {
+			permits[p.AttemptId] = p
+		}
+	}
+	return permits
+}
