@@ -41,6 +41,7 @@ type fakeAttempt struct {
 	id, key, holder string
 	digest          []byte
 	receipt         *apiv1.Receipt
+	voidable        bool
 }
 
 func (s *fakeSink) run(kind string, apply func() error) error {
@@ -110,6 +111,7 @@ func (s *fakeSink) admit(r *apiv1.AdmitRequest, giveUp bool) (*fakeAttempt, erro
 		return nil, reason.Revoked.Errorf("fenced")
 	}
 	a := &fakeAttempt{id: strconv.Itoa(len(s.attempts)), key: r.Key, holder: r.Holder, digest: r.PayloadDigest}
+	a.voidable = r.Voidable
 	s.attempts = append(s.attempts, a)
 	return a, nil
 }
@@ -157,7 +159,9 @@ func (s *fakeSink) ListPermits(_ context.Context, r *apiv1.ListPermitsRequest) (
 		end := min(first+100, len(s.attempts))
 		for _, a := range s.attempts[first:end] {
 			if a.receipt == nil {
-				page.Permits = append(page.Permits, &apiv1.Permit{Permit: a.id, AttemptId: a.id, Carrier: carrier.String(), Key: a.key})
+				page.Permits = append(page.Permits, &apiv1.Permit{
+					Permit: a.id, AttemptId: a.id, Carrier: carrier.String(), Key: a.key, Holder: a.holder, Voidable: a.voidable,
+				})
 			}
 		}
 		if end < len(s.attempts) {
@@ -176,7 +180,7 @@ func (s *fakeSink) change(f func()) {
 // open adds a permit whose holder is gone.
 func (s *fakeSink) open(key string, digest []byte) {
 	s.change(func() {
-		s.attempts = append(s.attempts, &fakeAttempt{id: strconv.Itoa(len(s.attempts)), key: key, digest: digest})
+		s.attempts = append(s.attempts, &fakeAttempt{id: strconv.Itoa(len(s.attempts)), key: key, digest: digest, voidable: true})
 	})
 }
 

@@ -4,14 +4,13 @@
 // The guard acts only while it holds an open permit, at most once for each
 // permit, and just after the sink confirmed that no fence has arrived. It
 // settles a permit only with what it knows for certain, and otherwise leaves it
-// open, so that a revoke waits until a Resolver has decided. It never reports
+// open, so that a revoke waits for a Resolver, a declaration or a person. It never reports
 // "this did nothing" about a call that may have done something.
 package guard
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"log/slog"
@@ -37,6 +36,9 @@ type Guard struct {
 	log       *slog.Logger
 	leftovers *leftovers
 	pulse     *pulse
+	// lock and stopSweeping are set by NewUnderLock.
+	lock         *Lock
+	stopSweeping func()
 }
 
 // New returns a guard on the sink. A nil log means slog.Default. Close it before the process ends.
@@ -96,7 +98,7 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 			return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
 		}
 		admitted, err := g.admit(ctx, &apiv1.AdmitRequest{
-			Token: effect.Token, Key: effect.Key, PayloadDigest: digest, Holder: rand.Text(),
+			Token: effect.Token, Key: effect.Key, PayloadDigest: digest, Holder: g.lock.newHolder(),
 			Operation: effect.Operation, Voidable: effect.Voidable || resolves, Read: effect.Read,
 			VoidScope: effect.VoidScope,
 		})
@@ -205,6 +207,9 @@ func (g *Guard) conclude(
 	case err != nil:
 		return nil, failed(reason.OutcomeUnknown, "the sink did not confirm that "+attempt+" is "+outcome.String(),
 			errors.Join(err, actErr))
+	case outcome == ident.Read && actErr != nil:
+		return nil, &failure{reason.OutcomeUnknown.Errorf("the read got no answer (%v); "+
+			"it has no effects, so try again with a new key", actErr), actErr}
 	case !isFailed(receipt):
 		// A stream leaves the digest out.
 		receipt.PayloadDigest = digest

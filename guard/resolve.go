@@ -3,6 +3,7 @@ package guard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,17 +15,21 @@ import (
 )
 
 const (
-	pollInterval   = 200 * time.Millisecond
-	resolveTimeout = 5 * time.Second
-	maxResolving   = 256
+	// pollInterval is how long the sink holds a poll that no fence ends, and busyPollInterval the least between two.
+	pollInterval     = 200 * time.Millisecond
+	busyPollInterval = 20 * time.Millisecond
+	resolveTimeout   = 5 * time.Second
+	maxResolving     = 256
 	// maxListed bounds one poll. The rest are listed once these have settled.
 	maxListed = 1 << 16
 )
 
-// RunResolver settles the service's due permits until ctx ends: those whose
-// holder has fallen silent, and those that a revoke waits for. Every process of a service may run it.
+var errStillAtWork = errors.New("the upstream has not finished with the attempt")
+
+// RunResolver settles the service's due permits until ctx ends: those whose holder has fallen silent, and
+// those that a revoke waits for, if they were admitted as voidable. Every process of a service may run it.
 //
-// It polls five times a second, resolves up to 256 permits at once, and gives
+// It polls five times a second and at each fence, resolves up to 256 permits at once, and gives
 // each 5 s. A permit that it could not resolve goes behind all others.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 	var workers sync.WaitGroup
@@ -39,7 +44,8 @@ func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 		case permits := <-listings:
 			plan.replace(permits, time.Now())
 		case r := <-done:
-			if failures := plan.finish(r, time.Now()); failures == 1 && ctx.Err() == nil {
+			failures := plan.finish(r, time.Now())
+			if failures == 1 && ctx.Err() == nil && !errors.Is(r.err, errStillAtWork) {
 				g.log.Warn("could not resolve a permit; trying again", "attempt", r.permit.AttemptId, "err", r.err)
 			}
 		}
@@ -50,35 +56,41 @@ func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 }
 
 func (g *Guard) poll(ctx context.Context, listings chan<- []*apiv1.Permit) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
 	for failing := false; ; {
-		permits, err := g.listDue(ctx)
+		began := time.Now()
+		permits, _, err := g.list(ctx, &apiv1.ListPermitsRequest{
+			DueOnly: true, VoidableOnly: true, WaitMs: uint32(pollInterval.Milliseconds()),
+		})
 		if err != nil && !failing && ctx.Err() == nil {
 			g.log.Warn("could not list due permits; trying again", "err", err)
 		}
 		failing = err != nil
+		permits = slices.DeleteFunc(permits, func(p *apiv1.Permit) bool { return !p.Voidable })
+		pause := busyPollInterval
+		if failing {
+			pause = pollInterval
+		}
 		select {
 		case listings <- permits:
 		case <-ctx.Done():
 			return
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !sleep(ctx, pause-time.Since(began)) {
 			return
 		}
 	}
 }
 
-// listDue returns the pages that it got, with an error too.
-func (g *Guard) listDue(ctx context.Context) ([]*apiv1.Permit, error) {
-	var permits []*apiv1.Permit
-	for pageToken := ""; ; {
-		page, err := g.sink.ListPermits(ctx, &apiv1.ListPermitsRequest{DueOnly: true, PageToken: pageToken})
-		permits, pageToken = append(permits, page.GetPermits()...), page.GetNextPageToken()
-		if err != nil || pageToken == "" || len(permits) >= maxListed {
-			return permits, err
+// list returns the pages that it got, with an error too, and whether those are all that there are.
+func (g *Guard) list(
+	ctx context.Context, request *apiv1.ListPermitsRequest,
+) (permits []*apiv1.Permit, complete bool, err error) {
+	for complete = true; ; {
+		page, err := g.sink.ListPermits(ctx, request)
+		permits, request.PageToken = append(permits, page.GetPermits()...), page.GetNextPageToken()
+		complete = complete && err == nil && len(page.GetUnreachable()) == 0
+		if err != nil || request.PageToken == "" || len(permits) >= maxListed {
+			return permits, complete && request.PageToken == "", err
 		}
 	}
 }
@@ -93,12 +105,18 @@ func (g *Guard) resolve(ctx context.Context, resolver Resolver, permit *apiv1.Pe
 	found, err := resolver.Resolve(ctx, Attempt{
 		ID: permit.AttemptId, Carrier: carrier, Key: permit.Key, Operation: permit.Operation,
 		PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope, ExternalRef: permit.ExternalRef,
+		HolderState: permit.HolderState,
 	})
 	if err != nil {
 		return err
 	}
-	if found.Outcome != ident.Committed && found.Outcome != ident.Failed && found.Outcome != ident.Unknown {
-		return fmt.Errorf("the resolver returned the outcome %q; return committed, failed or unknown", found.Outcome)
+	switch found.Outcome {
+	case ident.Committed, ident.Refused, ident.Failed, ident.Unknown:
+	case ident.Open:
+		return errStillAtWork
+	default:
+		return fmt.Errorf("the resolver returned the outcome %q; return committed, refused, failed, unknown or open",
+			found.Outcome)
 	}
 	request := g.settlement(permit.Permit, found.Outcome, found.Result)
 	settle := func(ctx context.Context) error {
@@ -116,6 +134,16 @@ type resolved struct {
 type setback struct {
 	failures int
 	until    time.Time
+	seen     circumstances
+}
+
+// circumstances is what may make a resolver's next try go better, so a change of it ends a pause.
+type circumstances struct {
+	fenced, holderStopped bool
+}
+
+func circumstancesOf(p *apiv1.Permit) circumstances {
+	return circumstances{p.Fenced, p.HolderState == ident.HolderStopped}
 }
 
 // schedule decides which due permit is resolved next. Its maps are keyed by attempt id.
@@ -131,6 +159,9 @@ func (s *schedule) replace(permits []*apiv1.Permit, now time.Time) {
 	s.queue = nil
 	for _, p := range permits {
 		if b, ok := s.setbacks[p.AttemptId]; ok {
+			if b.seen != circumstancesOf(p) {
+				b.until = now
+			}
 			setbacks[p.AttemptId] = b
 		}
 		if !s.running[p.AttemptId] && !now.Before(setbacks[p.AttemptId].until) {
@@ -167,6 +198,6 @@ func (s *schedule) finish(r resolved, now time.Time) int {
 		return 0
 	}
 	failures := s.setbacks[id].failures + 1
-	s.setbacks[id] = setback{failures, now.Add(backoff.Delay(failures))}
+	s.setbacks[id] = setback{failures, now.Add(backoff.Delay(failures)), circumstancesOf(r.permit)}
 	return failures
 }

@@ -94,6 +94,9 @@ func (g *Guard) finishLater(what string, call func(context.Context) error) {
 // Call it after the last Do has returned. An error means that permits may stay
 // open, for a resolver or an operator.
 func (g *Guard) Close(ctx context.Context) error {
+	if g.stopSweeping != nil {
+		g.stopSweeping()
+	}
 	g.pulse.close()
 	l := g.leftovers
 	l.mu.Lock()

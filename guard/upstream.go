@@ -40,6 +40,8 @@ type Attempt struct {
 	PayloadDigest []byte
 	// VoidScope is the Effect's.
 	VoidScope string
+	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
+	HolderState string
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
 	ExternalRef string
 }

@@ -49,7 +49,8 @@ type cohort struct {
 
 func newExternal(service *hosted, upstream guard.Upstream) *external {
 	e := &external{service: service, upstream: upstream, jobs: make(chan func()), places: inflight.New(maxActing)}
-	e.guard = guard.New(&hosted{front: service.front, name: service.name, verified: true}, service.front.config.Log.With("service", service.name))
+	config, sink := &service.front.config, &hosted{front: service.front, name: service.name, verified: true}
+	e.guard = guard.NewUnderLock(sink, config.Log.With("service", service.name), config.Lock)
 	e.life, e.end = context.WithCancel(context.Background())
 	return e
 }

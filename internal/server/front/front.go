@@ -47,6 +47,8 @@ type Config struct {
 	Services []string
 	// Upstreams has, by service, the external services whose Commit this node carries out.
 	Upstreams map[string]guard.Upstream
+	// Lock is the one that their guards run under, or nil.
+	Lock *guard.Lock
 
 	// Cluster is served as it is, if it is set.
 	Cluster apiv1.ClusterServer

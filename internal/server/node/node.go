@@ -50,6 +50,7 @@ type node struct {
 	host   *host.Host
 	admin  *admin.Server
 	front  *front.Front
+	lock   *guard.Lock
 
 	certificates *certificates
 
@@ -149,10 +150,11 @@ func (n *node) startFront(services Services) error {
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
+	n.lock = n.holderLock(services)
 	n.front = front.New(front.Config{
 		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache,
 		Authority: c.Authority, Signers: signers, ActiveSigner: active,
-		Services: c.ServiceNames(), Upstreams: services.Upstreams, Cluster: n.admin, Log: n.log,
+		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
 	})
 	return nil
 }
@@ -218,7 +220,7 @@ func start(tasks ...func(context.Context)) (stop func()) {
 }
 
 func (n *node) serveService(ctx context.Context, port *port, name string, services Services) {
-	effects := guard.New(n.front.Sink(name), n.log)
+	effects := guard.NewUnderLock(n.front.Sink(name), n.log, n.lock)
 	if resolver := services.Resolvers[name]; resolver != nil {
 		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
 	}

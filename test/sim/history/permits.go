@@ -28,7 +28,7 @@ type Holder struct {
 	// closed is when a client heard that it has no open permit, and never will.
 	closed moment
 	// claimed has the outcomes that anyone asked to settle it with.
-	claimed       [ident.Abandoned + 1]bool
+	claimed       [ident.Open + 1]bool
 	settlement    *Receipt
 	acted, voided bool
 }

@@ -1,0 +1,116 @@
+package guard
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"log/slog"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+)
+
+// A dead process's last admissions may reach the sink after its successor's first look, so it
+// goes on looking, with a pause that doubles from the first of these to the last.
+const (
+	firstSweepPause = 100 * time.Millisecond
+	lastSweepPause  = 5 * time.Second
+)
+
+// Lock stands for a lock that this process holds until it dies, and that an earlier process may have held.
+// Holding it proves that process dead, so the time that a service's owner declared can run for its permits.
+type Lock struct {
+	// Each holder begins with process, which begins with name.
+	name, process string
+	holders       atomic.Uint64
+}
+
+// HeldLock returns the Lock with this name. Call it once, after taking the lock, and never release that.
+// Two processes that are alive at the same time, paused or not, on any machines, must never use one name.
+func HeldLock(name string) *Lock {
+	const tagBytes = 9
+	sum := sha256.Sum256([]byte(name))
+	tag := base64.RawURLEncoding.EncodeToString(sum[:tagBytes]) + "."
+	return &Lock{name: tag, process: tag + rand.Text()[:13] + "."}
+}
+
+// newHolder returns a nonce, which names the lock and this process if there is a lock.
+func (l *Lock) newHolder() string {
+	if l == nil {
+		return rand.Text()
+	}
+	return l.process + strconv.FormatUint(l.holders.Add(1), 36)
+}
+
+// NewUnderLock is New for a process that holds a lock, which may be nil. Until Close, the guard
+// tells the sink that the holders of earlier processes under that lock have stopped sending.
+func NewUnderLock(sink Sink, log *slog.Logger, lock *Lock) *Guard {
+	g := New(sink, log)
+	if lock != nil {
+		ctx, stop := context.WithCancel(context.Background())
+		var sweeping sync.WaitGroup
+		g.lock, g.stopSweeping = lock, func() {
+			stop()
+			sweeping.Wait()
+		}
+		sweeping.Go(func() { g.sweep(ctx) })
+	}
+	return g
+}
+
+func (g *Guard) sweep(ctx context.Context) {
+	for pause := firstSweepPause; ; pause = min(2*pause, lastSweepPause) {
+		if found, complete := g.reportDeadHolders(ctx); found > 0 {
+			g.log.Info("an earlier process died with open permits, and the sink is told so", "permits", found)
+			pause = firstSweepPause
+		} else if !complete {
+			pause = min(pause, time.Second)
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// reportDeadHolders returns how many permits it reported, and whether it has seen and reported all.
+func (g *Guard) reportDeadHolders(ctx context.Context) (found int64, complete bool) {
+	permits, complete, _ := g.list(ctx, &apiv1.ListPermitsRequest{HolderPrefix: g.lock.name})
+	var reported atomic.Int64
+	var reports errgroup.Group
+	reports.SetLimit(maxResolving)
+	for _, p := range permits {
+		earlier := strings.HasPrefix(p.Holder, g.lock.name) && !strings.HasPrefix(p.Holder, g.lock.process)
+		if !earlier || p.HolderState == ident.HolderStopped {
+			continue
+		}
+		reports.Go(func() error {
+			_, err := g.sink.Settle(ctx, g.settlement(p.Permit, ident.Open, Result{}))
+			if err == nil {
+				reported.Add(1)
+			}
+			return err
+		})
+	}
+	complete = reports.Wait() == nil && complete
+	return reported.Load(), complete
+}
+
+// sleep reports whether ctx outlasted the pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	timer := time.NewTimer(pause)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rootfence/rootfence/guard"
+)
+
+// holderLockFile is in the data directory. Unlike the directory's own lock, it is held until the process dies.
+const holderLockFile = "HOLDER"
+
+// takeHolderLock returns a lock that proves the node's earlier processes dead. Its name has the machine's, the
+// file's inode and a random text from the file, so a copy of the directory proves nothing about the original.
+func takeHolderLock(dataDir string) (*guard.Lock, error) {
+	path := filepath.Join(dataDir, holderLockFile)
+	// An os.File would be closed by the garbage collector.
+	fd, err := unix.Open(path, unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("opening %s: %w", path, err)
+	}
+	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("a process that is still alive holds %s: %w", path, err), unix.Close(fd))
+	}
+	text, err := os.ReadFile(path)
+	if err == nil && len(text) == 0 {
+		text = []byte(rand.Text())
+		_, err = unix.Write(fd, text)
+		err = errors.Join(err, unix.Fsync(fd))
+	}
+	machine, nameErr := os.Hostname()
+	var file unix.Stat_t
+	if err := errors.Join(err, nameErr, unix.Fstat(fd, &file)); err != nil {
+		return nil, err
+	}
+	return guard.HeldLock(fmt.Sprintf("%s %d %s", machine, file.Ino, text)), nil
+}
+
+// holderLock returns nil if the node holds no permits itself, or cannot have the lock.
+func (n *node) holderLock(services Services) *guard.Lock {
+	if len(services.Handlers)+len(services.Upstreams) == 0 {
+		return nil
+	}
+	lock, err := takeHolderLock(n.config.DataDir)
+	if err != nil {
+		n.log.Warn("permits that this process or the last one leaves open will need a resolver or a person", "error", err)
+	}
+	return lock
+}
