@@ -34,7 +34,7 @@ func (m model) tallies(root ident.Root) []Tally {
 		t := byKey[string(row.Carrier.Key())]
 		t.Carrier = row.Carrier
 		*map[ident.Outcome]*uint64{ident.Committed: &t.Committed, ident.Unknown: &t.Unknown, ident.Abandoned: &t.Abandoned}[row.Outcome]++
-		certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.Key)
+		certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.AgentKey())
 		byKey[string(row.Carrier.Key())] = t
 	}
 	var tallies []Tally

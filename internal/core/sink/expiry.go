@@ -2,7 +2,6 @@ package sink
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 	"time"
 
@@ -81,7 +80,7 @@ func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (id
 	case owner == nil:
 	case p.admit.Read && owner.ReadsHaveNoEffects:
 		return ident.Read, declared.Reads
-	case p.status == http.StatusAccepted && declared.IsFinal(owner, p.status):
+	case p.status == declared.Accepted && declared.IsFinal(owner, p.status):
 		return ident.Committed, declared.FinalStatus(p.status)
 	case declared.IsFinal(owner, p.status):
 		return ident.Unknown, declared.FinalStatus(p.status)

@@ -59,10 +59,11 @@ func (r *Result) append(b []byte) []byte {
 	b = binary.AppendUvarint(codec.AppendBytes(b, r.Root), row.Sequence)
 	b = binary.AppendUvarint(append(b, byte(row.Outcome)), uint64(row.TimeMs))
 	b = codec.AppendBytes(append(b, row.PayloadDigest[:]...), row.Result)
+	b = codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef)
 	if row.Attempt == 0 {
 		return b
 	}
-	b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, row.Operation), row.ExternalRef), row.Declaration)
+	b = codec.AppendBytes(b, row.Declaration)
 	return binary.AppendUvarint(codec.AppendBytes(codec.AppendBytes(b, row.SettledBy), row.Note), row.Amends)
 }
 
@@ -79,10 +80,9 @@ func (r *Result) Decode(in *codec.Reader) {
 	r.Root, row.Sequence = viewRoot(in.Bytes()), in.Uvarint()
 	row.Outcome, row.TimeMs = ident.Outcome(in.Byte()), int64(in.Uvarint())
 	copy(row.PayloadDigest[:], in.Fixed(32))
-	row.Result = in.Bytes()
+	row.Result, row.Operation, row.ExternalRef = in.Bytes(), in.Bytes(), in.Bytes()
 	if row.Attempt != 0 {
-		row.Operation, row.ExternalRef, row.Declaration = in.Bytes(), in.Bytes(), in.Bytes()
-		row.SettledBy, row.Note, row.Amends = in.Bytes(), in.Bytes(), in.Uvarint()
+		row.Declaration, row.SettledBy, row.Note, row.Amends = in.Bytes(), in.Bytes(), in.Bytes(), in.Uvarint()
 	}
 }
 

@@ -5,7 +5,6 @@ package declared
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,12 +19,17 @@ const (
 	Reads = "reads-have-no-effects"
 	// AnyTime stands for a FinishedWithin of any length, where none is declared yet.
 	AnyTime = "finished-within"
+	// Accepted is the one status that may be final and is no failure.
+	Accepted = 202
 	// InternalError is JSON-RPC's code for an error that an intermediary may have sent.
 	InternalError = -32603
 	// MaxTime bounds a declared time.
 	MaxTime = 24 * time.Hour
 
 	finalStatusPrefix = "final-status="
+
+	// HTTP statuses. A core imports this package, so it cannot take them from net/http.
+	requestTimeout, notImplemented, versionNotSupported = 408, 501, 505
 	// statusClientClosed is what nginx and gRPC gateways answer for a cancelled call.
 	statusClientClosed = 499
 )
@@ -44,9 +48,9 @@ func Time(d *apiv1.Declarations) time.Duration {
 // CanBeFinal reports whether declaring the status final would change anything.
 func CanBeFinal(status int) bool {
 	switch status {
-	case http.StatusAccepted, http.StatusRequestTimeout, InternalError:
+	case Accepted, requestTimeout, InternalError:
 		return true
-	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
+	case notImplemented, versionNotSupported:
 		return false
 	}
 	return status >= statusClientClosed && status < 600
