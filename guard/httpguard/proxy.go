@@ -84,6 +84,7 @@ func (p *Proxy) serve(effects *gate.Gate, w http.ResponseWriter, r *http.Request
 	if err != nil {
 		return err
 	}
+	call.effect.Voidable = p.Resolver != nil
 	var first *answer
 	done, err := effects.Do(call.effect, func(ctx context.Context, attempt guard.Attempt, _ []byte) (result guard.Result, err error) {
 		if first, err = p.forward(ctx, call, attempt); err == nil && !call.keyless {
