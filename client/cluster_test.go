@@ -142,7 +142,7 @@ func TestARemoteGuardHoldsARevokeUntilItsResolverDecides(t *testing.T) {
 	// do retries what did nothing, as an agent would.
 	do := func(key string, u guard.Upstream) (*apiv1.CommitResponse, error) {
 		for ; ; time.Sleep(10 * time.Millisecond) {
-			response, err := g.Do(f.ctx, guard.Effect{Token: f.token, Key: key, Payload: []byte(key)}, u)
+			response, err := g.Do(f.ctx, guard.Effect{Token: f.token, Key: key, Payload: []byte(key), Voidable: true}, u)
 			if !reason.Of(err).Temporary() || f.ctx.Err() != nil {
 				return response, err
 			}

@@ -67,7 +67,9 @@ func embeddedUpstream(u *user) {
 	u.commit(u.mail, carrier.Token, "k", "other").fails(u, reason.KeyReused)
 
 	// A holder takes a permit and dies. Only the nodes' resolver can let the revoke finish.
-	got(u.mail.Admit(u.ctx, admission(carrier.Token, "orphan", "dead"))).ok(u)
+	orphan := admission(carrier.Token, "orphan", "dead")
+	orphan.Voidable = true
+	got(u.mail.Admit(u.ctx, orphan)).ok(u)
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, u.name("root"))}).ok(u)
 	u.commit(u.mail, carrier.Token, "orphan", "orphan").fails(u, reason.Revoked)
 }
