@@ -106,7 +106,7 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 	}
 	flags := command.Flags()
 	flags.Var(labelsFlag(filter.Labels), "label", "only roots with this label; repeat it, and all must match")
-	flags.Var((*onceFlag)(&filter.Issuer), "issuer", "only roots that the API key with this `name` created")
+	flags.Var((*onceFlag)(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
 	flags.Var((*onceFlag)(&filter.Contains), "contains", "only roots whose id has this `text`")
 	flags.StringSliceVar(&filter.States, "state", nil, "only epochs in one of these `states`: live, "+strings.Join(incident.CutStates, ", "))
 	flags.BoolVar(&asCSV, "csv", false, "print CSV, for a spreadsheet")

@@ -63,7 +63,7 @@ func addSelectionFlags(command *cobra.Command, cluster *clusterFlags) *selection
 		"a revoke's --out directory, or - for standard input")
 	flags.Var(&f.column, "column", "the `heading` of the list's column that holds the roots")
 	flags.Var(f.labels, "label", "the roots with this label; repeat it, and all must match")
-	flags.Var(&f.issuer, "issuer", "the roots that the API key with this `name` created")
+	flags.Var(&f.issuer, "issuer", "the roots that the API key with this `name` created or used")
 	command.ValidArgsFunction = cluster.completeRoots
 	return f
 }
