@@ -147,16 +147,17 @@ func run(ctx context.Context, c *client.Client, root string, names []string) {
 		spawn.Carriers = append(spawn.Carriers, spec)
 	}
 	var acting sync.WaitGroup
+	done := func(_ *apiv1.CommitResponse, err error) {
+		if err != nil {
+			log.Println("an effect failed:", err)
+		}
+		acting.Done()
+	}
 	for i, carrier := range must(c.Spawn(ctx, spawn)).Carriers {
 		for n := range *effects {
 			acting.Add(1)
 			request := &apiv1.CommitRequest{Token: carrier.Token, Key: "k"}
-			c.CommitFunc(ctx, names[(i+n)%len(names)], request, client.Options{}, func(_ *apiv1.CommitResponse, err error) {
-				if err != nil {
-					log.Println("an effect failed:", err)
-				}
-				acting.Done()
-			})
+			c.CommitFunc(ctx, names[(i+n)%len(names)], request, client.Options{}, done)
 		}
 	}
 	acting.Wait()

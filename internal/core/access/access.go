@@ -77,7 +77,9 @@ func NewKey() string {
 func CheckSecret(secret string) error {
 	digits, ok := strings.CutPrefix(secret, Prefix)
 	if !ok || len(secret) != secretLen || strings.Trim(digits, "0123456789abcdef") != "" {
-		return reason.Invalid.Errorf("a secret is %q and %d random bytes in lower-case hexadecimal; send one of that form, or none", Prefix, secretBytes)
+		return reason.Invalid.Errorf(
+			"a secret is %q and %d random bytes in lower-case hexadecimal; send one of that form, or none",
+			Prefix, secretBytes)
 	}
 	return nil
 }
@@ -109,7 +111,8 @@ func (keys Keys) Authorize(secret string, anyOf ...Role) (actor string, err erro
 	}
 	key := keys[Hash(secret)].GetKey()
 	if key == nil {
-		return "", reason.Unauthenticated.Errorf("the API key is unknown to this cluster; check that it is whole, or ask an operator for one")
+		return "", reason.Unauthenticated.Errorf(
+			"the API key is unknown to this cluster; check that it is whole, or ask an operator for one")
 	}
 	if key.RevokedBy != "" {
 		return "", reason.Unauthenticated.Errorf("the API key %q was revoked; ask an operator for a new one", key.Name)

@@ -93,9 +93,12 @@ func (m *machine) planBirth(b *pb.Birth) (out born, writes bool) {
 // cannotSpawn is final only once no rebind can revive the parent.
 func cannotSpawn(birth ident.Root, record *pb.RootRecord, holding *pb.Holding) error {
 	if ended(record, holding) {
-		return reason.Revoked.Errorf("epoch %d of root %q is revoked, and no other root holds the parent; stop it", birth.Epoch(), birth.Name())
+		return reason.Revoked.Errorf(
+			"epoch %d of root %q is revoked, and no other root holds the parent; stop it",
+			birth.Epoch(), birth.Name())
 	}
-	return reason.Unavailable.Errorf("the parent's roots are being revoked, and a rebind may still be under way; try again")
+	return reason.Unavailable.Errorf(
+		"the parent's roots are being revoked, and a rebind may still be under way; try again")
 }
 
 func childKey(parent ident.Carrier, name string) string { return string(parent.Key()) + name }
@@ -120,7 +123,8 @@ func (m *machine) existingChild(root ident.Root, record *pb.RootRecord, parentIs
 }
 
 func nameTaken(name string) error {
-	return reason.KeyReused.Errorf("the parent already has a child named %q, of another kind or with other services; choose a new name", name)
+	return reason.KeyReused.Errorf(
+		"the parent already has a child named %q, of another kind or with other services; choose a new name", name)
 }
 
 // name records children that were entered under another root, unless their

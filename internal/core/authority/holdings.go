@@ -13,7 +13,9 @@ import (
 )
 
 func findHolding(birth *pb.RootRecord, ordinal uint32) (int, bool) {
-	return slices.BinarySearchFunc(birth.Holdings, ordinal, func(h *pb.Holding, ordinal uint32) int { return cmp.Compare(h.Ordinal, ordinal) })
+	return slices.BinarySearchFunc(birth.Holdings, ordinal, func(h *pb.Holding, ordinal uint32) int {
+		return cmp.Compare(h.Ordinal, ordinal)
+	})
 }
 
 // holdingOf returns nil for a carrier that no rebind or other root has had to do with.
@@ -62,7 +64,9 @@ func ended(birth *pb.RootRecord, h *pb.Holding) bool {
 }
 
 func findAdoption(record *pb.RootRecord, carrier []byte) (int, bool) {
-	return slices.BinarySearchFunc(record.Adopted, carrier, func(a *pb.Adoption, key []byte) int { return bytes.Compare(a.Carrier, key) })
+	return slices.BinarySearchFunc(record.Adopted, carrier, func(a *pb.Adoption, key []byte) int {
+		return bytes.Compare(a.Carrier, key)
+	})
 }
 
 func carrierResults(errs []error) *pb.CarrierResults {
@@ -147,11 +151,13 @@ func mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error
 	switch h := holdingOf(birth, carrier.Ordinal); {
 	case wasRebound(h, []byte(root)):
 	case ended(birth, h):
-		return reason.Revoked.Errorf("carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
+		return reason.Revoked.Errorf(
+			"carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
 	case root == carrier.Birth && birth.Cut != nil, releaseBy(h, root) != nil:
 		return revokedTarget(root)
 	case h.GetGrants() >= limits.RebindsPerCarrier:
-		return reason.TooLarge.Errorf("carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
+		return reason.TooLarge.Errorf(
+			"carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
 	}
 	return nil
 }
@@ -191,7 +197,8 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		}
 		h.Holders = append(h.Holders, command.Root)
 		h.Grants++
-		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}})
+		grant := &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}
+		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
 	}
 	return errs

@@ -102,7 +102,7 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 		case now < l.retryAt:
 			wake = min(wake, l.retryAt)
 		case len(l.wanted) == 0 && l.applied >= r.feedLength(l.partition):
-		case len(l.wanted) == 0 && now < l.ridesUntil && all(r.undelivered(l), func(item *pb.FeedItem) bool { return item.Grant != nil }):
+		case len(l.wanted) == 0 && now < l.ridesUntil && all(r.undelivered(l), isGrant):
 			wake = min(wake, l.ridesUntil)
 		default:
 			r.call(l, now)
@@ -113,6 +113,8 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 	}
 	return wake
 }
+
+func isGrant(item *pb.FeedItem) bool { return item.Grant != nil }
 
 func (r *role) lacksLeaf(root ident.Root, partition uint32) bool {
 	v := r.revokes[root]
@@ -184,7 +186,8 @@ func (r *role) requeue(l *link, asked []ident.Root) {
 func (l *link) notify(now replica.Instant) {
 	for len(l.watchers) > 0 && (l.watchers[0].length <= l.applied || l.watchers[0].expires < now) {
 		w := l.watchers[0]
-		if l.watchers = l.watchers[1:]; w.length <= l.applied {
+		l.watchers = l.watchers[1:]
+		if w.length <= l.applied {
 			w.run()
 		}
 	}

@@ -98,7 +98,11 @@ func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption
 		return nil, err
 	}
 	e := r.manifests.get(carrier.Birth, birth).at(carrier.Ordinal)
-	return &pb.Adoption{Carrier: carrier.Key(), Parent: e.parent(carrier.Birth).Key(), Spec: e.spec(birth.Services)}, nil
+	return &pb.Adoption{
+		Carrier: carrier.Key(),
+		Parent:  e.parent(carrier.Birth).Key(),
+		Spec:    e.spec(birth.Services),
+	}, nil
 }
 
 func (r *role) takeAdopt(a *pb.Adopt, reply replica.Reply) {
@@ -155,7 +159,9 @@ func (r *role) awaitGrants(b *rebind) {
 	r.after(grantWait, func() {
 		for i, partitions := range reached {
 			if at := slices.IndexFunc(partitions, func(p uint32) bool { return slices.Contains(waiting, p) }); at >= 0 {
-				b.errs[i] = reason.InProgress.Errorf("the rebind of carrier %s is decided, but partition %s has not confirmed its grant; try again",
+				b.errs[i] = reason.InProgress.Errorf(
+					"the rebind of carrier %s is decided, but partition %s has not confirmed its grant; "+
+						"try again",
 					ident.CarrierFromKey(b.Carriers[i]), r.groupOf(partitions[at]).Name)
 			}
 		}

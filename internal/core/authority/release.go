@@ -96,7 +96,8 @@ func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
 		if !r.knows(carrier) {
-			reply(nil, reason.Unavailable.Errorf("this node of %s does not know %s yet; try again", r.group.Name, carrier))
+			reply(nil, reason.Unavailable.Errorf(
+				"this node of %s does not know %s yet; try again", r.group.Name, carrier))
 			return
 		}
 		for _, holder := range r.holding(carrier).GetHolders() {
@@ -130,8 +131,10 @@ func (r *role) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
 		h := r.holding(carrier)
 		// A birth root releases only carriers that had a grant. One that another root only listed is released for it.
-		if birth := r.revokes[carrier.Birth]; birth != nil && h.GetGrants() == 0 && releaseBy(h, carrier.Birth) == nil {
-			if release := birth.drainedRelease(carrier, r.bornPartitions(carrier, r.root(carrier.Birth))); release != nil {
+		birth := r.revokes[carrier.Birth]
+		if birth != nil && h.GetGrants() == 0 && releaseBy(h, carrier.Birth) == nil {
+			partitions := r.bornPartitions(carrier, r.root(carrier.Birth))
+			if release := birth.drainedRelease(carrier, partitions); release != nil {
 				command.Releases = append(command.Releases, release)
 			}
 		}

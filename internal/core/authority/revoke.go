@@ -69,7 +69,9 @@ func (r *role) resume() {
 		roots = append(roots, ident.Root(key))
 		return true
 	})
-	slices.SortStableFunc(roots, func(a, b ident.Root) int { return cmp.Compare(r.root(a).Cut.Index, r.root(b).Cut.Index) })
+	slices.SortStableFunc(roots, func(a, b ident.Root) int {
+		return cmp.Compare(r.root(a).Cut.Index, r.root(b).Cut.Index)
+	})
 	for _, root := range roots {
 		r.begin(root)
 	}

@@ -30,10 +30,13 @@ func (m *machine) roomFor(n, weight int, root ident.Root, record *pb.RootRecord)
 	f := m.manifests.get(root, record)
 	switch has := f.len() + len(record.Adopted); {
 	case has+n > m.manifestLimit:
-		return reason.TooLarge.Errorf("the manifest of root %q has %d of at most %d carriers, and no room for %d more; use a new root",
+		return reason.TooLarge.Errorf(
+			"the manifest of root %q has %d of at most %d carriers, and no room for %d more; use a new root",
 			root.Name(), has, m.manifestLimit, n)
 	case f.weight+weight > limits.Evidence:
-		return reason.TooLarge.Errorf("the %d carriers of root %q reach so many services that with %d more its evidence could pass %d MiB; use a new root, and give carriers fewer services",
+		return reason.TooLarge.Errorf(
+			"the %d carriers of root %q reach so many services that with %d more its evidence could pass %d "+
+				"MiB; use a new root, and give carriers fewer services",
 			has, root.Name(), n, limits.Evidence>>20)
 	}
 	return nil

@@ -150,9 +150,17 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
 			continue
 		}
 		born := m.manifests.get(root, record)
-		digest := certificate.ManifestDigest(root, entries(root, record.Services, born.data, sharedOrdinals(record), record.Adopted))
+		listed := entries(root, record.Services, born.data, sharedOrdinals(record), record.Adopted)
+		digest := certificate.ManifestDigest(root, listed)
 		record.Carriers, record.Partitions = m.extent(root, record)
-		record.Cut = &pb.CutRecord{Actor: c.Actor, Reason: c.Reason, TimeMs: timeMs, Index: entry.Index, Term: entry.Term, ManifestDigest: digest[:]}
+		record.Cut = &pb.CutRecord{
+			Actor:          c.Actor,
+			Reason:         c.Reason,
+			TimeMs:         timeMs,
+			Index:          entry.Index,
+			Term:           entry.Term,
+			ManifestDigest: digest[:],
+		}
 		m.save(root, record)
 		m.pending.Put(string(root), member)
 		m.countLive(-1)
@@ -182,7 +190,8 @@ func (m *machine) pin(p *pb.Pin) any {
 	stored := m.pins.Get(p.RequestId)
 	switch {
 	case stored != nil && !bytes.Equal(stored.Selector, p.Selector):
-		return reason.KeyReused.Errorf("the request id %q was used to revoke something else; choose a new one", p.RequestId)
+		return reason.KeyReused.Errorf(
+			"the request id %q was used to revoke something else; choose a new one", p.RequestId)
 	case stored != nil:
 		return stored
 	case len(p.Roots) > 0:

@@ -56,12 +56,14 @@ func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
 		asked = append(asked, ident.CarrierFromKey(key))
 	}
 	r.askStates(asked, func(states []liveness) {
-		children := states[holders:]
+		parentIsLive := slices.Contains(states[:holders], stillHeld)
+		childrenEnded := all(states[holders:], func(l liveness) bool { return l == hasEnded })
 		switch {
-		case slices.Contains(states[:holders], stillHeld), all(children, func(l liveness) bool { return l == hasEnded }):
+		case parentIsLive, childrenEnded:
 			done(b)
 		case slices.Contains(states, notKnown):
-			done(born{err: reason.Unavailable.Errorf("a shard did not say whether the parent is still live; try again")})
+			done(born{err: reason.Unavailable.Errorf(
+				"a shard did not say whether the parent is still live; try again")})
 		default:
 			birth := r.root(parent.Birth)
 			done(born{err: cannotSpawn(parent.Birth, birth, holdingOf(birth, parent.Ordinal))})
@@ -146,7 +148,9 @@ func (r *role) proposeNaming(enroll *pb.Enroll, enrolled, carriers [][]byte, don
 
 // enter queues children for a root's manifest, after checking them against
 // what never changes: the root's services, and the parent's.
-func (r *role) enter(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born)) {
+func (r *role) enter(
+	root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born),
+) {
 	birth := &pb.Birth{Root: []byte(root), LastResort: lastResort}
 	var err error
 	if birth.Entries, err = r.encodeChildren(root, parent, children); err != nil {
@@ -177,7 +181,8 @@ func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []
 	record := r.root(root)
 	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.get(root, record).len() {
 		// The token proves that the parent exists, so a newer leader has it.
-		return nil, reason.Unavailable.Errorf("this node of shard %s does not know the parent yet; try again", r.group.Name)
+		return nil, reason.Unavailable.Errorf(
+			"this node of shard %s does not know the parent yet; try again", r.group.Name)
 	}
 	allowed := ^scope(0)
 	if parent.Birth == root && parent.Ordinal > 0 {
@@ -190,7 +195,9 @@ func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []
 			lacking = wider.names(nil, record.Services)[0]
 		}
 		if lacking != "" {
-			return nil, reason.Forbidden.Errorf("carrier %q asks for the service %q, which its parent lacks; ask for a subset of the parent's", child.Name, lacking)
+			return nil, reason.Forbidden.Errorf(
+				"carrier %q asks for the service %q, which its parent lacks; ask for a subset of the parent's",
+				child.Name, lacking)
 		}
 		encoded = appendEntry(encoded, root, parent, child, s)
 	}

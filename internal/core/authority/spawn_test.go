@@ -100,7 +100,8 @@ func TestARequestThatChangesNothingWritesNothing(t *testing.T) {
 	stranger := key{name: "stranger"}
 	live, dead := g.root(issuer, "live", 0), g.root(issuer, "dead", 0)
 	far, full := g.root(issuer, "far", 1), g.root(issuer, "full", 1)
-	worker, moved, orphan := g.child(itself(live), "worker"), g.child(itself(dead), "moved"), g.child(itself(dead), "orphan")
+	worker := g.child(itself(live), "worker")
+	moved, orphan := g.child(itself(dead), "moved"), g.child(itself(dead), "orphan")
 	g.child(itself(full), names10000()...)
 	g.want(g.rebind(issuer, worker, far), "")
 	g.want(g.rebind(issuer, moved, far), "")

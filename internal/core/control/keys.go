@@ -66,7 +66,7 @@ func (d *draft) checkRoles(roles []string) ([]string, error) {
 		default:
 			if name, ok := role.IssuerFor(); ok {
 				if FindKey(d.ControlState, name) == nil {
-					return nil, reason.NotFound.Errorf("no key is named %.80q; `rootfence key list` shows the names", name)
+					return nil, noSuchKey(name)
 				}
 				continue
 			}
@@ -85,7 +85,7 @@ func (d *draft) checkRoles(roles []string) ([]string, error) {
 func (d *draft) revokeKey(name string) (*apiv1.AuditEvent, error) {
 	stored := FindKey(d.ControlState, name)
 	if stored == nil {
-		return nil, reason.NotFound.Errorf("no key is named %.80q; `rootfence key list` shows the names", name)
+		return nil, noSuchKey(name)
 	}
 	if stored.Key.RevokedBy != "" {
 		return nil, nil
@@ -95,6 +95,10 @@ func (d *draft) revokeKey(name string) (*apiv1.AuditEvent, error) {
 		return nil, reason.Invalid.Errorf("%q is the last operator key, and nobody could operate the cluster without it; create another first", name)
 	}
 	return &apiv1.AuditEvent{Action: "revoke-key", Target: name}, nil
+}
+
+func noSuchKey(name string) error {
+	return reason.NotFound.Errorf("no key is named %.80q; `rootfence key list` shows the names", name)
 }
 
 func isLiveOperator(k *pb.StoredKey) bool {

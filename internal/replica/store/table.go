@@ -52,7 +52,9 @@ type cell[V any] struct {
 
 // NewBytesTable returns an immutable table of raw values that caches between capacity and twice as many keys.
 func NewBytesTable(state Reader, prefix byte, capacity int) *Table[[]byte] {
-	return newTable(state, prefix, capacity, func(v []byte) []byte { return v }, func(b []byte) []byte { return append([]byte{}, b...) })
+	encode := func(v []byte) []byte { return v }
+	decode := func(b []byte) []byte { return append([]byte{}, b...) }
+	return newTable(state, prefix, capacity, encode, decode)
 }
 
 // NewTable returns a table of messages that caches between capacity and twice as many keys.
@@ -248,7 +250,8 @@ type tableCheckpoint[V any] struct {
 }
 
 func (c *tableCheckpoint[V]) Write(w Writer) {
-	for _, next := range slices.SortedFunc(maps.Values(c.frozen), func(a, b *cell[V]) int { return strings.Compare(a.key, b.key) }) {
+	byKey := func(a, b *cell[V]) int { return strings.Compare(a.key, b.key) }
+	for _, next := range slices.SortedFunc(maps.Values(c.frozen), byKey) {
 		if key := []byte(c.table.prefix + next.key); next.present {
 			w.Set(key, c.table.encode(next.value))
 		} else {

@@ -24,7 +24,10 @@ const (
 )
 
 // ListAuditEvents implements apiv1.ClusterServer.
-func (s *Server) ListAuditEvents(ctx context.Context, request *apiv1.ListAuditEventsRequest) (*apiv1.ListAuditEventsResponse, error) {
+func (s *Server) ListAuditEvents(
+	ctx context.Context,
+	request *apiv1.ListAuditEventsRequest,
+) (*apiv1.ListAuditEventsResponse, error) {
 	if err := s.require(ctx, access.Auditor); err != nil {
 		return nil, err
 	}
@@ -74,7 +77,11 @@ func (s *Server) ListAuditEvents(ctx context.Context, request *apiv1.ListAuditEv
 
 // merge takes the groups' events oldest first, and counts them in read. It stops where
 // a group's page ends before its log does, since that group's next event may be the oldest.
-func merge(groups []*topology.Group, pages []*pb.AuditPage, read map[uint32]uint64) (events []*apiv1.AuditEvent, more bool) {
+func merge(
+	groups []*topology.Group,
+	pages []*pb.AuditPage,
+	read map[uint32]uint64,
+) (events []*apiv1.AuditEvent, more bool) {
 	rest := make([][]*apiv1.AuditEvent, len(pages))
 	for i, page := range pages {
 		rest[i] = page.GetEvents()
@@ -103,7 +110,8 @@ func parseCursor(token string) (*pb.AuditCursor, error) {
 	if token != "" {
 		data, err := base64.RawURLEncoding.DecodeString(token)
 		if err != nil || proto.Unmarshal(data, cursor) != nil || cursor.Format != cursorFormat {
-			return nil, reason.Invalid.Errorf("the page token is malformed; send the last reply's nextPageToken, or none")
+			return nil, reason.Invalid.Errorf(
+				"the page token is malformed; send the last reply's nextPageToken, or none")
 		}
 	}
 	if cursor.Read == nil {

@@ -30,7 +30,7 @@ func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*
 		return nil, err
 	}
 	to, failures := []byte(ident.NewRoot(r.ToRoot, r.ToEpoch)), make([]error, len(carriers))
-	_ = eachChunk(a.config.Caller.Map(), carriers, ident.Carrier.Home, limits.CarriersPerRebind, func(c chunk[ident.Carrier]) error {
+	send := func(c chunk[ident.Carrier]) error {
 		request := &pb.Rebind{To: to, Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx))}
 		for _, carrier := range c.items {
 			request.Carriers = append(request.Carriers, carrier.Key())
@@ -39,17 +39,21 @@ func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*
 		results, err := ask[*pb.CarrierResults](ctx, a.config.Caller, q)
 		err = cmp.Or(err, checkAnswers(c.shard, len(results.GetErrors()), len(c.items)))
 		for i, place := range c.places {
-			if failures[place] = err; err == nil {
+			failures[place] = err
+			if err == nil {
 				failures[place] = q.qualify(reason.FromProto(results.Errors[i]))
 			}
 		}
 		return nil
-	})
+	}
+	_ = eachChunk(a.config.Caller.Map(), carriers, ident.Carrier.Home, limits.CarriersPerRebind, send)
 	return concludeRebind(carriers, failures)
 }
 
 func checkRebind(r *apiv1.RebindRequest) ([]ident.Carrier, error) {
-	if err := cmp.Or(limits.Text("toRoot", r.ToRoot, limits.RootName), limits.Count("carriers", len(r.Carriers), limits.CarriersPerRebind)); err != nil {
+	err := cmp.Or(limits.Text("toRoot", r.ToRoot, limits.RootName),
+		limits.Count("carriers", len(r.Carriers), limits.CarriersPerRebind))
+	if err != nil {
 		return nil, err
 	}
 	if r.ToEpoch == 0 {
@@ -60,8 +64,8 @@ func checkRebind(r *apiv1.RebindRequest) ([]ident.Carrier, error) {
 	}
 	carriers := make([]ident.Carrier, len(r.Carriers))
 	for i, id := range r.Carriers {
-		var err error
-		if carriers[i], err = ident.ParseCarrier(id); err != nil {
+		carriers[i], err = ident.ParseCarrier(id)
+		if err != nil {
 			return nil, reason.Invalid.Errorf("%v; use the id that Spawn returned", err)
 		}
 	}
@@ -82,9 +86,11 @@ func concludeRebind(carriers []ident.Carrier, failures []error) (*apiv1.RebindRe
 	}
 	which := "no carrier is known to be rebound"
 	if len(rebound) > 0 {
-		which = fmt.Sprintf("%d of %d carriers are rebound (%s)", len(rebound), len(carriers), phrase.SomeOf(rebound, func(id string) string { return id }))
+		some := phrase.SomeOf(rebound, func(id string) string { return id })
+		which = fmt.Sprintf("%d of %d carriers are rebound (%s)", len(rebound), len(carriers), some)
 	}
-	failure := reason.Of(worst).Errorf("%s; for %s: %s", which, carriers[slices.Index(failures, worst)], reason.ToProto(worst).Message)
+	failure := reason.Of(worst).Errorf(
+		"%s; for %s: %s", which, carriers[slices.Index(failures, worst)], reason.ToProto(worst).Message)
 	failure.Rebound = rebound
 	return nil, failure
 }

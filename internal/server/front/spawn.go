@@ -56,7 +56,9 @@ func (a *authorityServer) SpawnStream(s apiv1.Authority_SpawnStreamServer) error
 	return stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
 		receive: s.Recv,
 		calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
-		take:    func(batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) { a.takeSpawns(s.Context(), batch, out) },
+		take: func(batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) {
+			a.takeSpawns(s.Context(), batch, out)
+		},
 		size: func(answer *apiv1.SpawnAnswer) int {
 			size := 16 + len(answer.Error.GetMessage())
 			for _, c := range answer.Carriers {
@@ -70,7 +72,8 @@ func (a *authorityServer) SpawnStream(s apiv1.Authority_SpawnStreamServer) error
 	}.serve(a.Front)
 }
 
-// takeSpawns leaves the stream's reader free: checking a parent's token for a dozen services costs more than all else that it does.
+// takeSpawns leaves the stream's reader free: checking a parent's token for a dozen services costs more than all
+// else that it does.
 func (a *authorityServer) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) {
 	for calls := range slices.Chunk(batch.Calls, spawnsPerCheck) {
 		weight := 0
@@ -80,7 +83,8 @@ func (a *authorityServer) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatc
 		out.owe(weight)
 		go func() {
 			a.startSpawns(ctx, calls, out)
-			out.post(parcel[*apiv1.SpawnAnswer]{weight: weight, unpack: func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return all }})
+			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return all }
+			out.post(parcel[*apiv1.SpawnAnswer]{weight: weight, unpack: unpack})
 		}()
 	}
 }
@@ -90,9 +94,8 @@ func (a *authorityServer) startSpawns(ctx context.Context, calls []*apiv1.SpawnC
 		out.owe(b.children)
 		go func() {
 			answers := a.spawn(ctx, b)
-			out.post(parcel[*apiv1.SpawnAnswer]{weight: b.children, via: b.shard.ID, unpack: func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer {
-				return append(all, answers...)
-			}})
+			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return append(all, answers...) }
+			out.post(parcel[*apiv1.SpawnAnswer]{weight: b.children, via: b.shard.ID, unpack: unpack})
 		}()
 	}
 	m, filling := a.config.Caller.Map(), map[*topology.Group]*brood{}
@@ -109,7 +112,8 @@ func (a *authorityServer) startSpawns(ctx context.Context, calls []*apiv1.SpawnC
 			b = &brood{shard: shard}
 			filling[shard] = b
 		}
-		if b.add(call.Id, parent, call.Request.Carriers); b.children >= childrenPerRequest {
+		b.add(call.Id, parent, call.Request.Carriers)
+		if b.children >= childrenPerRequest {
 			launch(b)
 			delete(filling, shard)
 		}
@@ -154,11 +158,13 @@ func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
 	names := make(map[string]bool, len(children))
 	for _, child := range children {
 		services, err := scope(m, child.Services)
-		if err := cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err); err != nil {
+		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err)
+		if err != nil {
 			return err
 		}
 		if names[child.Name] {
-			return reason.Invalid.Errorf("two carriers are named %q; give each child of a parent its own name", child.Name)
+			return reason.Invalid.Errorf(
+				"two carriers are named %q; give each child of a parent its own name", child.Name)
 		}
 		// Fields that this version does not know must not reach the log unchecked.
 		child.ProtoReflect().SetUnknown(nil)

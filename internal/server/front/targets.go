@@ -19,14 +19,23 @@ import (
 func checkRevoke(r *apiv1.RevokeRequest) error {
 	switch selects := len(r.Labels) > 0 || r.Issuer != ""; {
 	case selects && len(r.Roots) > 0:
-		return reason.Invalid.Errorf("the revoke has both roots and a selector, so nothing was revoked; send either roots, or labels and issuer")
+		return reason.Invalid.Errorf(
+			"the revoke has both roots and a selector, so nothing was revoked; " +
+				"send either roots, or labels and issuer")
 	case !selects && len(r.Roots) == 0:
-		return reason.Invalid.Errorf("the revoke names nothing, so nothing was revoked; send roots, or at least one label or an issuer")
+		return reason.Invalid.Errorf(
+			"the revoke names nothing, so nothing was revoked; send roots, or at least one label or an issuer")
 	}
-	err := cmp.Or(checkEpochs(r.Roots), checkSelector(r.Labels, r.Issuer),
-		limits.OptionalText("requestId", r.RequestId, limits.RequestID), limits.OptionalText("reason", r.Reason, limits.Reason))
+	err := cmp.Or(
+		checkEpochs(r.Roots),
+		checkSelector(r.Labels, r.Issuer),
+		limits.OptionalText("requestId", r.RequestId, limits.RequestID),
+		limits.OptionalText("reason", r.Reason, limits.Reason),
+	)
 	if err == nil && r.RequestId == "" && !r.DryRun && !allHaveEpochs(r.Roots) {
-		return reason.Invalid.Errorf("a revoke by selector, or without an epoch, needs a requestId, so that a retry cannot hit a newer epoch; add a unique one")
+		return reason.Invalid.Errorf(
+			"a revoke by selector, or without an epoch, needs a requestId, so that a retry cannot hit a newer " +
+				"epoch; add a unique one")
 	}
 	return err
 }
@@ -74,7 +83,9 @@ func (a *authorityServer) targets(ctx context.Context, r *apiv1.RevokeRequest) (
 		roots, err = a.pin(ctx, r.RequestId, selector, roots)
 	}
 	if err == nil && len(roots) == 0 {
-		return nil, reason.NotFound.Errorf("the selector matches no root that is still to be revoked, so nothing was revoked; check it with ListRoots")
+		return nil, reason.NotFound.Errorf(
+			"the selector matches no root that is still to be revoked, so nothing was revoked; " +
+				"check it with ListRoots")
 	}
 	return roots, err
 }
@@ -92,7 +103,8 @@ func rootsOf[Epoch interface {
 
 func (a *authorityServer) fitOneCut(roots []ident.Root) bool {
 	shard := a.config.Caller.Map().Shard(roots[0].Slot())
-	return len(roots) <= rootsPerChunk && !slices.ContainsFunc(roots, func(root ident.Root) bool { return !shard.Owns(root.Slot()) })
+	return len(roots) <= rootsPerChunk &&
+		!slices.ContainsFunc(roots, func(root ident.Root) bool { return !shard.Owns(root.Slot()) })
 }
 
 // digestSelector identifies what a revoke asks for, whatever its order. The digest is stored: never change it.
@@ -109,12 +121,18 @@ func digestSelector(r *apiv1.RevokeRequest, named []ident.Root) []byte {
 }
 
 // pin returns the set that the request id means, which is roots if it meant none yet.
-func (a *authorityServer) pin(ctx context.Context, requestID string, selector []byte, roots []ident.Root) ([]ident.Root, error) {
+func (a *authorityServer) pin(
+	ctx context.Context,
+	requestID string,
+	selector []byte,
+	roots []ident.Root,
+) ([]ident.Root, error) {
 	if requestID == "" {
 		return roots, nil
 	}
 	request := &pb.Pin{RequestId: requestID, Selector: selector, Roots: keysOf(roots)}
-	stored, err := ask[*pb.Pin](ctx, a.config.Caller, &question{to: a.shardOf(requestID), request: request, writes: len(roots) > 0, urgent: true})
+	q := &question{to: a.shardOf(requestID), request: request, writes: len(roots) > 0, urgent: true}
+	stored, err := ask[*pb.Pin](ctx, a.config.Caller, q)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +155,7 @@ func (a *authorityServer) resolve(ctx context.Context, roots []ident.Root) ([]id
 // look returns the state of each epoch, without waiting.
 func (a *authorityServer) look(ctx context.Context, roots []ident.Root) ([]*apiv1.Revocation, error) {
 	states := make([]*apiv1.Revocation, len(roots))
-	return states, eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+	read := func(c chunk[ident.Root]) error {
 		epochs := make([]*apiv1.RootEpoch, len(c.items))
 		for i, root := range c.items {
 			epochs[i] = epochOf(root)
@@ -150,7 +168,8 @@ func (a *authorityServer) look(ctx context.Context, roots []ident.Root) ([]*apiv
 			states[place] = found[i]
 		}
 		return nil
-	})
+	}
+	return states, eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, read)
 }
 
 // match returns every epoch that the selector matches and whose revoke has not ended.
@@ -163,12 +182,19 @@ func (a *authorityServer) match(ctx context.Context, labels map[string]string, i
 	}))
 	roots := slices.Concat(found...)
 	if len(roots) > limits.RootsPerRevoke {
-		return nil, reason.TooLarge.Errorf("the selector matches more than %d epochs, so nothing was revoked; narrow it, and revoke in parts", limits.RootsPerRevoke)
+		return nil, reason.TooLarge.Errorf(
+			"the selector matches more than %d epochs, so nothing was revoked; narrow it, and revoke in parts",
+			limits.RootsPerRevoke)
 	}
 	return roots, err
 }
 
-func (a *authorityServer) matchIn(ctx context.Context, shard *topology.Group, labels map[string]string, issuer string) ([]ident.Root, error) {
+func (a *authorityServer) matchIn(
+	ctx context.Context,
+	shard *topology.Group,
+	labels map[string]string,
+	issuer string,
+) ([]ident.Root, error) {
 	var roots []ident.Root
 	for after := []byte(nil); ; {
 		request := &pb.SelectRoots{Labels: labels, Issuer: issuer, After: after}
