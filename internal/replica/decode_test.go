@@ -94,3 +94,17 @@ func TestEachRequestIsSeenOnce(t *testing.T) {
 		}
 	}
 }
+
+// A program of version 1 refuses to start on a log with a record whose first number is not 1.
+func TestVersionOneCannotReadThisProgramsLog(t *testing.T) {
+	written := (&record{group: 2, term: 3}).appendTo(nil)
+	if written[0] == 1 {
+		t.Fatal("a record has the format of version 1")
+	}
+	for format, readable := range map[byte]bool{0: false, 1: true, recordFormat: true, recordFormat + 1: false} {
+		written[0] = format
+		if _, err := decodeRecords(written); (err == nil) != readable {
+			t.Errorf("a record of format %d gave %v", format, err)
+		}
+	}
+}

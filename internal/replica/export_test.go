@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/rootfence/rootfence/internal/wire/topology"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
 
 // ExpireLeader lets a script skip the wait for an election. The replica forgets its
 // leader, and campaigns at its next step if campaign is set.
@@ -21,4 +25,11 @@ func (n *Node) ExpireLeader(group topology.GroupID, campaign bool) {
 func (n *Node) EntriesInMemory(group topology.GroupID) uint64 {
 	log := n.replica(group).log
 	return log.last().index - log.base()
+}
+
+// ClaimToLead sends another node what a leader of that term would: a heartbeat, and its location.
+func (n *Node) ClaimToLead(group topology.GroupID, to topology.NodeID, term uint64) {
+	r := n.replica(group)
+	r.frameMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(to)), Term: &term}).send(n)
+	n.tellLocation(to, group, location{term: term, leader: n.self, serving: true})
 }

@@ -85,3 +85,14 @@ func (s *site) takeFreePorts() {
 		must.Do(s.t, os.WriteFile(s.SettingsPath(node.Name), must.Get(json.Marshal(all[i])), 0o600))
 	}
 }
+
+// announcePorts puts the new addresses into the map and cluster.json, by which the command line finds the nodes.
+func (s *site) announcePorts() {
+	for _, node := range s.File.Nodes {
+		var settings upgrade.Object
+		readJSON(s.t, s.SettingsPath(node.Name), &settings)
+		moved := upgrade.Object{"name": node.Name, "url": node.URL, "peerAddress": settings["peerListen"]}
+		s.do(upgrade.Call{To: upgrade.Authority, Method: "Cluster/SetAddress", Request: upgrade.Object{"node": moved}})
+	}
+	must.Do(s.t, os.WriteFile(filepath.Join(s.Dir, "cluster.json"), must.Get(json.Marshal(s.File)), 0o600))
+}

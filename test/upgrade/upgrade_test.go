@@ -34,11 +34,16 @@ func takeOver(t *testing.T, fixture string) {
 		s.finishPendingRevoke(prefix+"-pending", round)
 		s.finishRebound(prefix, round)
 		s.finishSecondEpoch(prefix+"-again", round)
-		certified = append(certified, prefix+"-done", prefix+"-forced", prefix+"-live", prefix+"-pending", prefix+"-heir")
+		certified = append(certified, prefix+"-done", prefix+"-moved", prefix+"-live", prefix+"-pending", prefix+"-heir")
 	}
 	if s.record.BusyToken != "" {
 		s.finishBusyRoot()
 	}
+
+	// A bundle holds each exported row, old or new, against its certificate's digests.
+	s.announcePorts()
+	must.Get(s.Run(append([]string{"bundle", "--out", "after.zip"}, certified...)...))
+	must.Get(s.Run("verify", "after.zip", "--trust", "trust.json"))
 
 	envelopes := map[string]string{}
 	for _, root := range certified {

@@ -22,19 +22,14 @@ const (
 	sampleRows = 32
 )
 
-// takeListAcceptances refuses a node that does not ask for packed rows, since it would take them for none.
 func (r *role) takeListAcceptances(request *pb.ListAcceptances, reply replica.Reply) {
-	if request.Rows == 0 {
-		reply(nil, reason.Unavailable.Errorf("a page of the ledger of %s was asked for by an older node; upgrade it", r.names.Group.Name))
-		return
-	}
 	r.leader.Read(func() { reply(r.packRows(request), nil) })
 }
 
 // packRows writes the number of acceptances, and then each as a Result followed by its carrier and key. Roots are
 // left out where they are the one asked for. The asker, and not the partition's one goroutine, spells the receipts.
 func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
-	root, limit := ident.Root(request.Root), min(request.Rows, maxPackedRows)
+	root, limit := ident.Root(request.Root), min(max(request.Rows, 1), maxPackedRows)
 	// What spelling adds to a row counts too, since the page that must fit is the client's.
 	const labelsAndDigits = 32
 	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits

@@ -137,7 +137,7 @@ func TestAConnectionThatBreaksTheProtocolIsClosed(t *testing.T) {
 		send      []byte
 	}{
 		"no version":        {nil, frame},
-		"an oversize frame": {[]string{"rootfence-peer/1"}, binary.BigEndian.AppendUint32(nil, replica.MaxFrame+1)},
+		"an oversize frame": {[]string{"rootfence-peer/2"}, binary.BigEndian.AppendUint32(nil, replica.MaxFrame+1)},
 	} {
 		conn := must.Get(tls.Dial("tcp", c.entry(1).PeerAddress, &tls.Config{
 			Certificates: []tls.Certificate{identity.Certificate}, RootCAs: identity.Authorities, ServerName: peer.ServerName, NextProtos: test.protocols,

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"math"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -41,14 +43,19 @@ func (s *Server) informSilent(answers map[topology.NodeID]*pb.Probe) {
 	}
 }
 
-// raiseVersion takes the cluster to the newest version that every node knows. A silent node knows none.
-func (s *Server) raiseVersion(ctx context.Context, m *topology.Map, answers map[topology.NodeID]*pb.Probe) {
-	common := uint32(s.config.HighestVersion)
-	for _, n := range m.Proto.Nodes {
+// commonVersion returns the newest version that every node knows. A silent node knows none.
+func commonVersion(nodes []*apiv1.Node, answers map[topology.NodeID]*pb.Probe) uint32 {
+	common := uint32(math.MaxUint32)
+	for _, n := range nodes {
 		if !n.Removed {
 			common = min(common, answers[topology.NodeID(n.Id)].GetStatus().GetHighestVersion())
 		}
 	}
+	return common
+}
+
+func (s *Server) raiseVersion(ctx context.Context, m *topology.Map, answers map[topology.NodeID]*pb.Probe) {
+	common := min(uint32(s.config.HighestVersion), commonVersion(m.Proto.Nodes, answers))
 	if common <= uint32(m.ClusterVersion()) {
 		return
 	}

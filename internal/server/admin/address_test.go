@@ -1,0 +1,92 @@
+package admin_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// freePorts returns a function that gives the first of a node's new ports.
+func (r *rig) freePorts() func(node int) int {
+	const perNode = 4
+	ports, claim, err := local.ClaimPorts(perNode * len(r.File.Nodes))
+	r.must(err)
+	r.t.Cleanup(func() { claim.Close() })
+	return func(node int) int { return ports.First + perNode*node }
+}
+
+// commit returns the id of an effect's receipt.
+func (r *rig) commit(token, key string) string {
+	request := &apiv1.CommitRequest{Token: token, Key: key}
+	return must.Get(r.client.Commit(r.ctx(), "tickets", request)).Receipt.Id
+}
+
+func TestAWipedNodeFindsAClusterWhoseOtherNodesAreAllNew(t *testing.T) {
+	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
+	token := r.carrier("r", "tickets")
+	first := r.commit(token, "first")
+	for _, old := range []string{"authority-0", "authority-1", "authority-2", "tickets-1", "tickets-2"} {
+		r.run(fmt.Sprintf("node add new-%s --like %[1]s", old))
+		r.serve("new-" + old)
+		r.awaitHealthy()
+		r.run(fmt.Sprintf("node replace %s new-%[1]s", old))
+		r.must(r.Kill(old))
+	}
+	r.wipe("tickets-0")
+	r.serve("tickets-0")
+	r.awaitHealthy()
+	r.client = r.connect(r.File.OperatorKey)
+	second := r.commit(token, "second")
+	r.certify("r")
+	r.checkLedger("r", map[string]string{"first": first, "second": second})
+}
+
+func TestAllOfAServicesNodesChangeAddress(t *testing.T) {
+	r := newRig(t, local.Spec{Services: []local.Service{tickets}, TLS: true})
+	token, port := r.carrier("r", "tickets"), r.freePorts()
+	first := r.commit(token, "first")
+	nodes := []string{"tickets-0", "tickets-1", "tickets-2"}
+	for _, node := range nodes {
+		r.must(r.Kill(node))
+	}
+	r.refused("node set-address tickets-9 --host localhost", "no node is named")
+	for i, node := range nodes {
+		// The new host needs a new certificate, too.
+		command := fmt.Sprintf("node set-address %s --host localhost --port %d", node, port(i))
+		r.run(command)
+		r.run(command)
+		r.serve(node)
+	}
+	r.awaitHealthy()
+	second := r.commit(token, "second")
+	r.certify("r")
+	r.checkLedger("r", map[string]string{"first": first, "second": second})
+	if got := r.actions("--action set-address"); len(got) != len(nodes) {
+		t.Errorf("the audit log has %q", got)
+	}
+}
+
+func TestTheWholeClusterChangesAddress(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	token, port := r.carrier("r", "tickets"), r.freePorts()
+	first := r.commit(token, "first")
+	command := func(i int) string { return fmt.Sprintf("node set-address authority-%d --port %d", i, port(i)) }
+	for i, n := range r.File.Nodes {
+		r.must(r.Kill(n.Name))
+		r.run(command(i) + " --offline")
+	}
+	for _, n := range r.File.Nodes {
+		r.serve(n.Name)
+	}
+	r.awaitHealthy()
+	for i := range r.File.Nodes {
+		r.run(command(i))
+	}
+	r.client = r.connect(r.File.OperatorKey)
+	second := r.commit(token, "second")
+	r.certify("r")
+	r.checkLedger("r", map[string]string{"first": first, "second": second})
+}
