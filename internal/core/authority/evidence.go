@@ -149,10 +149,10 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	e.Final, record.Final, record.Forced = true, true, e.Forced
 	m.recordSurvivors(root, record, e)
 	m.save(root, record)
-	m.pending.Delete(string(root))
+	m.pending.remove(root)
 	m.reserveRoot(root, record, -1)
 	m.manifests.retire(root)
 	if !e.Forced {
-		m.unacknowledged.Delete(string(root))
+		m.unacknowledged.remove(root)
 	}
 }

@@ -55,8 +55,8 @@ type machine struct {
 	roots *store.Table[*pb.RootRecord]
 	// counters has each root id's newest epoch, under its epoch 0, and the number of live roots.
 	counters *store.Table[*pb.Counter]
-	// unacknowledged and pending are sets of roots: the live, pending and forced ones, and those cut but not final.
-	unacknowledged, pending *store.Table[[]byte]
+	// unacknowledged has the live, pending and forced roots. The pending ones are cut and not final.
+	unacknowledged, pending *rootSet
 
 	manifests *manifests
 	// children maps a rebound parent and a name to a child that was born under another root.
@@ -83,8 +83,8 @@ func Open(config Config) replica.Open {
 			group:          group,
 			roots:          store.NewTable[pb.RootRecord](state, 'r', cachedRootBytes).Weighed(weighRoot),
 			counters:       store.NewTable[pb.Counter](state, 'n', cachedKeys).Immutable(),
-			unacknowledged: store.NewBytesTable(state, 'u', 0),
-			pending:        store.NewBytesTable(state, 'w', 0),
+			unacknowledged: openRootSet(state, 'u'),
+			pending:        openRootSet(state, 'w'),
 			manifests:      newManifests(state, 'm'),
 			children:       openRecords[pb.Child](state, 'c'),
 			evidence:       openRecords[pb.Evidence](state, 'e'),

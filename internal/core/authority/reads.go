@@ -60,16 +60,16 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 func (r *role) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.Root {
 	switch states := filter.GetStates(); {
 	case len(states) == 0 || slices.Contains(states, "acknowledged"):
-		return keysAfter(r.roots.Scan, after)
+		return r.storedRootsAfter(after)
 	case all(states, func(state string) bool { return slices.Contains(pendingStates, state) }):
-		return keysAfter(r.pending.Scan, after)
+		return r.pending.after(ident.Root(after), pageReads)
 	}
-	return keysAfter(r.unacknowledged.Scan, after)
+	return r.unacknowledged.after(ident.Root(after), pageReads)
 }
 
-func keysAfter[V any](scan func(string, func(string, V) bool), after []byte) []ident.Root {
+func (r *role) storedRootsAfter(after []byte) []ident.Root {
 	var roots []ident.Root
-	scan(string(after), func(key string, _ V) bool {
+	r.roots.Scan(string(after), func(key string, _ *pb.RootRecord) bool {
 		roots = append(roots, ident.Root(key))
 		return len(roots) < pageReads
 	})

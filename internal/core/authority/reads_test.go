@@ -101,3 +101,30 @@ func TestDeadRootsLeaveMemory(t *testing.T) {
 	}
 	runtime.KeepAlive(g)
 }
+
+func TestPagesOfLiveRootsHaveEachOnce(t *testing.T) {
+	g := newRig(t)
+	var want, got []ident.Root
+	for i := range 3 * pageRoots {
+		if i == pageRoots {
+			g.restart()
+		}
+		want = append(want, g.root(issuer, fmt.Sprint("run", i), 0))
+	}
+	for request := inStates("live"); ; {
+		reply, err := g.ask(want[0], request)
+		g.want(err, "")
+		page := reply.(*pb.RootPage)
+		for _, root := range page.Roots {
+			got = append(got, ident.NewRoot(root.Root, root.Epoch))
+		}
+		request.After = page.Next
+		if len(page.Next) == 0 {
+			break
+		}
+	}
+	slices.Sort(want)
+	if !slices.Equal(got, want) {
+		t.Errorf("the pages have %d of %d roots", len(got), len(want))
+	}
+}

@@ -44,13 +44,12 @@ func (m *machine) openReserve() {
 		maps.Copy(m.reserve.FenceBytes, stored.FenceBytes)
 		return
 	}
-	m.unacknowledged.Scan("", func(key string, _ []byte) bool {
-		if record := m.root(ident.Root(key)); !record.Final {
-			m.reserveRoot(ident.Root(key), record, +1)
+	for _, root := range m.unacknowledged.all() {
+		if record := m.root(root); !record.Final {
+			m.reserveRoot(root, record, +1)
 		}
 		m.roots.Trim()
-		return true
-	})
+	}
 }
 
 // reserveRoot adds a root's whole share, or with the sign -1 takes it away.

@@ -64,11 +64,7 @@ func (r *role) resume() {
 	for _, partition := range partitions {
 		r.link(partition)
 	}
-	var roots []ident.Root
-	r.pending.Scan("", func(key string, _ []byte) bool {
-		roots = append(roots, ident.Root(key))
-		return true
-	})
+	roots := r.pending.all()
 	slices.SortStableFunc(roots, func(a, b ident.Root) int {
 		return cmp.Compare(r.root(a).Cut.Index, r.root(b).Cut.Index)
 	})

@@ -15,9 +15,6 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// member is the value of every key in a table that is a set.
-var member = []byte{1}
-
 func (m *machine) newestEpoch(name string) uint32 {
 	return uint32(m.counters.Get(string(ident.NewRoot(name, 0))).GetValue())
 }
@@ -119,7 +116,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
 	m.manifests.create(root)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
-	m.unacknowledged.Put(string(root), member)
+	m.unacknowledged.add(root)
 	m.countLive(+1)
 	m.note(timeMs, a.Actor, action, root.String(), strings.Join(record.Services, ","))
 	return granted
@@ -162,7 +159,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
 			ManifestDigest: digest[:],
 		}
 		m.save(root, record)
-		m.pending.Put(string(root), member)
+		m.pending.add(root)
 		m.countLive(-1)
 		m.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})
 		m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
