@@ -135,7 +135,8 @@ func (d *demo) delegate(ctx context.Context) error {
 func (d *demo) act(ctx context.Context, name string) (*apiv1.CommitResponse, error) {
 	c := d.carriers[name]
 	key := "effect-" + strconv.FormatInt(c.keys.Add(1), 10)
-	return d.fleet.Commit(ctx, c.service, &apiv1.CommitRequest{Token: c.Token, Key: key, Payload: standin.AppendPayment(nil, 0)})
+	return d.fleet.Commit(ctx, c.service, &apiv1.CommitRequest{Token: c.Token, Key: key,
+		Payload: standin.AppendPayment(nil, 0)})
 }
 
 // work leaves the carriers running, each until it is refused or the demo ends.
@@ -164,13 +165,15 @@ func (d *demo) rebind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = d.fleet.Rebind(ctx, &apiv1.RebindRequest{Carriers: []string{d.carriers["close-tickets"].Id}, ToRoot: grant.Root, ToEpoch: grant.Epoch})
+	_, err = d.fleet.Rebind(ctx, &apiv1.RebindRequest{Carriers: []string{d.carriers["close-tickets"].Id},
+		ToRoot: grant.Root, ToEpoch: grant.Epoch})
 	return err
 }
 
 func (d *demo) revoke(ctx context.Context) error {
 	epoch, began := &apiv1.RootEpoch{Root: demoRoot, Epoch: 1}, time.Now()
-	if _, err := d.fleet.RevokeAndWait(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, Reason: "its credential leaked"}); err != nil {
+	if _, err := d.fleet.RevokeAndWait(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch},
+		Reason: "its credential leaked"}); err != nil {
 		return err
 	}
 	issued, err := d.fleet.GetCertificate(ctx, epoch)
@@ -178,7 +181,8 @@ func (d *demo) revoke(ctx context.Context) error {
 		return err
 	}
 	d.envelope = []byte(issued.Envelope)
-	fmt.Fprintf(d.out, "5. Revoke %q. Acknowledged and certified in %.1f ms.\n", demoRoot, time.Since(began).Seconds()*1000)
+	fmt.Fprintf(d.out, "5. Revoke %q. Acknowledged and certified in %.1f ms.\n", demoRoot,
+		time.Since(began).Seconds()*1000)
 	return nil
 }
 
@@ -200,7 +204,8 @@ func (d *demo) tryAgain(ctx context.Context) error {
 	for _, name := range []string{"pay-refunds", "remind-tomorrow"} {
 		switch _, err := d.act(ctx, name); {
 		case err == nil:
-			return fmt.Errorf("%s acted after the revoke was acknowledged; this is a bug in rootfence, so please report it", name)
+			return fmt.Errorf("%s acted after the revoke was acknowledged; "+
+				"this is a bug in rootfence, so please report it", name)
 		case reason.Of(err) != reason.Revoked:
 			return err
 		}

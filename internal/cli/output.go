@@ -140,7 +140,9 @@ func (f *outputFlags) printLine(command *cobra.Command, value any, format string
 }
 
 // printList writes one item to a line: as JSON, or as the row of a table.
-func printList[M proto.Message](command *cobra.Command, f *outputFlags, items []M, addRow func(*table, M), headings ...any) error {
+func printList[M proto.Message](
+	command *cobra.Command, f *outputFlags, items []M, addRow func(*table, M), headings ...any,
+) error {
 	out := bufio.NewWriter(command.OutOrStdout())
 	if f.json {
 		for _, item := range items {

@@ -61,7 +61,9 @@ Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending o
   rootfence revoke --from leaked.csv --reason "credential leaked" --yes --out incident
   rootfence revoke --issuer ci-bot --label env=prod --dry-run`,
 	}
-	r := &revokeCommand{cluster: addClusterFlags(command), output: addOutputFlags(command), trust: addTrustFlag(command)}
+	r := &revokeCommand{
+		cluster: addClusterFlags(command), output: addOutputFlags(command), trust: addTrustFlag(command),
+	}
 	r.selection = addSelectionFlags(command, r.cluster)
 	flags := command.Flags()
 	flags.StringVar(&r.reason, "reason", "", "why; it goes into the certificates and the audit log (required)")

@@ -224,7 +224,8 @@ func (r *revokeReport) earlierLines() []string {
 		return r.reason != "" && epoch.RevokedBy != "" && epoch.Reason != r.reason
 	})
 	return groupedLines(earlier, func(epoch *apiv1.Revocation) string {
-		return fmt.Sprintf("already revoked by %s for %q, so your reason is not recorded", epoch.RevokedBy, epoch.Reason)
+		return fmt.Sprintf("already revoked by %s for %q, so your reason is not recorded", epoch.RevokedBy,
+			epoch.Reason)
 	})
 }
 
@@ -265,7 +266,8 @@ func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
 			"add --afresh to revoke them", plan.LeftOut.Some())
 	case r.Pending > 0:
 		return ExitError{exitNotAcknowledged, fmt.Errorf(
-			"%s cut and not yet acknowledged; the revoke goes on in the cluster, so %s", count(r.Pending, "root"), again)}
+			"%s cut and not yet acknowledged; the revoke goes on in the cluster, so %s", count(r.Pending,
+				"root"), again)}
 	case r.Forced > 0:
 		return ExitError{exitNotAcknowledged, fmt.Errorf(
 			"%s forced, and so not acknowledged; see the indeterminate carriers", count(r.Forced, "root"))}

@@ -27,9 +27,10 @@ func newRootsCommand() *cobra.Command {
 func newRootCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	request := &apiv1.CreateRootRequest{Labels: map[string]string{}}
 	command := &cobra.Command{
-		Use:     "create ROOT --service NAME",
-		Short:   "Create a root, and print its token",
-		Long:    "Create a root, and print its token, which only spawns. Creating a live root again gives the same token.",
+		Use:   "create ROOT --service NAME",
+		Short: "Create a root, and print its token",
+		Long: "Create a root, and print its token, which only spawns. " +
+			"Creating a live root again gives the same token.",
 		Example: "  ROOTFENCE_TOKEN=$(rootfence root create run-42 --service payments,mail --label team=billing)",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -55,9 +56,10 @@ func addServicesFlag(command *cobra.Command, cluster *clusterFlags, services *[]
 func newReauthorizeCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	request := &apiv1.ReauthorizeRequest{}
 	command := &cobra.Command{
-		Use:               "reauthorize ROOT --after-epoch N",
-		Short:             "Start the epoch after a revoked one, and print its token",
-		Long:              "Start the epoch after a revoked one, and print its token. The old epoch's carriers stay revoked.",
+		Use:   "reauthorize ROOT --after-epoch N",
+		Short: "Start the epoch after a revoked one, and print its token",
+		Long: "Start the epoch after a revoked one, and print its token. " +
+			"The old epoch's carriers stay revoked.",
 		Example:           "  rootfence root reauthorize run-42 --after-epoch 1",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cluster.completeRoots,
@@ -108,14 +110,17 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 	flags.Var(labelsFlag(filter.Labels), "label", "only roots with this label; repeat it, and all must match")
 	flags.Var((*onceFlag)(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
 	flags.Var((*onceFlag)(&filter.Contains), "contains", "only roots whose id has this `text`")
-	flags.StringSliceVar(&filter.States, "state", nil, "only epochs in one of these `states`: live, "+strings.Join(incident.CutStates, ", "))
+	flags.StringSliceVar(&filter.States, "state", nil,
+		"only epochs in one of these `states`: live, "+strings.Join(incident.CutStates, ", "))
 	flags.BoolVar(&asCSV, "csv", false, "print CSV, for a spreadsheet")
 	completeFlag(command, "state", oneOf(append([]string{"live"}, incident.CutStates...)...))
 	return command
 }
 
 // listRoots prints nothing until it has all, since a list with a hole could be taken for the roots to revoke.
-func listRoots(command *cobra.Command, cluster *clusterFlags, filter *apiv1.ListRootsRequest) (roots []*apiv1.Root, err error) {
+func listRoots(
+	command *cobra.Command, cluster *clusterFlags, filter *apiv1.ListRootsRequest,
+) (roots []*apiv1.Root, err error) {
 	c, err := cluster.connect(command.Context())
 	if err != nil {
 		return nil, err
@@ -145,7 +150,9 @@ func writeRootSheet(w io.Writer, roots []*apiv1.Root) error {
 }
 
 // newEpochCommand completes a command that takes one root and --epoch.
-func newEpochCommand(command *cobra.Command, cluster *clusterFlags, run func(*cobra.Command, *apiv1.RootEpoch) error) *cobra.Command {
+func newEpochCommand(
+	command *cobra.Command, cluster *clusterFlags, run func(*cobra.Command, *apiv1.RootEpoch) error,
+) *cobra.Command {
 	epoch := addEpochFlag(command)
 	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), cluster.completeRoots
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -155,7 +162,9 @@ func newEpochCommand(command *cobra.Command, cluster *clusterFlags, run func(*co
 }
 
 func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
-	command := &cobra.Command{Use: "show ROOT", Short: "Describe one epoch of a root", Example: "  rootfence root show run-42 --epoch 1"}
+	command := &cobra.Command{
+		Use: "show ROOT", Short: "Describe one epoch of a root", Example: "  rootfence root show run-42 --epoch 1",
+	}
 	return newEpochCommand(command, cluster, func(command *cobra.Command, epoch *apiv1.RootEpoch) error {
 		root, err := call(command.Context(), cluster, (*client.Client).GetRoot, epoch)
 		if err != nil {
@@ -191,9 +200,10 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 
 func newRootTreeCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "tree ROOT",
-		Short:   "Show a root's carriers, each under its parent",
-		Long:    "Show a root's carriers, each under its parent. A shared one was born under another root, or has been rebound to one.",
+		Use:   "tree ROOT",
+		Short: "Show a root's carriers, each under its parent",
+		Long: "Show a root's carriers, each under its parent. " +
+			"A shared one was born under another root, or has been rebound to one.",
 		Example: "  rootfence root tree run-42",
 	}
 	return newEpochCommand(command, cluster, func(command *cobra.Command, epoch *apiv1.RootEpoch) error {
@@ -201,7 +211,9 @@ func newRootTreeCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 		if err != nil {
 			return err
 		}
-		return output.print(command, manifest, func(w io.Writer) error { return writeCarrierTree(w, manifest.Carriers) })
+		return output.print(command, manifest, func(w io.Writer) error {
+			return writeCarrierTree(w, manifest.Carriers)
+		})
 	})
 }
 

@@ -72,7 +72,9 @@ func addEpochFlag(command *cobra.Command) *uint32 {
 	return command.Flags().Uint32("epoch", 0, "the epoch of a root that is given by id (default its newest)")
 }
 
-func (f *selectionFlags) read(command *cobra.Command, cluster *clusterFlags, ids []string) (s incident.Selection, err error) {
+func (f *selectionFlags) read(
+	command *cobra.Command, cluster *clusterFlags, ids []string,
+) (s incident.Selection, err error) {
 	ways := 0
 	for _, used := range []bool{len(ids) > 0, f.from != "", len(f.labels) > 0 || f.issuer != ""} {
 		if used {
@@ -98,7 +100,9 @@ func (f *selectionFlags) read(command *cobra.Command, cluster *clusterFlags, ids
 }
 
 // find returns the epochs that are named. Labels and an issuer match only those in the states, if any are given.
-func (f *selectionFlags) find(command *cobra.Command, cluster *clusterFlags, ids []string, states ...string) (*client.Client, incident.Epochs, error) {
+func (f *selectionFlags) find(
+	command *cobra.Command, cluster *clusterFlags, ids []string, states ...string,
+) (*client.Client, incident.Epochs, error) {
 	selection, err := f.read(command, cluster, ids)
 	if err != nil {
 		return nil, nil, err

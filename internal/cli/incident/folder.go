@@ -30,7 +30,9 @@ func fetchEnvelope(ctx context.Context, c *client.Client, epoch *apiv1.Revocatio
 }
 
 // Fetch returns an epoch's certificate, once it is verified and known to be that epoch's.
-func Fetch(ctx context.Context, c *client.Client, trust *certificate.Trust, epoch *apiv1.Revocation) ([]byte, *certificate.Certificate, error) {
+func Fetch(
+	ctx context.Context, c *client.Client, trust *certificate.Trust, epoch *apiv1.Revocation,
+) ([]byte, *certificate.Certificate, error) {
 	envelope, err := fetchEnvelope(ctx, c, epoch)
 	if err != nil {
 		return nil, nil, err
@@ -38,9 +40,11 @@ func Fetch(ctx context.Context, c *client.Client, trust *certificate.Trust, epoc
 	verified, err := certificate.Verify(envelope, trust)
 	switch {
 	case err != nil:
-		return nil, nil, fmt.Errorf("the certificate of %s was not kept; check that the trust file is the cluster's newest: %w", Name(epoch), err)
+		return nil, nil, fmt.Errorf("the certificate of %s was not kept; "+
+			"check that the trust file is the cluster's newest: %w", Name(epoch), err)
 	case verified.Root != epoch.Root || verified.Epoch != epoch.Epoch || IsFinal(epoch) && !verified.Final:
-		return nil, nil, fmt.Errorf("the cluster gave a certificate for %s that is another epoch's, or is no longer final; see `rootfence status`", Name(epoch))
+		return nil, nil, fmt.Errorf("the cluster gave a certificate for %s that is another epoch's, or is no longer "+
+			"final; see `rootfence status`", Name(epoch))
 	}
 	return envelope, verified, nil
 }
@@ -62,7 +66,8 @@ type Folder struct {
 	saved map[Ref]*Saved
 }
 
-// Save fetches, verifies and writes the certificates of epochs that are cut, except the final ones that it has written before.
+// Save fetches, verifies and writes the certificates of epochs that are cut, except the final ones that it has
+// written before.
 func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
 	due := set.Where(func(r *apiv1.Revocation) bool {
 		saved := f.saved[Ref{r.Root, r.Epoch}]
@@ -102,7 +107,10 @@ func (f *Folder) save(ctx context.Context, c *client.Client, epoch *apiv1.Revoca
 			return nil, err
 		}
 	}
-	return &Saved{Root: epoch.Root, Epoch: epoch.Epoch, Final: verified.Final, Verdict: verified.Verdict, Counts: verified.Counts, File: path}, nil
+	return &Saved{
+		Root: epoch.Root, Epoch: epoch.Epoch, Final: verified.Final, Verdict: verified.Verdict, Counts: verified.Counts,
+		File: path,
+	}, nil
 }
 
 // Saved returns what Save has written for the set, in its order.
@@ -127,7 +135,8 @@ func ConfirmedIn(dir, cluster string) (*List, error) {
 		refs = append(refs, r.everyEpoch()...)
 	}
 	if len(refs) == 0 {
-		return nil, fmt.Errorf("%s holds no revoke of this cluster; give the directory that was `rootfence revoke`'s --out, or a list of roots", dir)
+		return nil, fmt.Errorf("%s holds no revoke of this cluster; "+
+			"give the directory that was `rootfence revoke`'s --out, or a list of roots", dir)
 	}
 	return listOf(dir, refs), nil
 }

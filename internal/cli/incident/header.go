@@ -136,7 +136,8 @@ func (h *header) columns() (root, epoch int, err error) {
 		return 0, 0, fmt.Errorf("two columns, %q and %q, may hold the epochs; rename the one that is not meant",
 			h.heading(epochs[0]), h.heading(epochs[1]))
 	case len(unclear) > 0:
-		return 0, 0, fmt.Errorf(`the column %q may hold the epochs; head it "epoch" if it does, or else without that word`,
+		return 0, 0, fmt.Errorf(`the column %q may hold the epochs; `+
+			`head it "epoch" if it does, or else without that word`,
 			h.heading(unclear[0]))
 	}
 	return root, -1, nil

@@ -59,7 +59,8 @@ func (e Epochs) Some() string { return phrase.SomeOf(e, Name) }
 // CheckCut refuses a set in which some epoch has no certificate.
 func (e Epochs) CheckCut() error {
 	if live := e.Where(IsLive); len(live) > 0 {
-		return fmt.Errorf("a live root has no certificate (%s); revoke it, or name the epoch that was revoked, as --from a revoke's --out directory does", live.Some())
+		return fmt.Errorf("a live root has no certificate (%s); "+
+			"revoke it, or name the epoch that was revoked, as --from a revoke's --out directory does", live.Some())
 	}
 	return nil
 }
@@ -88,7 +89,9 @@ func (e Epochs) distinct() Epochs {
 }
 
 // Patiently makes one call of the client, which would otherwise retry for as long as ctx lasts.
-func Patiently[Request, Reply any](ctx context.Context, call func(context.Context, Request) (Reply, error), request Request) (Reply, error) {
+func Patiently[Request, Reply any](
+	ctx context.Context, call func(context.Context, Request) (Reply, error), request Request,
+) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	return call(ctx, request)

@@ -36,6 +36,7 @@ type List struct {
 	problems []problem
 	// unread has text that is passed over. If it names a root, the list has two meanings.
 	unread []unread
+	titles []entry
 	// meant has each entry with the id that Resolve took it for.
 	meant []string
 }
@@ -47,8 +48,8 @@ type entry struct {
 	epoch uint32
 	// exact text has no other reading.
 	exact bool
-	// A remark or a title need not name a root. first marks a plain list's first line, which may be either.
-	remark, title, first bool
+	// A remark need not name a root. first marks a plain list's first line, which may be meant as a title.
+	remark, first bool
 }
 
 type unread struct {
@@ -90,7 +91,8 @@ func ParseList(source string, content []byte, column string) (*List, error) {
 	case h != nil && (heading == 0 || h.line <= heading || h.line == heading+1):
 		l.readTable(lines, h)
 	case column != "" && heading == 0:
-		return nil, fmt.Errorf("%s has no column %q in its first %d rows; give --column a heading as the file spells it",
+		return nil, fmt.Errorf("%s has no column %q in its first %d rows; "+
+			"give --column a heading as the file spells it",
 			source, column, headerLines)
 	default:
 		l.readLines(lines, heading, column)
@@ -102,14 +104,14 @@ func (l *List) complain(line int, format string, args ...any) {
 	l.problems = append(l.problems, problem{line, fmt.Sprintf(format, args...)})
 }
 
-// addTitle passes over a line that seems to be a title, unless it is a root, or may be a row of roots.
+// addTitle passes over a line that seems to be a title, unless it names a root.
 func (l *List) addTitle(e entry) {
-	e.title = true
-	l.entries = append(l.entries, e)
+	l.titles = append(l.titles, e)
 	cause := fmt.Sprintf("%.80q seems to be a title, yet names a root; "+
-		"move the root below the header row, or put \"# \" before the line", e.text)
-	for _, cell := range strings.FieldsFunc(e.text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
-		l.unread = append(l.unread, unread{entry{line: e.line, text: cell}, cause})
+		`move the root below the header, or put "# " before the line`, e.text)
+	cells := strings.FieldsFunc(e.text, func(r rune) bool { return strings.ContainsRune(separators+":", r) })
+	for _, text := range append(cells, e.text) {
+		l.unread = append(l.unread, unread{entry{line: e.line, text: text}, cause})
 	}
 }
 
@@ -154,7 +156,7 @@ func (l *List) readLines(lines []string, heading int, column string) {
 	first := true
 	for i, line := range lines {
 		e := entry{line: i + 1, text: line}
-		underlined := i+1 < len(lines) && isRule(lines[i+1])
+		underlined := i+1 < len(lines) && isRule(lines[i+1]) && len(trimBlanks(lines[i+1])) == len(trimBlanks(line))
 		switch {
 		case isEmptyRow(line):
 			continue
@@ -168,7 +170,8 @@ func (l *List) readLines(lines []string, heading int, column string) {
 			l.entries = append(l.entries, e)
 		case e.line == heading:
 			l.unread = append(l.unread, unread{e, fmt.Sprintf(
-				`%q may be a header, or the root of that name; make the header "root,epoch", with every root below it`, line)})
+				`%q may be a header, or the root of that name; `+
+					`make the header "root,epoch", with every root below it`, line)})
 		case e.line < heading, first && (underlined || strings.HasSuffix(trimEmptyCells(line), ":")):
 			l.addTitle(e)
 		default:

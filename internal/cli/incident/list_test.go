@@ -71,7 +71,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"comments":              "# leaked\na  # first\n#other\n  # root,epoch\nb c\n",
 		"comments in a table":   "# root,epoch\nroot,note\na,x\n# don't \"touch\n#other,y\nb c,z\n",
 		"a column of numbers":   "#,root\n#1,a\n#2,b c\n",
-		"Export-Csv":            "#TYPE System.Management.Automation.PSCustomObject\r\n\"root\",\"n\"\r\n\"a\",\"1\"\r\n\"b c\",\"2\"\r\n",
+		"Export-Csv":            "#TYPE System.Object\r\n\"root\",\"n\"\r\n\"a\",\"1\"\r\n\"b c\",\"2\"\r\n",
 		"Format-Table":          "\r\nRunId\r\n-----\r\na    \r\nb c  \r\n\r\n",
 		"Format-Table, columns": "\n   n root epoch note\n   - ---- ----- ----\n1234 a        2 x y\n   2 b c      2\n",
 		"as root list prints":   "ROOT  EPOCH  STATE  NOT STOPPED\na     2      live   -\nb c   2      live   -\n",
@@ -84,7 +84,8 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"a note of two lines":   "root\tnote\na\t\"one\ntwo\"\nb c\t\n",
 		"space before a quote":  "note, root\nx, \"a\"\n \"y, z\", b c\n",
 	} {
-		if got, err := resolveText(text, clusterOf("a", "b c", "other")); err != nil || !slices.Equal(got, []string{"a/2", "b c/2"}) {
+		if got, err := resolveText(text, clusterOf("a", "b c", "other")); err != nil ||
+			!slices.Equal(got, []string{"a/2", "b c/2"}) {
 			t.Errorf("%s: got %q, %v", name, got, err)
 		}
 	}
@@ -109,6 +110,9 @@ func TestListsThatCannotBeSettledNameLineAndCause(t *testing.T) {
 		"run_id,owner\na,me\n":                           {"line 1:", "--column"},
 		"root,old_epoch\na,1\n":                          {`line 1: the column "old_epoch" may hold`},
 		"root,epoch,root_epoch\na,1,2\n":                 {"line 1: two columns"},
+		"b\nmisspelt\nroot,note\na,\n":                   {"line 1:", "seems to be a title"},
+		"misspelt\n---\na\n":                             {`line 1: there is no root "misspelt"`},
+		"channel,root\n#ops,a\nx,b\n":                    {"line 2:", "may be a row or a comment"},
 		"a/3\n":                                          {`no epoch 3 of "a"`},
 		"root,epoch\na/1,2\n":                            {"line 2:"},
 		"b/1\n":                                          {`it may mean the root "b/1" or epoch 1 of the root "b"`},
@@ -120,15 +124,16 @@ func TestListsThatCannotBeSettledNameLineAndCause(t *testing.T) {
 		"root,note\na,b,c\n":                             {"line 2: it has 3 cells"},
 		"root,note\na,\"1\n2\"\n,b\n":                    {"line 4: its root cell is empty"},
 		"root,Root ID\na,b\n":                            {"line 1: two columns"},
-		"root,epoch\na,0\nb,one\nb,3\n":                  {"line 2: the epoch", "line 3: the epoch", "line 4:", "epoch 3"},
-		"a\ncaf\xe9\n":                                   {"line 2:", "not UTF-8"},
-		"a\n" + strings.Repeat("y", 129):                 {"line 2:", "129 bytes"},
-		"a\n\x1b[2Jb\n":                                  {"line 2:", "control character"},
-		`{"root":"a","epoch":1}`:                         {"line 1:", "not JSON"},
-		"a\x00\n\x00":                                    {"not plain text"},
-		"\n\n":                                           {"names no root"},
-		"root,epoch\n":                                   {"names no root"},
-		strings.Repeat("\n", maxEntries+1):               {"lines; split it"},
+		"root,epoch\na,0\nb,one\nb,3\n": {"line 2: the epoch", "line 3: the epoch", "line 4:",
+			"epoch 3"},
+		"a\ncaf\xe9\n":                     {"line 2:", "not UTF-8"},
+		"a\n" + strings.Repeat("y", 129):   {"line 2:", "129 bytes"},
+		"a\n\x1b[2Jb\n":                    {"line 2:", "control character"},
+		`{"root":"a","epoch":1}`:           {"line 1:", "not JSON"},
+		"a\x00\n\x00":                      {"not plain text"},
+		"\n\n":                             {"names no root"},
+		"root,epoch\n":                     {"names no root"},
+		strings.Repeat("\n", maxEntries+1): {"lines; split it"},
 	} {
 		got, err := resolveText(text, cluster)
 		for _, cause := range causes {
@@ -157,7 +162,8 @@ func TestTheColumnsThatAreRead(t *testing.T) {
 		}
 		set, err := list.Resolve(t.Context(), clusterOf("a", "b", "b/1"))
 		if err != nil || set.Some() != c.want || !strings.Contains(strings.Join(list.Notes, "\n"), c.note) {
-			t.Errorf("%q: got %q, %v and the notes %q; want %s and %s", c.text, set.Some(), err, list.Notes, c.want, c.note)
+			t.Errorf("%q: got %q, %v and the notes %q; want %s and %s", c.text, set.Some(), err, list.Notes, c.want,
+				c.note)
 		}
 	}
 	_, err := resolveColumn("root,note\na,b\n", "run_id", clusterOf("a"))
@@ -191,13 +197,16 @@ func TestArgumentsAreExact(t *testing.T) {
 
 // FuzzSheet holds that no cell acts, and that our own CSV names the same root when it is read back.
 func FuzzSheet(f *testing.F) {
-	for _, id := range []string{"a", "=1+1", "+1", "-1", "@SUM(A1)", " =x", `"=x`, "a;=x", `a;"@x`, "＝1", "'=x", "a,b", `a"b`, "\u202egnp", "👩\u200d👧", `\u0041`, "root", "\t=x", "\x1b[2J"} {
+	for _, id := range []string{"a", "=1+1", "+1", "-1", "@SUM(A1)", " =x", `"=x`, "a;=x", `a;"@x`, "＝1",
+		"'=x", "a,b",
+		`a"b`, "\u202egnp", "👩\u200d👧", `\u0041`, "root", "# a", "#a,b", "--", "a/1", "\t=x", "\x1b[2J"} {
 		f.Add(id)
 	}
 	f.Fuzz(func(t *testing.T, id string) {
 		cell := defuse(id)
 		for part := range strings.SplitSeq(cell, ";") {
-			if strings.IndexAny(strings.TrimLeft(part, "\" \u00a0"), formulaStarts) == 0 || certificate.Printable(part) != part {
+			if strings.IndexAny(strings.TrimLeft(part, "\" \u00a0"), formulaStarts) == 0 ||
+				certificate.Printable(part) != part {
 				t.Fatalf("%q gives the cell %q", id, cell)
 			}
 		}

@@ -30,7 +30,10 @@ func making[T any](work piece[T]) piece[T] {
 
 // inOrder produces n items concurrently, each as any number of pieces, and consumes the pieces one
 // at a time, in order. consume gets the item's place, and the piece's place in the item.
-func inOrder[T any](ctx context.Context, n int, produce func(ctx context.Context, i int, emit func(piece[T]) error) error, consume func(i, place int, data T) error) error {
+func inOrder[T any](
+	ctx context.Context, n int, produce func(ctx context.Context, i int, emit func(piece[T]) error) error,
+	consume func(i, place int, data T) error,
+) error {
 	workers, running := errgroup.WithContext(ctx)
 	items := make(chan chan piece[T], callsAtOnce)
 	workers.Go(func() error {
@@ -55,7 +58,8 @@ func inOrder[T any](ctx context.Context, n int, produce func(ctx context.Context
 	workers.Go(func() error {
 		i := 0
 		for pieces := range items {
-			if err := drain(pieces, func(place int, data T) error { return consume(i, place, data) }); err != nil || running.Err() != nil {
+			err := drain(pieces, func(place int, data T) error { return consume(i, place, data) })
+			if err != nil || running.Err() != nil {
 				// A producer that was cancelled ends its item early, which must not pass for its end.
 				return cmp.Or(err, running.Err())
 			}

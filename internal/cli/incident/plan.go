@@ -74,20 +74,28 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 		return nil, err
 	}
 	cluster := c.Map().ClusterId
-	p := &Plan{Epochs: now, reason: request.Reason, path: filepath.Join(request.Dir, recordPrefix+request.digest(cluster)+recordSuffix)}
+	p := &Plan{
+		Epochs: now, reason: request.Reason, path: filepath.Join(request.Dir,
+			recordPrefix+request.digest(cluster)+recordSuffix),
+	}
 	records, err := readRecords(request.Dir, cluster)
 	if err != nil {
 		return nil, err
 	}
 	earlier, found := records[p.path]
 	if found && !request.Afresh && (!earlier.Finished || earlier.Reason == request.Reason) {
-		p.Resumes = !earlier.Finished && earlier.Reason == request.Reason && time.Since(earlier.ConfirmedAt) < resumeWindow
+		p.Resumes = !earlier.Finished && earlier.Reason == request.Reason &&
+			time.Since(earlier.ConfirmedAt) < resumeWindow
 		return p, p.adopt(ctx, c, earlier)
 	}
 	if len(now) == 0 {
-		return nil, reason.NotFound.Errorf("no root that matches is still to be revoked; check the labels and the issuer with `rootfence root list`")
+		return nil, reason.NotFound.Errorf("no root that matches is still to be revoked; " +
+			"check the labels and the issuer with `rootfence root list`")
 	}
-	p.record = record{Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(), Replaced: earlier.everyEpoch()}
+	p.record = record{
+		Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(),
+		Replaced: earlier.everyEpoch(),
+	}
 	for _, r := range now {
 		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
 	}
@@ -135,7 +143,8 @@ func readRecords(dir, cluster string) (map[string]record, error) {
 			continue // Its revoke has just finished.
 		}
 		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion || len(r.Epochs) == 0 {
-			return nil, fmt.Errorf("%s, the set of an earlier revoke, is unreadable or from a newer rootfence; delete it, or give another --out", path)
+			return nil, fmt.Errorf("%s, the set of an earlier revoke, is unreadable or from a newer rootfence; "+
+				"delete it, or give another --out", path)
 		}
 		if r.Cluster == cluster {
 			records[path] = r
@@ -158,7 +167,8 @@ func (p *Plan) checkOverlap(records map[string]record) error {
 		return IsLive(r) && confirmed[r.Root] > 0 && r.Epoch > confirmed[r.Root]
 	})
 	if len(newer) > 0 {
-		return fmt.Errorf("an unfinished revoke with this reason took other roots, and of those it shares with this one, %s began since; "+
+		return fmt.Errorf("an unfinished revoke with this reason took other roots, and of those it shares with this "+
+			"one, %s began since; "+
 			"leave those out, or add --afresh to revoke them too", newer.Some())
 	}
 	return nil

@@ -45,7 +45,7 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 	var set Epochs
 	var meant []string
 	var problems []problem
-	var passedOver []entry
+	passedOver := slices.Clone(l.titles)
 	for _, e := range l.entries {
 		switch meanings := known.meanings(e); {
 		case len(meanings) == 1:
@@ -53,8 +53,9 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 			meant = append(meant, fmt.Sprintf("%s/%d", meanings[0].Root, meanings[0].Epoch))
 		case len(meanings) > 1:
 			problems = append(problems, problem{e.line, fmt.Sprintf(
-				"it may mean %s or %s; take it off the list, and give that id as an argument", meanings[0], meanings[1])})
-		case e.remark || e.title:
+				"it may mean %s or %s; take it off the list, and give that id as an argument",
+				meanings[0], meanings[1])})
+		case e.remark:
 			passedOver = append(passedOver, e)
 		default:
 			problems = append(problems, problem{e.line, e.whyUnknown()})
@@ -201,7 +202,8 @@ func (e entry) whyUnknown() string {
 		return fmt.Sprintf("there is no root %q; for an epoch of %q, give that id with --epoch %d",
 			id, split.Root, split.Epoch)
 	case hasEpoch:
-		return fmt.Sprintf("there is no root %q, and no epoch %d of %q; check its spelling", id, split.Epoch, split.Root)
+		return fmt.Sprintf("there is no root %q, and no epoch %d of %q; check its spelling", id, split.Epoch,
+			split.Root)
 	case e.first:
 		return fmt.Sprintf(`there is no root %q; check its spelling or, if this is a header or a title, `+
 			`put "# " before it`, id)

@@ -27,7 +27,9 @@ func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait 
 	}
 	// In order of slot, most calls concern one shard, so a shard that is down holds up few of the others' roots.
 	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) })
-	slices.SortFunc(open, func(a, b *apiv1.Revocation) int { return cmp.Compare(ident.SlotOf(a.Root), ident.SlotOf(b.Root)) })
+	slices.SortFunc(open, func(a, b *apiv1.Revocation) int {
+		return cmp.Compare(ident.SlotOf(a.Root), ident.SlotOf(b.Root))
+	})
 
 	parts := slices.Collect(slices.Chunk(open, rootsPerCall))
 	failures := make([]error, len(parts))
@@ -48,7 +50,8 @@ func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait 
 }
 
 func revokePart(ctx context.Context, c *client.Client, part Epochs, why string, wait time.Duration) (Epochs, error) {
-	response, err := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{Roots: part.refs(), Reason: why, WaitMs: proto.Uint32(uint32(wait.Milliseconds()))})
+	response, err := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{Roots: part.refs(), Reason: why,
+		WaitMs: proto.Uint32(uint32(wait.Milliseconds()))})
 	if r := reason.Of(err); r == reason.Pending || r == reason.Forced {
 		return reason.ToProto(err).Revocations, nil
 	}

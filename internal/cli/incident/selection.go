@@ -31,23 +31,28 @@ func (s Selection) ToRevoke(ctx context.Context, c *client.Client) (Epochs, erro
 	return Epochs(preview.GetRevocations()).distinct(), err
 }
 
-// Find returns the listed epochs in whatever state, or the matching ones in one of the states, or in any if none is given.
+// Find returns the listed epochs in whatever state, or the matching ones in one of the states, or in any if none is
+// given.
 func (s Selection) Find(ctx context.Context, c *client.Client, states ...string) (set Epochs, err error) {
 	if s.List != nil {
 		return s.List.Resolve(ctx, c.GetRevocation)
 	}
-	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer, States: states}, func(root *apiv1.Root) error {
-		set = append(set, root.Revocation)
-		return limits.Count("roots", len(set), limits.RootsPerRevoke)
-	})
+	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer, States: states},
+		func(root *apiv1.Root) error {
+			set = append(set, root.Revocation)
+			return limits.Count("roots", len(set), limits.RootsPerRevoke)
+		})
 	if err == nil && len(set) == 0 {
-		err = reason.NotFound.Errorf("no root matches; check the labels, the issuer and the roots' states with `rootfence root list`")
+		err = reason.NotFound.Errorf("no root matches; " +
+			"check the labels, the issuer and the roots' states with `rootfence root list`")
 	}
 	return set.distinct(), err
 }
 
 // EachRoot visits every epoch that matches. It uses up the filter.
-func EachRoot(ctx context.Context, c *client.Client, filter *apiv1.ListRootsRequest, visit func(*apiv1.Root) error) error {
+func EachRoot(
+	ctx context.Context, c *client.Client, filter *apiv1.ListRootsRequest, visit func(*apiv1.Root) error,
+) error {
 	const largestPage = 1000
 	for filter.PageSize = largestPage; ; {
 		page, err := Patiently(ctx, c.ListRoots, filter)

@@ -81,7 +81,8 @@ func isPlain(text string) bool {
 func defuse(cell string) string {
 	cell = certificate.Printable(cell)
 	// The expression is slow, and nearly every cell is an id that it cannot match.
-	if start := strings.TrimLeftFunc(cell, isBlankOrQuote); !strings.Contains(cell, ";") && strings.IndexAny(start, formulaStarts) != 0 {
+	start := strings.TrimLeftFunc(cell, isBlankOrQuote)
+	if !strings.Contains(cell, ";") && strings.IndexAny(start, formulaStarts) != 0 {
 		return cell
 	}
 	return formula.ReplaceAllString(cell, "$1'$2")
@@ -94,10 +95,11 @@ func restore(cell string) string {
 	if !strings.ContainsAny(cell, `'\`) {
 		return cell
 	}
-	return spelledOut.ReplaceAllStringFunc(defusedFormula.ReplaceAllString(cell, "$1$2"), func(escapes string) (text string) {
-		if json.Unmarshal([]byte(`"`+escapes+`"`), &text) != nil {
-			return escapes
-		}
-		return text
-	})
+	return spelledOut.ReplaceAllStringFunc(defusedFormula.ReplaceAllString(cell, "$1$2"),
+		func(escapes string) (text string) {
+			if json.Unmarshal([]byte(`"`+escapes+`"`), &text) != nil {
+				return escapes
+			}
+			return text
+		})
 }

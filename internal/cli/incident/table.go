@@ -12,8 +12,11 @@ import (
 // sampledRows is how many rows are searched for roots in other columns than "id".
 const sampledRows = 20
 
-// wholeNumber leaves out "1,000", which is one in some places and a thousand in others.
-var wholeNumber = regexp.MustCompile(`^(\d+)(?:[.,]00?|(?:[.,]0+)?[eE][+-]?0+)?$`)
+var (
+	// wholeNumber leaves out "1,000", which is one in some places and a thousand in others.
+	wholeNumber = regexp.MustCompile(`^(\d+)(?:[.,]00?|(?:[.,]0+)?[eE][+-]?0+)?$`)
+	rowNumber   = regexp.MustCompile(`^#\d+$`)
+)
 
 // tableReader adds the rows of a table to a list.
 type tableReader struct {
@@ -52,9 +55,9 @@ func (l *List) readTable(lines []string, h *header) {
 func (t *tableReader) readRecord(number int, lines []string, joined string) (taken int) {
 	line, cells := lines[0], t.split(lines[0])
 	switch {
-	case isEmptyRow(line), isRule(line):
+	case isEmptyRow(line):
 		return 1
-	case isRemark(line) && (t.root == 0 || len(cells) != len(t.names) || strings.HasPrefix(trimBlanks(line), "# ")):
+	case isRemark(line) && (t.root == 0 || !rowNumber.MatchString(cells[0])):
 		t.readComment(number, line, cells)
 		return 1
 	}
@@ -78,17 +81,30 @@ func (t *tableReader) readRecord(number int, lines []string, joined string) (tak
 			"save it again, or end the row with a line break")
 		return taken
 	}
-	t.readRow(number, cells, false)
+	t.readRow(number, cells)
 	return taken
 }
 
-// readComment keeps a line that begins with # as a row only if its first cell is a root's id.
+// readComment passes over a line that begins like a comment, unless it may be a row.
 func (t *tableReader) readComment(number int, line string, cells []string) {
-	if t.root == 0 && len(cells) <= len(t.names) && hashedID.MatchString(cleanest(cells[0])) {
-		t.readRow(number, cells, true)
-		return
+	comment := entry{line: number, text: line, remark: true}
+	epoch, isEpoch := parseEpoch(cellAt(cells, t.epoch))
+	switch {
+	case t.root == 0 && isEpoch:
+		// The mark may be the start of a root's id.
+		comment.text, comment.epoch = cells[0], epoch
+	case t.root > 0 && !strings.HasPrefix(trimBlanks(line), "# "):
+		cause := `it names a root, and may be a row or a comment; delete the "#", or put a space after it`
+		t.list.unread = append(t.list.unread, unread{entry{line: number, text: cellAt(cells, t.root)}, cause})
 	}
-	t.list.entries = append(t.list.entries, entry{line: number, text: line, remark: true})
+	t.list.entries = append(t.list.entries, comment)
+}
+
+// parseEpoch returns 0, which means the newest, for an empty cell.
+func parseEpoch(cell string) (epoch uint32, ok bool) {
+	cell = trimBlanks(cell)
+	number, err := strconv.ParseUint(wholeNumber.ReplaceAllString(cell, "$1"), 10, 32)
+	return uint32(number), cell == "" || err == nil && number > 0
 }
 
 func opensQuote(cell string) bool {
@@ -106,8 +122,9 @@ func readQuoted(text string, separator rune) (cells []string, lines int, err err
 // checkQuotedLines guards against two stray quotes, which make the rows between them look like one cell.
 func (t *tableReader) checkQuotedLines(number int, lines, cells []string) {
 	const fix = "if these lines are rows, delete the quotes; if they are one cell, join them"
-	if t.separator == '\t' && slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\t") }) {
-		t.list.complain(number, "a quote opens a cell that runs on to line %d and holds tabs; %s", number+len(lines)-1, fix)
+	if t.separator == '\t' && strings.Contains(strings.Join(cells, ""), "\t") {
+		t.list.complain(number, "a quote opens a cell that runs on to line %d and holds tabs; %s", number+len(lines)-1,
+			fix)
 		return
 	}
 	cause := fmt.Sprintf("it names a root, inside the quotes that line %d opens; %s", number, fix)
@@ -124,12 +141,12 @@ func cellAt(cells []string, column int) string {
 	return cells[column]
 }
 
-func (t *tableReader) readRow(line int, cells []string, remark bool) {
+func (t *tableReader) readRow(line int, cells []string) {
 	for len(cells) > 0 && trimBlanks(cells[len(cells)-1]) == "" {
 		cells = cells[:len(cells)-1]
 	}
 	root, epochText := cellAt(cells, t.root), trimBlanks(cellAt(cells, t.epoch))
-	epoch, err := strconv.ParseUint(wholeNumber.ReplaceAllString(epochText, "$1"), 10, 32)
+	epoch, isEpoch := parseEpoch(epochText)
 	switch l := t.list; {
 	case len(cells) == 0:
 	case len(cells) > len(t.names):
@@ -139,11 +156,11 @@ func (t *tableReader) readRow(line int, cells []string, remark bool) {
 		// Exports that were joined repeat their header.
 	case trimBlanks(root) == "":
 		l.complain(line, "its root cell is empty; fill it in, or delete the row")
-	case epochText != "" && (err != nil || epoch == 0):
+	case !isEpoch:
 		l.complain(line, "the epoch %.40q is not a whole number from 1; correct it, or leave it empty for the newest",
 			epochText)
 	default:
-		l.entries = append(l.entries, entry{line: line, text: root, epoch: uint32(epoch), remark: remark})
+		l.entries = append(l.entries, entry{line: line, text: root, epoch: epoch})
 		t.sampleOtherColumns(line, cells)
 	}
 }

@@ -137,7 +137,8 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 		for i, p := range leaf.GetOpen() {
 			if i == 0 || len(waits) < maxWaits {
 				waits = append(waits, &apiv1.Wait{
-					Step: "permit", Service: group.Service, Group: group.Name, Carrier: p.Carrier, AttemptId: p.AttemptId,
+					Step: "permit", Service: group.Service, Group: group.Name,
+					Carrier: p.Carrier, AttemptId: p.AttemptId,
 				})
 			}
 		}

@@ -85,7 +85,10 @@ type ServiceDescription struct {
 
 // hosted returns the service as its nodes list it, without a port.
 func (s ServiceDescription) hosted() Service {
-	return Service{Name: s.Name, External: s.External, Handler: s.Handler, Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver}
+	return Service{
+		Name: s.Name, External: s.External, Handler: s.Handler, Upstream: s.Upstream, CredentialFile: s.CredentialFile,
+		Resolver: s.Resolver,
+	}
 }
 
 // withDefaults returns a copy in which nothing is left to a default.
@@ -142,7 +145,8 @@ func (d *Description) check() error {
 		if !d.Colocate {
 			nodes += s.Nodes
 		} else if s.Nodes != d.AuthorityNodes {
-			problems = append(problems, fmt.Errorf("%q sets nodes, but colocate puts it on the authority's; set authorityNodes instead", s.Name))
+			problems = append(problems, fmt.Errorf("%q sets nodes, but colocate puts it on the authority's; "+
+				"set authorityNodes instead", s.Name))
 		}
 	}
 	if err := errors.Join(append(problems, checkServiceNames(names))...); err != nil {
@@ -156,20 +160,24 @@ var hostName = regexp.MustCompile(`^[a-zA-Z0-9]([a-zA-Z0-9.-]{0,251}[a-zA-Z0-9])
 func (d *Description) checkMachines(services []string) error {
 	for i, m := range d.Machines {
 		if ip := net.ParseIP(m.Host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(m.Host) {
-			return fmt.Errorf("the host %q is not one that others can reach; write a name or an address, with no port", m.Host)
+			return fmt.Errorf("the host %q is not one that others can reach; write a name or an address, with no port",
+				m.Host)
 		}
 		if slices.ContainsFunc(d.Machines[:i], func(other Machine) bool { return other.Host == m.Host }) {
 			return fmt.Errorf("the host %q is listed twice; list each machine once", m.Host)
 		}
 		if first := d.Machines[0].Host; IsLoopback(m.Host) != IsLoopback(first) {
-			return fmt.Errorf("%q and %q cannot reach each other, since only one is on loopback; use each machine's network address", first, m.Host)
+			return fmt.Errorf("%q and %q cannot reach each other, since only one is on loopback; "+
+				"use each machine's network address", first, m.Host)
 		}
-		if err := errors.Join(limits.Text("the zone of "+m.Host, m.Zone, limits.Label), checkRange("cores of "+m.Host, m.Cores, 0, maxCores)); err != nil {
+		if err := errors.Join(limits.Text("the zone of "+m.Host, m.Zone, limits.Label),
+			checkRange("cores of "+m.Host, m.Cores, 0, maxCores)); err != nil {
 			return err
 		}
 		for _, name := range m.Runs {
 			if name != topology.KindAuthority && !slices.Contains(services, name) {
-				return fmt.Errorf(`%s runs %q, which is neither "authority" nor a listed service; check the spelling`, m.Host, name)
+				return fmt.Errorf(`%s runs %q, which is neither "authority" nor a listed service; check the spelling`,
+					m.Host, name)
 			}
 		}
 	}

@@ -37,7 +37,8 @@ func ReadJSON(path string, into any) error {
 		return fmt.Errorf(`%s has no version; check that it is the right file, and add "version": %d`, path, Version)
 	}
 	if head.Version != Version {
-		return fmt.Errorf("%s has version %d, and this program reads version %d; use the release that wrote it", path, head.Version, Version)
+		return fmt.Errorf("%s has version %d, and this program reads version %d; use the release that wrote it", path,
+			head.Version, Version)
 	}
 	return explain(path, text, json.Unmarshal(text, into, json.RejectUnknownMembers(true)))
 }
@@ -53,9 +54,11 @@ func explain(path string, text []byte, err error) error {
 		return err
 	}
 	if errors.Is(err, json.ErrUnknownName) {
-		return fmt.Errorf("%s:%d: %q is unknown; check its spelling against docs/configuration.md", path, line(meaning.ByteOffset), meaning.JSONPointer)
+		return fmt.Errorf("%s:%d: %q is unknown; check its spelling against docs/configuration.md", path,
+			line(meaning.ByteOffset), meaning.JSONPointer)
 	}
-	return fmt.Errorf("%s:%d: %q has the wrong kind of value; it takes %v", path, line(meaning.ByteOffset), meaning.JSONPointer, meaning.GoType)
+	return fmt.Errorf("%s:%d: %q has the wrong kind of value; it takes %v", path, line(meaning.ByteOffset),
+		meaning.JSONPointer, meaning.GoType)
 }
 
 // readSecretJSON is ReadJSON for a file that other users must not be able to read.
@@ -65,7 +68,8 @@ func readSecretJSON(path string, into any) error {
 		return err
 	}
 	if mode := info.Mode().Perm(); mode&0o007 != 0 {
-		return fmt.Errorf("%s holds secrets, and its mode %04o lets every user at them; run chmod 600 on it", path, mode)
+		return fmt.Errorf("%s holds secrets, and its mode %04o lets every user at them; run chmod 600 on it", path,
+			mode)
 	}
 	return ReadJSON(path, into)
 }
@@ -78,11 +82,13 @@ func ReadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
 		return tls.Certificate{}, err
 	}
 	if bytes.Contains(key, []byte("ENCRYPTED")) {
-		return tls.Certificate{}, fmt.Errorf("%s needs a passphrase; save it without one, as `openssl pkey` does", keyFile)
+		return tls.Certificate{}, fmt.Errorf("%s needs a passphrase; save it without one, as `openssl pkey` does",
+			keyFile)
 	}
 	identity, err := tls.X509KeyPair(textfile.TrimLines(chain), textfile.TrimLines(key))
 	if err != nil {
-		return identity, fmt.Errorf("%s and %s are not a PEM certificate and its key: %w", certificateFile, keyFile, err)
+		return identity, fmt.Errorf("%s and %s are not a PEM certificate and its key: %w", certificateFile, keyFile,
+			err)
 	}
 	return identity, nil
 }

@@ -23,7 +23,8 @@ func TestPEMFilesAsPeopleSaveThem(t *testing.T) {
 	block := func(kind string, der []byte) string {
 		return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 	}
-	leaf, ca := block("CERTIFICATE", identity.Certificate[0]), string(must.Get(os.ReadFile(filepath.Join(dir, "ca.pem"))))
+	leaf, ca := block("CERTIFICATE", identity.Certificate[0]), string(must.Get(os.ReadFile(filepath.Join(dir,
+		"ca.pem"))))
 	key := block("PRIVATE KEY", must.Get(x509.MarshalPKCS8PrivateKey(identity.PrivateKey)))
 	save := func(text string) string {
 		path := filepath.Join(t.TempDir(), "file.pem")
@@ -33,10 +34,12 @@ func TestPEMFilesAsPeopleSaveThem(t *testing.T) {
 		return path
 	}
 	for name, respell := range map[string]func(string) string{
-		"a byte-order mark on each part": func(text string) string { return strings.ReplaceAll(text, "-----B", "\ufeff-----B") },
-		"CRLF":                           func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
-		"CR":                             func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
-		"indented":                       func(text string) string { return strings.ReplaceAll(text, "\n", "\n    ") },
+		"a byte-order mark on each part": func(text string) string {
+			return strings.ReplaceAll(text, "-----B", "\ufeff-----B")
+		},
+		"CRLF":     func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
+		"CR":       func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
+		"indented": func(text string) string { return strings.ReplaceAll(text, "\n", "\n    ") },
 		"UTF-16": func(text string) string {
 			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
 		},

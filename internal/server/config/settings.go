@@ -125,7 +125,8 @@ func Load(path string) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(n.checkAgainstMap(), n.Keys.checkFor(n)); err != nil {
-		return nil, fmt.Errorf("the files in %s do not belong together: %w; copy this node's whole directory from the output of rootfence init", dir, err)
+		return nil, fmt.Errorf("the files in %s do not belong together: %w; "+
+			"copy this node's whole directory from the output of rootfence init", dir, err)
 	}
 	return n, nil
 }
@@ -165,7 +166,9 @@ func (n *Node) checkAgainstMap() error {
 
 // Groups returns the groups that a map puts on this node.
 func (s *Settings) Groups(m *topology.Map) []*topology.Group {
-	return slices.DeleteFunc(slices.Clone(m.Groups), func(g *topology.Group) bool { return !slices.Contains(g.Members, s.ID) })
+	return slices.DeleteFunc(slices.Clone(m.Groups), func(g *topology.Group) bool {
+		return !slices.Contains(g.Members, s.ID)
+	})
 }
 
 // CanHold reports whether the node is set up for a replica of the group.
@@ -225,7 +228,8 @@ func (s *Settings) checkClientAddress(field, address string) error {
 		return err
 	}
 	if host, _, _ := net.SplitHostPort(address); s.TLS == nil && !IsLoopback(host) {
-		return fmt.Errorf(`%s is %q, so keys and tokens would cross the network in plain text; add "tls": {}, or listen on 127.0.0.1`, field, address)
+		return fmt.Errorf(`%s is %q, so keys and tokens would cross the network in plain text; `+
+			`add "tls": {}, or listen on 127.0.0.1`, field, address)
 	}
 	return nil
 }
@@ -246,7 +250,8 @@ func (s *Settings) resolvePaths(dir string) error {
 		}
 	}
 	if inside, err := filepath.Rel(s.DataDir, dir); err == nil && filepath.IsLocal(inside) {
-		return fmt.Errorf("dataDir %s holds the node's keys, which must outlive its data; choose another directory", s.DataDir)
+		return fmt.Errorf("dataDir %s holds the node's keys, which must outlive its data; choose another directory",
+			s.DataDir)
 	}
 	return nil
 }
@@ -278,7 +283,8 @@ func checkRange(field string, value, least, most int) error {
 	return nil
 }
 
-// IsLoopback reports whether only this machine can reach the host. It trusts no name but localhost, since a name may resolve to anything.
+// IsLoopback reports whether only this machine can reach the host. It trusts no name but localhost, since a name may
+// resolve to anything.
 func IsLoopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && ip.IsLoopback()

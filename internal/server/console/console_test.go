@@ -24,10 +24,13 @@ func TestOnlyTheConsolesFilesAreServedAndAllUnderThePolicy(t *testing.T) {
 	} {
 		got := httptest.NewRecorder()
 		console.Handler().ServeHTTP(got, httptest.NewRequest(http.MethodGet, console.Path+want.path, nil))
-		if contentType := got.Header().Get("Content-Type"); got.Code != want.status || !strings.HasPrefix(contentType, want.contentType) {
-			t.Errorf("%q: got %d and %s, want %d and %s", want.path, got.Code, contentType, want.status, want.contentType)
+		if contentType := got.Header().Get("Content-Type"); got.Code != want.status ||
+			!strings.HasPrefix(contentType, want.contentType) {
+			t.Errorf("%q: got %d and %s, want %d and %s", want.path, got.Code, contentType, want.status,
+				want.contentType)
 		}
-		if policy := got.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") {
+		if policy := got.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'") ||
+			strings.Contains(policy, "unsafe") {
 			t.Errorf("%q has the policy %q", want.path, policy)
 		}
 	}

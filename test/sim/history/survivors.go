@@ -17,7 +17,8 @@ func CheckSurvivors(root *Root, status *apiv1.Revocation, c *certificate.Certifi
 			root, status.Rebound, status.Indeterminate, c.Counts)
 	}
 	const namedOfEach = 10
-	if want := min(c.Counts.Rebound, namedOfEach) + min(c.Counts.Indeterminate, namedOfEach); len(status.Survivors) != want {
+	want := min(c.Counts.Rebound, namedOfEach) + min(c.Counts.Indeterminate, namedOfEach)
+	if len(status.Survivors) != want {
 		Violate(P4, "the status of %s names %d survivors, not %d", root, len(status.Survivors), want)
 	}
 	for _, s := range status.Survivors {
