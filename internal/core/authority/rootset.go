@@ -3,7 +3,7 @@ package authority
 import (
 	"strings"
 
-	"github.com/tidwall/btree"
+	"github.com/google/btree"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -16,13 +16,14 @@ var member = []byte{1}
 // table would pass over every root that has left the set since the store's last compaction.
 type rootSet struct {
 	*store.Table[[]byte]
-	sorted btree.Set[ident.Root]
+	sorted *btree.BTreeG[ident.Root]
 }
 
 func openRootSet(state store.Reader, prefix byte) *rootSet {
-	s := &rootSet{Table: store.NewBytesTable(state, prefix, 0)}
+	const degree = 32
+	s := &rootSet{Table: store.NewBytesTable(state, prefix, 0), sorted: btree.NewOrderedG[ident.Root](degree)}
 	s.Scan("", func(key string, _ []byte) bool {
-		s.sorted.Load(ident.Root(key))
+		s.sorted.ReplaceOrInsert(ident.Root(key))
 		return true
 	})
 	return s
@@ -30,7 +31,7 @@ func openRootSet(state store.Reader, prefix byte) *rootSet {
 
 func (s *rootSet) add(root ident.Root) {
 	s.Put(string(root), member)
-	s.sorted.Insert(ident.Root(strings.Clone(string(root))))
+	s.sorted.ReplaceOrInsert(ident.Root(strings.Clone(string(root))))
 }
 
 func (s *rootSet) remove(root ident.Root) {
@@ -38,12 +39,12 @@ func (s *rootSet) remove(root ident.Root) {
 	s.sorted.Delete(root)
 }
 
-func (s *rootSet) all() []ident.Root { return s.sorted.Keys() }
+func (s *rootSet) all() []ident.Root { return s.after("", s.sorted.Len()) }
 
 // after returns up to limit roots that follow the given one, ascending.
 func (s *rootSet) after(last ident.Root, limit int) []ident.Root {
 	var roots []ident.Root
-	s.sorted.Ascend(last+"\x00", func(root ident.Root) bool {
+	s.sorted.AscendGreaterOrEqual(last+"\x00", func(root ident.Root) bool {
 		roots = append(roots, root)
 		return len(roots) < limit
 	})
