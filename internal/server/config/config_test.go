@@ -158,7 +158,9 @@ func TestBadDescriptions(t *testing.T) {
 func TestZonesThatOnlyLookAlikeAreDistinct(t *testing.T) {
 	d := described(3)
 	d.Machines[0].Zone, d.Machines[1].Zone, d.Machines[2].Zone = "rack 1-11", "rack 11-1", "rack 111"
-	must.Get(config.Generate(d))
+	if _, err := config.Generate(d); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASinkGetsOnlyItsOwnKeys(t *testing.T) {

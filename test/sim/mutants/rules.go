@@ -7,6 +7,14 @@ const (
 )
 
 var mutants = []mutant{
+	// A revoke's status shows every survivor.
+	{"STATUS_HIDES_REBOUND", []edit{
+		{shard + "survivors.go", "if len(release.HeldBy) > 0 {", "if false {"},
+	}},
+	{"STATUS_HIDES_UNKNOWN", []edit{
+		{shard + "survivors.go", "return leaf.Unknown.Carriers", "return nil"},
+	}},
+
 	// The rules of model/fence.pml, under the names that it gives their removal.
 	{"NO_DRAIN", []edit{
 		{sink + "reads.go", "range m.permits.ofRoot(root) {", "range m.permits.ofRoot(root)[:0] {"},
