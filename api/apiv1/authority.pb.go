@@ -866,10 +866,13 @@ type SettlePermitRequest struct {
 	// "committed", "failed" or "unknown". Each says that the attempt can no longer land.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// How the caller knows. It is stored with the name of the caller's key.
-	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
-	ExternalRef   string `protobuf:"bytes,4,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Note string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// These three are as in SettleRequest.
+	ExternalRef      string `protobuf:"bytes,4,opt,name=external_ref,json=externalRef,proto3" json:"external_ref,omitempty"`
+	Result           []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	UpstreamFinished bool   `protobuf:"varint,6,opt,name=upstream_finished,json=upstreamFinished,proto3" json:"upstream_finished,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SettlePermitRequest) Reset() {
@@ -928,6 +931,20 @@ func (x *SettlePermitRequest) GetExternalRef() string {
 		return x.ExternalRef
 	}
 	return ""
+}
+
+func (x *SettlePermitRequest) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *SettlePermitRequest) GetUpstreamFinished() bool {
+	if x != nil {
+		return x.UpstreamFinished
+	}
+	return false
 }
 
 type AmendOutcomeRequest struct {
@@ -1820,12 +1837,14 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
 	"\b_wait_ms\"L\n" +
 	"\x0eRevokeResponse\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"~\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"\xc3\x01\n" +
 	"\x13SettlePermitRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12!\n" +
-	"\fexternal_ref\x18\x04 \x01(\tR\vexternalRef\"\xac\x01\n" +
+	"\fexternal_ref\x18\x04 \x01(\tR\vexternalRef\x12\x16\n" +
+	"\x06result\x18\x05 \x01(\fR\x06result\x12+\n" +
+	"\x11upstream_finished\x18\x06 \x01(\bR\x10upstreamFinished\"\xac\x01\n" +
 	"\x13AmendOutcomeRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x10\n" +

@@ -2046,11 +2046,13 @@ func (x *AddServiceRequest) GetNewNodes() bool {
 	return false
 }
 
-// Replaces all the declarations of an external service.
+// Changes the declarations of an external service.
 type DeclareRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Declarations  *Declarations          `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Declarations *Declarations          `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	// Keep those that it has, except for a time that is given anew. Otherwise these replace them all.
+	Add           bool `protobuf:"varint,3,opt,name=add,proto3" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2097,6 +2099,13 @@ func (x *DeclareRequest) GetDeclarations() *Declarations {
 		return x.Declarations
 	}
 	return nil
+}
+
+func (x *DeclareRequest) GetAdd() bool {
+	if x != nil {
+		return x.Add
+	}
+	return false
 }
 
 type MapChange struct {
@@ -2664,10 +2673,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
-	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"j\n" +
+	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"|\n" +
 	"\x0eDeclareRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"Y\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x10\n" +
+	"\x03add\x18\x03 \x01(\bR\x03add\"Y\n" +
 	"\tMapChange\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12 \n" +
 	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmed\"\xab\x01\n" +

@@ -1,18 +1,14 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/base/phrase"
 )
 
 func newAbandonCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
@@ -27,12 +23,14 @@ This is the last resort. The effect may still land, its carrier stays indetermin
 revoke ends as forced, never as acknowledged. If you can find out what happened, settle it instead.`,
 		Example: `  rootfence permit abandon "$PERMIT" --note "the worker is gone, and the CRM keeps no log"`,
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, named []string) (err error) {
-			if request.Permits, err = findPermits(command.Context(), cluster, named); err == nil && !yes {
-				err = confirm(command, fmt.Sprintf("Abandon %s, whose revokes can then never be acknowledged?", count(len(named), "permit")))
-			}
-			if err != nil {
-				return fmt.Errorf("%w\nnothing was abandoned", err)
+		RunE: func(command *cobra.Command, named []string) error {
+			request.Permits = named
+			if !yes {
+				question := fmt.Sprintf("Abandon %s, whose revokes can then never be acknowledged?",
+					phrase.Count(len(named), "permit"))
+				if err := confirm(command, question); err != nil {
+					return fmt.Errorf("%w\nnothing was abandoned", err)
+				}
 			}
 			response, err := call(command.Context(), cluster, (*client.Client).AbandonPermits, request)
 			if err != nil {
@@ -51,33 +49,4 @@ revoke ends as forced, never as acknowledged. If you can find out what happened,
 	command.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	requireFlags(command, "note")
 	return command
-}
-
-// findPermits replaces each attempt id with its open permit.
-func findPermits(ctx context.Context, cluster *clusterFlags, named []string) ([]string, error) {
-	c, err := cluster.connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	isAttempt := func(text string) bool {
-		_, err := permitid.Parse(text, c.Map().ClusterId)
-		return err != nil
-	}
-	if !slices.ContainsFunc(named, isAttempt) {
-		return named, nil
-	}
-	open, unreachable, err := listPermits(ctx, cluster, &apiv1.ListPermitsRequest{})
-	if err != nil {
-		return nil, err
-	}
-	permits := slices.Clone(named)
-	for _, p := range open {
-		if at := slices.Index(permits, p.AttemptId); at >= 0 {
-			permits[at] = p.Permit
-		}
-	}
-	if unknown := slices.DeleteFunc(slices.Clone(permits), func(text string) bool { return !isAttempt(text) }); len(unknown) > 0 {
-		return nil, errors.Join(fmt.Errorf("no open permit is known as %s; it may have been settled, so see `rootfence permit list`", strings.Join(unknown, ", ")), incomplete(unreachable))
-	}
-	return permits, nil
 }

@@ -75,9 +75,9 @@ func anExternalEffect(s *shift) {
 		s.Fatalf("the open permit is %v, want %s", open, permit)
 	}
 	s.run("permit", "check", permit).ends(0, "Proceed")
-	s.run("permit", "settle", permit, "--outcome", "unknown").ends(1, "INVALID")
-	s.run("permit", "settle", permit, "--outcome", "committed", "--external-ref", "crm-7").ends(0, "reference +crm-7")
-	s.run("permit", "settle", permit, "--outcome", "failed").ends(3, "outcome +committed")
+	s.run("permit", "settle", permit, "--outcome", "unknown", "--as-holder").ends(1, "INVALID")
+	s.run("permit", "settle", permit, "--outcome", "committed", "--as-holder", "--external-ref", "crm-7").ends(0, "reference +crm-7")
+	s.run("permit", "settle", permit, "--outcome", "failed", "--as-holder").ends(3, "outcome +committed")
 	admit("k", "second").ends(3, "replayed +yes")
 
 	permit = admit("other", "third").ends(0)

@@ -103,7 +103,10 @@ func writeReceipt(w io.Writer, r *apiv1.Receipt, replayed bool) error {
 	facts.row("epoch", r.Epoch)
 	facts.row("carrier", r.Carrier)
 	facts.row("time", timeText(r.TimeMs))
-	for _, optional := range [][2]string{{"reference", r.ExternalRef}, {"result", string(r.Result)}, {"replayed", yesOrBlank(replayed)}} {
+	for _, optional := range [][2]string{
+		{"reference", r.ExternalRef}, {"result", string(r.Result)}, {"replayed", yesOrBlank(replayed)},
+		{"relies on", r.Declaration}, {"on the word of", r.SettledBy}, {"note", r.Note}, {"amends", r.Amends},
+	} {
 		if optional[1] != "" {
 			facts.row(optional[0], optional[1])
 		}

@@ -22,6 +22,7 @@ func newDevCommand() *cobra.Command {
 	var spec local.Spec
 	var services []string
 	var proxies protectFlags
+	var declarations devDeclarationFlags
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a cluster on this machine",
@@ -36,7 +37,8 @@ service whose nodes are reverse proxies to an HTTP API.
 A node that dies is not restarted. Running its argv from cluster.json does that.`,
 		Example: `  rootfence dev --dir /tmp/fence
   rootfence dev --dir /tmp/fence --services payments,billing --partitions 2
-  rootfence dev --dir /tmp/fence --protect crm=http://127.0.0.1:8080 --credential-file crm=crm.headers`,
+  rootfence dev --dir /tmp/fence --protect crm=http://127.0.0.1:8080 --credential-file crm=crm.headers \
+    --final-status crm=500 --reads-have-no-effects crm --finished-within crm=30s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("services") || !local.Exists(spec.Dir) {
@@ -47,6 +49,9 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 			if err := proxies.addTo(&spec); err != nil {
 				return err
 			}
+			if err := declarations.addTo(&spec); err != nil {
+				return err
+			}
 			return runDev(command, spec)
 		},
 	}
@@ -54,6 +59,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.StringVar(&spec.Dir, "dir", "", "the `DIR` for the cluster's configuration, data and logs")
 	flags.StringSliceVar(&services, "services", []string{"payments", "tickets", "mail", "jobs"}, "the services' `names`")
 	proxies.register(command)
+	declarations.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))
 	flags.IntVar(&spec.Partitions, "partitions", 0, "partitions of each service (default 1)")
 	requireFlags(command, "dir")

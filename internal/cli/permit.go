@@ -12,7 +12,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 )
 
@@ -20,10 +19,10 @@ import (
 const exitDoNotAct = 3
 
 func newPermitCommand() *cobra.Command {
-	command := newParentCommand("permit", "Admit, check and settle external effects; list and abandon open permits")
+	command := newParentCommand("permit", "Admit, check and settle external effects; list, abandon and amend them")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(newAdmitCommand(cluster, output), newCheckPermitCommand(cluster, output), newSettleCommand(cluster, output),
-		newPermitListCommand(cluster, output), newAbandonCommand(cluster, output))
+		newPermitListCommand(cluster, output), newAbandonCommand(cluster, output), newAmendCommand(cluster, output))
 	return command
 }
 
@@ -67,6 +66,7 @@ Exit status: 0 with a permit; 3 without one, such as when the key has its receip
 	command.Flags().StringVar(&request.Holder, "holder", "", "a `nonce` that names this attempt")
 	command.Flags().StringVar(&request.Operation, "operation", "", "what the effect is, for people")
 	command.Flags().BoolVar(&request.GiveUp, "give-up", false, "this holder has not acted and never will: fail its attempt, or bar it from opening one")
+	command.Flags().BoolVar(&request.Voidable, "voidable", false, "the service's resolver can decide this attempt")
 	requireFlags(command, "holder")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		content, err := payload.read(command)
@@ -126,44 +126,6 @@ func newCheckPermitCommand(cluster *clusterFlags, output *outputFlags) *cobra.Co
 	}
 }
 
-func newSettleCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
-	request := &apiv1.SettleRequest{}
-	var result string
-	command := &cobra.Command{
-		Use:   "settle PERMIT --outcome OUTCOME",
-		Short: "End a permit with what happened, and print the receipt",
-		Long: `End a permit with what happened, and print the receipt. The first settlement stands.
-
-  committed  the effect happened
-  failed     it did not happen, and cannot any more
-  unknown    the upstream has finished, and the result is lost; needs --upstream-finished
-
-Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave it another; 1 otherwise.`,
-		Example: `  rootfence permit settle "$PERMIT" --outcome committed --external-ref crm-88213`,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			request.Permit, request.Result = args[0], []byte(result)
-			sink, err := cluster.sinkOf(command.Context(), request.Permit)
-			if err != nil {
-				return err
-			}
-			response, err := sink.Settle(command.Context(), request)
-			if err == nil {
-				err = output.print(command, response, func(w io.Writer) error { return writeReceipt(w, response.Receipt, false) })
-			}
-			return withOutcome(err, response.GetReceipt(), request.Outcome)
-		},
-	}
-	flags := command.Flags()
-	flags.StringVar(&request.Outcome, "outcome", "", "committed, failed or unknown")
-	flags.StringVar(&request.ExternalRef, "external-ref", "", "the upstream's own id for the effect")
-	flags.StringVar(&result, "result", "", "what the upstream answered; a replay gets it too")
-	flags.BoolVar(&request.UpstreamFinished, "upstream-finished", false, "you know that the call can no longer land")
-	completeFlag(command, "outcome", oneOf(ident.Committed.String(), ident.Failed.String(), ident.Unknown.String()))
-	requireFlags(command, "outcome")
-	return command
-}
-
 func newPermitListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	filter := &apiv1.ListPermitsRequest{}
 	command := &cobra.Command{
@@ -203,6 +165,7 @@ func listPermits(ctx context.Context, cluster *clusterFlags, filter *apiv1.ListP
 func printPermits(command *cobra.Command, output *outputFlags, permits []*apiv1.Permit) error {
 	return printList(command, output, permits, func(rows *table, p *apiv1.Permit) {
 		rows.row(p.AttemptId, p.Service, fmt.Sprintf("%s/%d", p.Root, p.Epoch), p.Carrier, p.Key, p.Operation, p.Holder,
-			ageText(p.AgeMs), yesOrBlank(p.Fenced), yesOrBlank(p.Overdue), p.Permit)
-	}, "ATTEMPT", "SERVICE", "ROOT", "CARRIER", "KEY", "OPERATION", "HOLDER", "AGE", "FENCED", "OVERDUE", "PERMIT")
+			p.HolderState, p.WouldEnd, ageText(p.AgeMs), yesOrBlank(p.Fenced), yesOrBlank(p.Overdue), p.Permit)
+	}, "ATTEMPT", "SERVICE", "ROOT", "CARRIER", "KEY", "OPERATION", "HOLDER", "STATE", "WOULD END",
+		"AGE", "FENCED", "OVERDUE", "PERMIT")
 }

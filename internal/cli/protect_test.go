@@ -21,6 +21,11 @@ func TestMistakesInProtectingAreNamedBeforeAnythingIsMade(t *testing.T) {
 		"dev " + protect + "--resolver cmr=http://127.0.0.1:1": "cmr is not protected",
 		"dev " + protect + "--resolver crm=/resolve":           "the resolver",
 		"dev " + protect + "--credential-file crm=missing":     "no such file",
+		"dev " + protect + "--final-status cmr=500":            "cmr is not one of the services",
+		"dev " + protect + "--final-status crm=404":            "404 is not a status that",
+		"dev " + protect + "--final-status crm=5xx":            "write numbers",
+		"dev " + protect + "--finished-within crm=30":          "with its unit",
+		"dev --reads-have-no-effects payments":                 "an atomic service",
 		"mcp --service crm --listen 0.0.0.0:0":                 "plain text",
 		"mcp --service crm --timeout 0":                        "at least 1s",
 	} {

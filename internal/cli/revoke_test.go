@@ -147,7 +147,7 @@ func interruptedAndResumed(s *shift) {
 		s.write("list", "\ufeffroot,note\r\n"+slow+",x\r\n"+quick+",y\r\n")
 		second := s.run(command...).await("waits for permit")
 		s.run("permit", "check", permit).ends(3, "Do not act")
-		s.run("permit", "settle", permit, "--outcome", "failed").ends(0)
+		s.run("permit", "settle", permit, "--outcome", "failed", "--as-holder").ends(0)
 		second.ends(0, "2 of 2 acknowledged", "Left live.*"+quick+"/2")
 		s.are("live", quick, added)
 	}
@@ -186,7 +186,7 @@ func aPermitNobodyCanSettle(s *shift) {
 	s.run("revocation", "stuck").ends(3, "waits for permit "+attempt)
 	s.run("permit", "list", "--root", "stuck", "--due").ends(0, attempt+" +crm +stuck/1")
 	s.run("permit", "abandon", attempt, "--note", "gone").ends(1, "no terminal")
-	s.run("permit", "abandon", attempt, attempt+"0", "--note", "gone", "--yes").ends(1, "nothing was abandoned")
+	s.run("permit", "abandon", attempt, attempt+"0", "--note", "gone", "--yes").ends(1, "nothing was changed")
 	s.are("fenced", "stuck")
 	s.run("permit", "abandon", attempt, "--note", "gone", "--yes").ends(0, "abandoned")
 	waiting.ends(3, "stuck/1 is forced", "look at stuck/1")
@@ -275,7 +275,7 @@ func anAuthorityThatGoesAway(s *shift) {
 	s.each("authority", s.cluster.Kill)
 	revoke.await("Trying again")
 	s.each("authority", s.cluster.Restart)
-	s.run("permit", "settle", permit, "--outcome", "committed").ends(0)
+	s.run("permit", "settle", permit, "--outcome", "committed", "--note", "seen in the log").ends(0)
 	revoke.ends(0, "1 accepted-before-cut; 1 effect")
 }
 

@@ -14,8 +14,9 @@ import (
 )
 
 func newServiceCommand() *cobra.Command {
-	command := newParentCommand("service", "Add a protected service")
-	command.AddCommand(newServiceAddCommand(addClusterFlags(command), addOutputFlags(command)))
+	command := newParentCommand("service", "Add a protected service, or declare facts about one")
+	cluster, output := addClusterFlags(command), addOutputFlags(command)
+	command.AddCommand(newServiceAddCommand(cluster, output), newDeclareCommand(cluster, output))
 	return command
 }
 
@@ -39,7 +40,8 @@ whether it is external cannot be changed.`,
 			if service.Handler == local.HandlerHTTP {
 				service.External, service.Listener = true, true
 			}
-			if err := checkWayOfCommitting(command, service); err != nil {
+			entry, err := service.Entry()
+			if err := errors.Join(err, checkWayOfCommitting(command, service)); err != nil {
 				return err
 			}
 			return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
@@ -47,7 +49,7 @@ whether it is external cannot be changed.`,
 				if err != nil {
 					return err
 				}
-				m, err := registerService(command, cluster, service, nodes)
+				m, err := registerService(command, cluster, entry, service.Partitions, nodes)
 				if err != nil {
 					return err
 				}
@@ -58,7 +60,7 @@ whether it is external cannot be changed.`,
 				for _, n := range nodes {
 					added = append(added, describeNewcomer(dir, n))
 				}
-				return output.print(command, added, func(w io.Writer) error { return writeNextSteps(w, service.Name, added) })
+				return output.print(command, added, func(w io.Writer) error { return writeNextSteps(w, entry, added) })
 			})
 		},
 	}
@@ -69,6 +71,7 @@ whether it is external cannot be changed.`,
 	flags.StringVar(&service.CredentialFile, "credential-file", "", "the `FILE` on each node's machine with the upstream's credential")
 	flags.StringVar(&service.Resolver, "resolver", "", "the `URL` that finds or voids an attempt at the upstream")
 	flags.BoolVar(&service.Listener, "listener", false, "give it a port of its own on each node, for a handler that serves HTTP")
+	addDeclarationFlags(command, &service.Declarations)
 	flags.IntVar(&service.Partitions, "partitions", 1, "how many groups share its load")
 	flags.StringSliceVar(&hosts, "host", nil, "the machine of each new node, at least three (default: those of the first authority nodes)")
 	flags.IntVar(&port, "port", 0, "the first port to use on each host (default: the host's next)")
@@ -91,10 +94,10 @@ func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescript
 	return nil
 }
 
-func registerService(command *cobra.Command, cluster *clusterFlags, service config.ServiceDescription, nodes []config.Newcomer) (*apiv1.ClusterMap, error) {
-	request := &apiv1.AddServiceRequest{
-		Service: &apiv1.Service{Name: service.Name, External: service.External}, Partitions: uint32(service.Partitions), NewNodes: true,
-	}
+func registerService(
+	command *cobra.Command, cluster *clusterFlags, service *apiv1.Service, partitions int, nodes []config.Newcomer,
+) (*apiv1.ClusterMap, error) {
+	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}
 	for _, n := range nodes {
 		if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddNode, &apiv1.AddNodeRequest{Node: n.Entry}); err != nil {
 			return nil, err
@@ -105,12 +108,15 @@ func registerService(command *cobra.Command, cluster *clusterFlags, service conf
 	return change.GetMap(), err
 }
 
-func writeNextSteps(w io.Writer, service string, nodes []addedNode) error {
-	say(w, "Added %s. Give verifiers the new trust.json. Copy each node's directory to its host, and run:", service)
+func writeNextSteps(w io.Writer, service *apiv1.Service, nodes []addedNode) error {
+	say(w, "Added %s. Give verifiers the new trust.json. Copy each node's directory to its host, and run:", service.Name)
 	for _, n := range nodes {
 		say(w, "  # on %s", n.Host)
 		say(w, "  rootfence bootstrap --config %s", n.Config)
 		say(w, "  rootfence serve --config %s", n.Config)
 	}
-	return nil
+	if !service.External {
+		return nil
+	}
+	return writeDeclarations(w, service)
 }

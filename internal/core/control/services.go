@@ -67,7 +67,12 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 	if service == nil {
 		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them", request.GetService())
 	}
-	declarations, err := declared.For(service.External, request.Declarations)
+	wanted := &apiv1.Declarations{}
+	if request.Add {
+		proto.Merge(wanted, service.Declarations)
+	}
+	proto.Merge(wanted, request.Declarations)
+	declarations, err := declared.For(service.External, wanted)
 	if err != nil || proto.Equal(service.Declarations, declarations) {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"reflect"
 	"runtime"
 	"slices"
 	"time"
@@ -51,6 +52,7 @@ type Service struct {
 	// CredentialFile must be an absolute path.
 	CredentialFile, Resolver string
 	Partitions               int
+	Declarations             config.Declarations
 	// Listener gives each of its nodes a port for the service's own HTTP handler.
 	Listener bool
 	// Command runs its nodes in place of "rootfence serve --config". The path of the configuration is appended.
@@ -104,7 +106,7 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		described := config.ServiceDescription{
 			Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream,
 			CredentialFile: service.CredentialFile, Resolver: service.Resolver,
-			Listener: service.Listener, Partitions: cmp.Or(service.Partitions, s.Partitions),
+			Listener: service.Listener, Partitions: cmp.Or(service.Partitions, s.Partitions), Declarations: service.Declarations,
 		}
 		if !s.Colocate {
 			described.Nodes = max(config.Replicas, s.SinksPerService)
@@ -140,6 +142,9 @@ func (s *Spec) checkAgainst(have *config.Description) error {
 		note(differs("upstream of "+h.Name, redacted(service.Upstream), redacted(h.Upstream)))
 		note(differs("credential file of "+h.Name, service.CredentialFile, h.CredentialFile))
 		note(differs("resolver of "+h.Name, redacted(service.Resolver), redacted(h.Resolver)))
+		if !reflect.ValueOf(service.Declarations).IsZero() && !reflect.DeepEqual(service.Declarations, h.Declarations) {
+			note(fmt.Errorf("%s was made with other declarations, which `rootfence service declare` changes", h.Name))
+		}
 		if service.Upstream != "" && service.Upstream != h.Upstream || service.Resolver != "" && service.Resolver != h.Resolver {
 			note(fmt.Errorf("it has another password for %s", h.Name))
 		}

@@ -81,6 +81,8 @@ type ServiceDescription struct {
 	Listener   bool `json:"listener,omitzero"`
 	Nodes      int  `json:"nodes,omitzero"`
 	Partitions int  `json:"partitions,omitzero"`
+
+	Declarations Declarations `json:"declarations,omitzero"`
 }
 
 // hosted returns the service as its nodes list it, without a port.
@@ -138,6 +140,8 @@ func (d *Description) check() error {
 	nodes := d.AuthorityNodes
 	for _, s := range d.Services {
 		names = append(names, s.Name)
+		_, badDeclarations := s.Entry()
+		problems = append(problems, badDeclarations)
 		problems = append(problems,
 			s.hosted().checkSpelling(),
 			checkRange(fmt.Sprintf("nodes of %q", s.Name), s.Nodes, Replicas, maxNodes),

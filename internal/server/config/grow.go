@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"syscall"
@@ -75,7 +76,7 @@ func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) (
 	if at := slices.IndexFunc(p.Description.Services, func(old ServiceDescription) bool { return old.Name == s.Name }); at < 0 {
 		p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
 		p.Description.Services = append(p.Description.Services, s)
-	} else if p.Description.Services[at] != s || p.Node(s.Name+"-0") == nil {
+	} else if !reflect.DeepEqual(p.Description.Services[at], s) || p.Node(s.Name+"-0") == nil {
 		return nil, fmt.Errorf("the service %q exists; choose another name", s.Name)
 	}
 

@@ -141,7 +141,8 @@ func (p *placer) nextAddress(m *machineLoad) string {
 }
 
 func (p *placer) addService(s ServiceDescription, pool []*nodeLoad) {
-	p.Map.Services = append(p.Map.Services, &apiv1.Service{Name: s.Name, External: s.External})
+	entry, _ := s.Entry() // The description has been checked.
+	p.Map.Services = append(p.Map.Services, entry)
 	p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
 	for _, node := range pool {
 		hosted := s.hosted()

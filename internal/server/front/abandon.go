@@ -85,7 +85,7 @@ func (a *authorityServer) findPermits(ctx context.Context, names []string) ([]na
 		id, err := permitid.Parse(cmp.Or(open[name], name), a.cluster)
 		if err != nil {
 			return nil, reason.NotFound.Errorf("no open permit is known as %s; "+
-				"it may have been settled, so list the open permits or look in the ledger", name)
+				"it may have been settled, so list the open permits or look in the ledger; nothing was changed", name)
 		}
 		permits[i] = namedPermit{ID: id, partition: partitions[i], open: open[name] != ""}
 	}

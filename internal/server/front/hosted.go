@@ -133,8 +133,12 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 	}
 	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
 	op.Declaration = codec.BytesOf(r.Declaration)
+	return checkSettlement(r)
+}
+
+func checkSettlement(r *apiv1.SettleRequest) error {
 	return cmp.Or(
-		checkOutcome(op.Outcome, r),
+		checkOutcome(ident.ParseOutcome(r.Outcome), r),
 		limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef),
 		limits.Count("bytes of result", len(r.Result), limits.Result))
 }

@@ -26,8 +26,10 @@ func (a *authorityServer) SettlePermit(ctx context.Context, r *apiv1.SettlePermi
 		return nil, reason.Invalid.Errorf("a person cannot settle a permit as %.40q; use committed, failed or unknown",
 			r.Outcome)
 	}
-	err = cmp.Or(checkNote(r.Note), limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef))
-	if err != nil {
+	settlement := &apiv1.SettleRequest{
+		Outcome: r.Outcome, ExternalRef: r.ExternalRef, Result: r.Result, UpstreamFinished: r.UpstreamFinished,
+	}
+	if err := cmp.Or(checkNote(r.Note), checkSettlement(settlement)); err != nil {
 		return nil, err
 	}
 	permits, err := a.findPermits(ctx, []string{r.Permit})
@@ -35,7 +37,7 @@ func (a *authorityServer) SettlePermit(ctx context.Context, r *apiv1.SettlePermi
 		return nil, err
 	}
 	op := opOn(permits[0].ID, sink.Settle)
-	op.Outcome, op.ExternalRef = outcome, codec.BytesOf(r.ExternalRef)
+	op.Outcome, op.ExternalRef, op.Payload = outcome, codec.BytesOf(r.ExternalRef), r.Result
 	return a.sendForPerson(ctx, permits[0].partition, op, actor, r.Note)
 }
 

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
+)
+
+const noteUsage = "how you know; the audit log and the certificate keep it with the name of your key"
+
+func newSettleCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
+	request := &apiv1.SettlePermitRequest{}
+	var result string
+	var asHolder bool
+	command := &cobra.Command{
+		Use:   "settle PERMIT --outcome OUTCOME --note TEXT",
+		Short: "End a permit with what happened, and print the receipt",
+		Long: `End a permit on your word, and print the receipt. Name it by its permit, or by the attempt id that
+a revoke prints. It needs the revoker role. The first settlement stands.
+
+  committed  the effect happened, and the upstream has finished
+  failed     it did not happen, and cannot any more; refused while the holder may be alive
+  unknown    the upstream has finished, and the result is lost; needs --upstream-finished
+
+A script that got the permit from "permit admit" gives --as-holder in place of --note, with the service's
+role. It may also settle as refused or not_processed, or say with open that it has stopped sending.
+
+Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave it another; 1 otherwise.`,
+		Example: `  rootfence permit settle "$ATTEMPT" --outcome committed --note "the CRM's log has it as crm-88213"
+  rootfence permit settle "$PERMIT" --outcome committed --as-holder --external-ref crm-88213`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			request.Permit, request.Result = args[0], []byte(result)
+			var receipt *apiv1.Receipt
+			switch {
+			case asHolder:
+				receipt, err = settleAsHolder(command.Context(), cluster, request)
+			case request.Note == "":
+				return fmt.Errorf("--note is missing; say how you know, or give --as-holder if you hold the permit")
+			default:
+				receipt, err = call(command.Context(), cluster, (*client.Client).SettlePermit, request)
+			}
+			if err == nil {
+				response := &apiv1.SettleResponse{Receipt: receipt}
+				err = output.print(command, response, func(w io.Writer) error { return writeReceipt(w, receipt, false) })
+			}
+			return withOutcome(err, receipt, request.Outcome)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&request.Outcome, "outcome", "", "committed, failed or unknown")
+	flags.StringVar(&request.Note, "note", "", noteUsage)
+	flags.BoolVar(&asHolder, "as-holder", false, "you admitted this attempt, and have stopped acting on it")
+	flags.StringVar(&request.ExternalRef, "external-ref", "", "the upstream's own id for the effect")
+	flags.StringVar(&result, "result", "", "what the upstream answered; a replay gets it too")
+	flags.BoolVar(&request.UpstreamFinished, "upstream-finished", false, "you know that the call can no longer land")
+	command.MarkFlagsMutuallyExclusive("note", "as-holder")
+	completeFlag(command, "outcome", oneOf(ident.Committed.String(), ident.Failed.String(), ident.Unknown.String()))
+	requireFlags(command, "outcome")
+	return command
+}
+
+func settleAsHolder(ctx context.Context, cluster *clusterFlags, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
+	sink, err := cluster.sinkOf(ctx, r.Permit)
+	if err != nil {
+		return nil, err
+	}
+	response, err := sink.Settle(ctx, &apiv1.SettleRequest{
+		Permit: r.Permit, Outcome: r.Outcome, ExternalRef: r.ExternalRef, Result: r.Result,
+		UpstreamFinished: r.UpstreamFinished,
+	})
+	return response.GetReceipt(), err
+}
+
+func newAmendCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
+	request := &apiv1.AmendOutcomeRequest{}
+	command := &cobra.Command{
+		Use:   "amend SERVICE CARRIER KEY --outcome OUTCOME --note TEXT",
+		Short: "Say what became of an effect whose outcome is unknown",
+		Long: `Say, on your word, what became of an effect whose outcome is unknown: committed or failed.
+"ledger export" has its service, carrier and key. It needs the revoker role.
+
+The unknown row and a certificate that is already final stay as they are. The root's next certificate
+names the one that it follows, and has your amendment. An outcome is amended once, and its key stays used.`,
+		Example:           `  rootfence permit amend crm run-42/1/3 update-7 --outcome failed --note "not in the CRM's log"`,
+		Args:              cobra.ExactArgs(3),
+		ValidArgsFunction: cluster.completeServiceFirst,
+		RunE: func(command *cobra.Command, args []string) error {
+			request.Service, request.Carrier, request.Key = args[0], args[1], args[2]
+			amendment, err := call(command.Context(), cluster, (*client.Client).AmendOutcome, request)
+			if err != nil {
+				return err
+			}
+			return output.print(command, amendment, func(w io.Writer) error { return writeReceipt(w, amendment, false) })
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&request.Outcome, "outcome", "", "committed or failed")
+	flags.StringVar(&request.Note, "note", "", noteUsage)
+	flags.StringVar(&request.ExternalRef, "external-ref", "", "the upstream's own id for the effect")
+	completeFlag(command, "outcome", oneOf(ident.Committed.String(), ident.Failed.String()))
+	requireFlags(command, "outcome", "note")
+	return command
+}
