@@ -1,15 +1,30 @@
-// The calls of an agent. A retry repeats the same request, so it cannot act twice.
+// The calls of agents, issuers and revokers. A retry repeats the same request, so it cannot act twice.
+import { randomUUID } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
 import { Cluster } from "./cluster.js";
 import { kindOf, messageOf, RootfenceError, reasonOf, retry } from "./errors.js";
 import { Guard } from "./guard.js";
 import { type Effect, type Json, payloadOf, type Receipt, readReceipt, unreadable } from "./messages.js";
+import type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant } from "./roots.js";
+import {
+  epochRequest,
+  NotAcknowledged,
+  PartlyRebound,
+  readCertificate,
+  readGrant,
+  readRebound,
+  readRevocation,
+  readRevocations,
+} from "./roots.js";
 import { authority, narrow, parseToken } from "./token.js";
 
 const maxPayload = 1 << 20;
+const defaultRetryForMs = 30_000;
+// A revoke waits in short steps, so that a silent node is left soon.
+const revokeStepMs = 1000;
 
 export interface ClientOptions {
-  /** An API key. Only a guard needs one. */
+  /** An API key. An agent needs none. */
   key?: string;
   /** For https nodes, such as `{ ca }`. The default trusts what Node.js trusts. */
   tls?: SecureContextOptions;
@@ -59,7 +74,7 @@ export class Client {
       if (!Array.isArray(reply.carriers) || reply.carriers.length !== carriers.length) throw unreadable("carriers");
       return reply.carriers as { -readonly [Index in keyof Specs]: Carrier };
     };
-    return this.#call(authority, "Authority/Spawn", { token, carriers }, read, options);
+    return persist(() => this.#cluster.attempt(authority, "Authority/Spawn", { token, carriers }).then(read), options);
   }
 
   /** Makes an effect, at most once for each key of a carrier. Look at the outcome: the service may decline. */
@@ -69,7 +84,82 @@ export class Client {
       throw new RootfenceError("TOO_LARGE", `the payload has ${payload.length} bytes; send at most ${maxPayload}`);
     }
     const request = { token: narrow(effect.token, service), key: effect.key, payload: payload.toString("base64") };
-    return this.#call(service, "Sink/Commit", request, readReceipt, options);
+    return persist(() => this.#cluster.attempt(service, "Sink/Commit", request).then(readReceipt), options);
+  }
+
+  /** Creates a root, or gets a live one's token again. The client's key needs the issuer role. */
+  async createRoot(
+    { root, services, labels }: { root: string; services: readonly string[]; labels?: Record<string, string> },
+    options: CallOptions = {},
+  ): Promise<RootGrant> {
+    return persist(() => this.#authority("CreateRoot", { root, services, labels }).then(readGrant), options);
+  }
+
+  /** Starts the epoch after a revoked one. The client's key needs the issuer role. */
+  async reauthorize(revoked: RootEpoch, options: CallOptions = {}): Promise<RootGrant> {
+    const { root, epoch } = epochRequest(revoked);
+    return persist(() => this.#authority("Reauthorize", { root, afterEpoch: epoch }).then(readGrant), options);
+  }
+
+  /**
+   * Puts carriers, named by id, under another root too. The client's key needs the issuer role.
+   * If only some are rebound, the error is a PartlyRebound.
+   */
+  async rebind(carriers: readonly string[], to: RootEpoch, options: CallOptions = {}): Promise<string[]> {
+    const { root, epoch } = epochRequest(to);
+    const request = { carriers, toRoot: root, toEpoch: epoch };
+    const explain = (error: unknown) => {
+      const rebound = error instanceof RootfenceError && error.details.rebound;
+      throw Array.isArray(rebound) && rebound.length > 0 ? new PartlyRebound(error as RootfenceError) : error;
+    };
+    return persist(() => this.#authority("Rebind", request).then(readRebound, explain), options);
+  }
+
+  /**
+   * Revokes roots. The client's key needs the revoker role.
+   *
+   * It resolves only once all are acknowledged. Look at each one's `rebound` and `indeterminate`. NotAcknowledged
+   * means FORCED, or still PENDING after `retryForMs`, and the revoke then goes on in the cluster.
+   */
+  async revoke(request: RevokeRequest, options: CallOptions = {}): Promise<Revocation[]> {
+    // Other fields go along, so that the node refuses a misspelt one, which might have narrowed the revoke.
+    const body = {
+      ...request,
+      roots: request.roots?.map(epochRequest),
+      requestId: request.requestId || randomUUID(),
+      waitMs: revokeStepMs,
+    };
+    let unacknowledged: NotAcknowledged | undefined;
+    const remember = (error: unknown) => {
+      if (error instanceof RootfenceError && ["PENDING", "FORCED"].includes(error.reason)) {
+        unacknowledged = new NotAcknowledged(error);
+      }
+      throw error;
+    };
+    try {
+      return await persist(() => this.#authority("Revoke", body).then(readRevocations, remember), options);
+    } catch (error) {
+      // A later failure must not hide that the roots are already cut.
+      throw unacknowledged ?? error;
+    }
+  }
+
+  /** Says how far a revoke has come. The client's key needs the auditor or the revoker role. */
+  async getRevocation(
+    root: string | RootEpoch,
+    { retryForMs = defaultRetryForMs }: CallOptions = {},
+  ): Promise<Revocation> {
+    const request = epochRequest(root);
+    return retry(() => this.#authority("GetRevocation", request).then(readRevocation), retryForMs);
+  }
+
+  /** Fetches a revoked epoch's certificate. The client's key needs the auditor or the revoker role. */
+  async getCertificate(
+    root: string | RootEpoch,
+    { retryForMs = defaultRetryForMs }: CallOptions = {},
+  ): Promise<Certificate> {
+    const request = epochRequest(root);
+    return retry(() => this.#authority("GetCertificate", request).then(readCertificate), retryForMs);
   }
 
   /** Returns a guard for an external service. The client's key needs that service's role. */
@@ -84,21 +174,25 @@ export class Client {
     this.#cluster.close();
   }
 
-  async #call<T>(service: string, method: string, request: Json, read: (reply: Json) => T, options: CallOptions) {
-    let uncertain = false;
-    const again = (reason: string) => {
-      uncertain ||= kindOf(reason) === "unknown";
-      return kindOf(reason) !== "final";
-    };
-    try {
-      const attempt = () => this.#cluster.attempt(service, method, request).then(read);
-      return await retry(attempt, options.retryForMs ?? 30_000, again);
-    } catch (error) {
-      const reason = reasonOf(error);
-      // REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
-      if (!uncertain || kindOf(reason) === "unknown" || reason === "REVOKED" || reason === "KEY_REUSED") throw error;
-      const message = `an earlier attempt may have taken effect, and the last one got ${messageOf(error)}`;
-      throw new RootfenceError("OUTCOME_UNKNOWN", message, error);
-    }
+  #authority(method: string, request: Json): Promise<Json> {
+    return this.#cluster.attempt(authority, `Authority/${method}`, request, this.#key);
+  }
+}
+
+/** Repeats a call that changes something. Its error speaks for all the attempts. */
+async function persist<T>(attempt: () => Promise<T>, { retryForMs = defaultRetryForMs }: CallOptions): Promise<T> {
+  let uncertain = false;
+  const again = (reason: string) => {
+    uncertain ||= kindOf(reason) === "unknown";
+    return kindOf(reason) !== "final";
+  };
+  try {
+    return await retry(attempt, retryForMs, again);
+  } catch (error) {
+    const reason = reasonOf(error);
+    // REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
+    if (!uncertain || kindOf(reason) === "unknown" || reason === "REVOKED" || reason === "KEY_REUSED") throw error;
+    const message = `an earlier attempt may have taken effect, and the last one got ${messageOf(error)}`;
+    throw new RootfenceError("OUTCOME_UNKNOWN", message, error);
   }
 }

@@ -36,21 +36,22 @@ export class Cluster {
     const node = await this.#choose(service);
     const headers: Record<string, string> = service === authority ? {} : { "Rootfence-Service": service };
     if (key) headers.Authorization = `Bearer ${key}`;
-    return this.#post(node, service, method, JSON.stringify(request), headers);
+    return this.#post(node, service, method, JSON.stringify(request), headers, Number(request.waitMs ?? 0));
   }
 
   close(): void {
     for (const node of this.#nodes.values()) node.close();
   }
 
-  async #post(node: Node, service: string, method: string, body: string, headers = {}): Promise<Json> {
+  /** `waitMs` is how long the request asks the node to hold its answer. */
+  async #post(node: Node, service: string, method: string, body: string, headers = {}, waitMs = 0): Promise<Json> {
     // The timeout follows what this call last took: a paused node is left soon, and a slow cluster still answers.
     const call = `${service} ${method}`;
     const allowTwice = (ms: number) => this.#timeouts.set(call, Math.min(Math.max(2 * ms, minTimeoutMs), maxTimeoutMs));
     const timeoutMs = this.#timeouts.get(call) ?? minTimeoutMs;
     const began = performance.now();
     try {
-      const reply = await node.post(method, body, headers, timeoutMs);
+      const reply = await node.post(method, body, headers, timeoutMs + waitMs);
       allowTwice(performance.now() - began);
       node.failedAt = 0;
       return reply;
@@ -105,7 +106,7 @@ export class Cluster {
     if (this.#map && map.clusterId !== this.#map.clusterId) {
       throw new Error(`its map is not that of cluster ${this.#map.clusterId}`);
     }
-    if (this.#map && Number(map.version) <= Number(this.#map.version)) return;
+    if (this.#map && BigInt(map.version) <= BigInt(this.#map.version)) return;
     const members = new Map<string, Set<string>>();
     for (const group of map.groups.filter(({ kind }) => kind === "sink" || kind === authority)) {
       const service = group.service || authority;

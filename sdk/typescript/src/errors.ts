@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 export type Kind = "final" | "retryable" | "unknown";
 
 const retryable = ["STALE_VIEW", "OVERLOADED", "UNAVAILABLE"];
-const final = ["REVOKED", "KEY_REUSED", "INVALID", "TOO_LARGE", "NOT_FOUND", "UNAUTHENTICATED", "FORBIDDEN"];
+const final = ["REVOKED", "KEY_REUSED", "INVALID", "TOO_LARGE", "NOT_FOUND", "UNAUTHENTICATED", "FORBIDDEN", "FORCED"];
 
 /** Classifies a reason, such as a Rootfence-Reason header. One that this version does not know concludes nothing. */
 export function kindOf(reason: string): Kind {
@@ -18,11 +18,14 @@ export class RootfenceError extends Error {
   override readonly name = "RootfenceError";
   readonly reason: string;
   readonly kind: Kind;
+  /** The node's rootfence.v1.Error, as JSON. */
+  readonly details: Record<string, unknown>;
 
-  constructor(reason: string, message: string, cause?: unknown) {
+  constructor(reason: string, message: string, cause?: unknown, details: Record<string, unknown> = {}) {
     super(`${reason}: ${message}`, cause === undefined ? {} : { cause });
     this.reason = reason;
     this.kind = kindOf(reason);
+    this.details = details;
   }
 }
 

@@ -6,7 +6,7 @@ import type { SecureContextOptions } from "node:tls";
 import { messageOf, RootfenceError } from "./errors.js";
 import type { Json } from "./messages.js";
 
-const maxReply = 16 << 20;
+const maxReply = 64 << 20;
 
 /** The cause of an error when the node did not answer in time. */
 export class Silence extends Error {}
@@ -74,7 +74,10 @@ export class Node {
   #interpret({ response, body }: Answer): Json {
     const reply = parseObject(body);
     const reason = response.headers["rootfence-reason"];
-    if (reason) throw new RootfenceError(String(reason), String(reply?.message ?? ""));
+    if (reason) {
+      const details = (reply?.details as { debug?: Json }[] | undefined)?.[0]?.debug ?? {};
+      throw new RootfenceError(String(reason), String(reply?.message ?? ""), undefined, details);
+    }
     if (response.statusCode === 200 && reply) return reply;
     const message = `${this.url} answered ${response.statusCode} with no reason or reply; try again with the same key`;
     throw new RootfenceError("OUTCOME_UNKNOWN", message);

@@ -8,22 +8,31 @@ from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
 from ._guard import Guard, NotDone, ResultLost
 from ._messages import Attempt, Receipt, Resolution, Result
+from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, RootEpoch, RootGrant, Survivor, Wait
 from ._token import Token, narrow, parse_token, protected_headers
 
 __all__ = [
     "Attempt",
     "Carrier",
     "CarrierSpec",
+    "Certificate",
     "Client",
     "Error",
     "Guard",
     "Kind",
+    "NotAcknowledged",
     "NotDone",
+    "PartlyRebound",
     "Receipt",
     "Resolution",
     "Result",
     "ResultLost",
+    "Revocation",
+    "RootEpoch",
+    "RootGrant",
+    "Survivor",
     "Token",
+    "Wait",
     "kind_of",
     "narrow",
     "parse_token",

@@ -1,8 +1,9 @@
-"""The calls of an agent. A retry repeats the same request, so it cannot act twice."""
+"""The calls of agents, issuers and revokers. A retry repeats the same request, so it cannot act twice."""
 
 import re
+import secrets
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, Self, TypeVar
 
@@ -10,11 +11,27 @@ from ._cluster import Cluster
 from ._errors import Error, retry
 from ._guard import Guard
 from ._messages import Json, Receipt, read_receipt, to_base64, to_bytes, unreadable
+from ._roots import (
+    Certificate,
+    NotAcknowledged,
+    PartlyRebound,
+    Revocation,
+    RootEpoch,
+    RootGrant,
+    epoch_request,
+    read_certificate,
+    read_grant,
+    read_rebound,
+    read_revocation,
+    read_revocations,
+)
 from ._token import AUTHORITY, narrow, parse_token
 
 T = TypeVar("T")
 _MAX_PAYLOAD = 1 << 20
 _RETRY_FOR = 30.0
+# A revoke waits in short steps, so that a silent node is left soon.
+_REVOKE_STEP = 1.0
 
 
 @dataclass(frozen=True)
@@ -34,7 +51,7 @@ class Carrier:
 class Client:
     """A cluster, found from one or more of its nodes on the first call. Threads may share it.
 
-    Only a guard needs `key`. `tls` is for https nodes, and trusts the system's certificate authorities by default.
+    An agent needs no `key`. `tls` is for https nodes, and trusts the system's certificate authorities by default.
     """
 
     def __init__(self, urls: str | Sequence[str], *, key: str = "", tls: ssl.SSLContext | None = None) -> None:
@@ -47,6 +64,7 @@ class Client:
         """Create all of the carriers under the token's, or none. They come back in the same order."""
         parse_token(token)
         specs = [{"name": c.name, "kind": c.kind, "services": list(c.services)} for c in carriers]
+        request = {"token": token, "carriers": specs}
 
         def read(reply: Json) -> list[Carrier]:
             try:
@@ -54,7 +72,7 @@ class Client:
             except (KeyError, TypeError, ValueError):
                 raise unreadable("carriers") from None
 
-        return self._call(AUTHORITY, "Authority/Spawn", {"token": token, "carriers": specs}, read, retry_for)
+        return _persist(lambda: read(self._cluster.attempt(AUTHORITY, "Authority/Spawn", request)), retry_for)
 
     def commit(
         self, token: str, service: str, key: str, payload: bytes | str = b"", *, retry_for: float = _RETRY_FOR
@@ -67,7 +85,95 @@ class Client:
         if len(data) > _MAX_PAYLOAD:
             raise Error("TOO_LARGE", f"the payload has {len(data)} bytes; send at most {_MAX_PAYLOAD}")
         request = {"token": narrow(token, service), "key": key, "payload": to_base64(data)}
-        return self._call(service, "Sink/Commit", request, read_receipt, retry_for)
+        return _persist(lambda: read_receipt(self._cluster.attempt(service, "Sink/Commit", request)), retry_for)
+
+    def create_root(
+        self,
+        root: str,
+        services: Sequence[str],
+        *,
+        labels: Mapping[str, str] | None = None,
+        retry_for: float = _RETRY_FOR,
+    ) -> RootGrant:
+        """Create a root, or get a live one's token again. The client's key needs the issuer role."""
+        request = {"root": root, "services": list(services), "labels": dict(labels or {})}
+        return _persist(lambda: read_grant(self._authority("CreateRoot", request)), retry_for)
+
+    def reauthorize(self, revoked: RootEpoch, *, retry_for: float = _RETRY_FOR) -> RootGrant:
+        """Start the epoch after a revoked one. The client's key needs the issuer role."""
+        request = {"root": revoked.root, "afterEpoch": revoked.epoch}
+        return _persist(lambda: read_grant(self._authority("Reauthorize", request)), retry_for)
+
+    def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> list[str]:
+        """Put carriers, named by id, under another root too. The client's key needs the issuer role.
+
+        If only some are rebound, the error is a PartlyRebound.
+        """
+        request = {"carriers": carriers, "toRoot": to.root, "toEpoch": epoch_request(to)["epoch"]}
+
+        def attempt() -> list[str]:
+            try:
+                return read_rebound(self._authority("Rebind", request))
+            except Error as error:
+                if not error.details.get("rebound"):
+                    raise
+                # A retryable reason would say that nothing happened.
+                reason = error.reason if error.kind == "final" else "OUTCOME_UNKNOWN"
+                raise PartlyRebound(reason, error.message, error.details) from None
+
+        return _persist(attempt, retry_for)
+
+    def revoke(
+        self,
+        *roots: str | RootEpoch,
+        reason: str,
+        labels: Mapping[str, str] | None = None,
+        issuer: str = "",
+        request_id: str = "",
+        retry_for: float = _RETRY_FOR,
+    ) -> list[Revocation]:
+        """Revoke these roots, or all that match `labels` and `issuer`. The client's key needs the revoker role.
+
+        It returns only once all are acknowledged. Look at each one's `rebound` and `indeterminate`. NotAcknowledged
+        means FORCED, or still PENDING after `retry_for` seconds, and the revoke then goes on in the cluster.
+        A later call with the same `request_id` means the same epochs, whatever has been created since.
+        """
+        request = {
+            "roots": [epoch_request(root) for root in roots],
+            "labels": dict(labels or {}),
+            "issuer": issuer,
+            "reason": reason,
+            "requestId": request_id or secrets.token_urlsafe(16),
+            "waitMs": round(1000 * _REVOKE_STEP),
+        }
+        unacknowledged: NotAcknowledged | None = None
+
+        def attempt() -> list[Revocation]:
+            nonlocal unacknowledged
+            try:
+                return read_revocations(self._authority("Revoke", request))
+            except Error as error:
+                if error.reason in ("PENDING", "FORCED"):
+                    unacknowledged = NotAcknowledged(error.reason, error.message, error.details)
+                raise
+
+        try:
+            return _persist(attempt, retry_for)
+        except Error as error:
+            # A later failure must not hide that the roots are already cut.
+            if unacknowledged:
+                raise unacknowledged from error
+            raise
+
+    def get_revocation(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Revocation:
+        """Say how far a revoke has come. The client's key needs the auditor or the revoker role."""
+        request = epoch_request(root)
+        return retry(lambda: read_revocation(self._authority("GetRevocation", request)), retry_for)
+
+    def get_certificate(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Certificate:
+        """Fetch a revoked epoch's certificate. The client's key needs the auditor or the revoker role."""
+        request = epoch_request(root)
+        return retry(lambda: read_certificate(self._authority("GetCertificate", request)), retry_for)
 
     def guard(self, service: str) -> Guard:
         """Return a guard for an external service. The client's key needs that service's role."""
@@ -83,19 +189,24 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _call(self, service: str, method: str, request: Json, read: Callable[[Json], T], seconds: float) -> T:
-        uncertain = False
+    def _authority(self, method: str, request: Json) -> Json:
+        return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key)
 
-        def again(error: Error) -> bool:
-            nonlocal uncertain
-            uncertain = uncertain or error.kind == "unknown"
-            return error.kind != "final"
 
-        try:
-            return retry(lambda: read(self._cluster.attempt(service, method, request)), seconds, again)
-        except Error as error:
-            # REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
-            if not uncertain or error.kind == "unknown" or error.reason in ("REVOKED", "KEY_REUSED"):
-                raise
-            message = f"an earlier attempt may have taken effect, and the last one got {error}"
-            raise Error("OUTCOME_UNKNOWN", message) from error
+def _persist(attempt: Callable[[], T], seconds: float) -> T:
+    """Repeat a call that changes something. Its error speaks for all the attempts."""
+    uncertain = False
+
+    def again(error: Error) -> bool:
+        nonlocal uncertain
+        uncertain = uncertain or error.kind == "unknown"
+        return error.kind != "final"
+
+    try:
+        return retry(attempt, seconds, again)
+    except Error as error:
+        # REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
+        if not uncertain or error.kind == "unknown" or error.reason in ("REVOKED", "KEY_REUSED"):
+            raise
+        message = f"an earlier attempt may have taken effect, and the last one got {error}"
+        raise Error("OUTCOME_UNKNOWN", message) from error

@@ -42,18 +42,21 @@ class Cluster:
         headers = {} if service == AUTHORITY else {"Rootfence-Service": service}
         if key:
             headers["Authorization"] = f"Bearer {key}"
-        return self._post(node, service, method, body, headers)
+        return self._post(node, service, method, body, headers, request.get("waitMs", 0) / 1000)
 
     def close(self) -> None:
         for node in list(self._nodes.values()):
             node.close()
 
-    def _post(self, node: Node, service: str, method: str, body: bytes, headers: dict[str, str]) -> Json:
+    def _post(
+        self, node: Node, service: str, method: str, body: bytes, headers: dict[str, str], wait: float = 0
+    ) -> Json:
+        """`wait` is how long the request asks the node to hold its answer."""
         # The timeout follows what this call last took: a paused node is left soon, and a slow cluster still answers.
         timeout = self._timeouts.get((service, method), _MIN_TIMEOUT)
         began = time.monotonic()
         try:
-            reply = node.post(method, body, headers, timeout)
+            reply = node.post(method, body, headers, timeout + wait)
         except Error as error:
             if isinstance(error, Silence):
                 self._timeouts[service, method] = min(2 * timeout, _MAX_TIMEOUT)

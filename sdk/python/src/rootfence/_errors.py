@@ -3,13 +3,13 @@
 import random
 import time
 from collections.abc import Callable
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 Kind = Literal["final", "retryable", "unknown"]
 T = TypeVar("T")
 
 _RETRYABLE = {"STALE_VIEW", "OVERLOADED", "UNAVAILABLE"}
-_FINAL = {"REVOKED", "KEY_REUSED", "INVALID", "TOO_LARGE", "NOT_FOUND", "UNAUTHENTICATED", "FORBIDDEN"}
+_FINAL = {"REVOKED", "KEY_REUSED", "INVALID", "TOO_LARGE", "NOT_FOUND", "UNAUTHENTICATED", "FORBIDDEN", "FORCED"}
 
 
 def kind_of(reason: str) -> Kind:
@@ -22,10 +22,12 @@ def kind_of(reason: str) -> Kind:
 class Error(Exception):
     """A failed call. Act on its kind, or on its reason, such as "REVOKED"."""
 
-    def __init__(self, reason: str, message: str) -> None:
+    def __init__(self, reason: str, message: str, details: dict[str, Any] | None = None) -> None:
         super().__init__(reason, message)
         self.reason = reason
         self.message = message
+        self.details = details or {}
+        """The node's rootfence.v1.Error, as JSON."""
 
     @property
     def kind(self) -> Kind:

@@ -13,7 +13,7 @@ from ._errors import Error
 from ._messages import Json
 
 _MAX_IDLE = 256
-_MAX_REPLY = 16 << 20
+_MAX_REPLY = 64 << 20
 
 
 class Silence(Error):
@@ -103,11 +103,19 @@ class Node:
         except (ValueError, RecursionError):
             answer = None
         if reason:
-            raise Error(reason, str(answer.get("message", "")) if isinstance(answer, dict) else "")
+            raise _refusal(reason, answer if isinstance(answer, dict) else {})
         if status != 200 or not isinstance(answer, dict):
             message = f"{self.url} answered {status} with no reason or reply; try again with the same key"
             raise Error("OUTCOME_UNKNOWN", message)
         return answer
+
+
+def _refusal(reason: str, answer: Json) -> Error:
+    message = str(answer.get("message", ""))
+    match answer:
+        case {"details": [{"debug": dict(details)}, *_]}:
+            return Error(reason, message, details)
+    return Error(reason, message)
 
 
 def _parse_url(url: str) -> tuple[str, int, bool]:
