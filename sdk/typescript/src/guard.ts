@@ -5,9 +5,10 @@
 // revoke waits for a resolver. It never reports "this did nothing" about a call that may have done something.
 import { createHash, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { classify, type Declarations, freesKey, kindOfStatus, type Observation } from "./classify.js";
 import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn } from "./errors.js";
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
-import { payloadOf, readReceipt, settlement, unreadable } from "./messages.js";
+import { payloadOf, readReceipt, settlement, unreadable, upstreamKey } from "./messages.js";
 import { type Resolve, Resolver } from "./resolver.js";
 import { narrow, parseToken } from "./token.js";
 
@@ -30,15 +31,22 @@ export class ResultLost extends Error {
 export interface GuardedEffect extends Effect {
   /** A label for the ledger, such as "POST /charges". */
   operation?: string;
+  /** The request only reads. That counts if the service declares that reads have no effects. */
+  read?: boolean;
+  /** False keeps the service's resolver from an attempt that it could not stop. The default is true. */
+  voidable?: boolean;
+  /** Tells the resolver where the attempt can be voided, in at most 128 bytes. */
+  voidScope?: string;
 }
 
-/** Does the effect, at most once: it must not resend, and must have finished when its promise does. */
+/** Does the effect, at most once: it must not resend, and must send nothing once its promise has settled. */
 // biome-ignore lint/suspicious/noConfusingVoidType: an act with no return statement must fit.
 export type Act = (attempt: Attempt) => Result | void | Promise<Result | void>;
 
 interface Admitted {
   permit: string;
   attemptId: string;
+  declarations: Declarations;
 }
 
 /** Runs the effects of one external service. Get one from Client.guard, share it, and close it at the end. */
@@ -62,26 +70,28 @@ export class Guard {
    * OUTCOME_UNKNOWN, and leaves the permit open.
    */
   async run(effect: GuardedEffect, act: Act): Promise<Receipt> {
-    const { key, operation = "" } = effect;
+    const { key, operation = "", read = false, voidable = true, voidScope = "" } = effect;
     const token = narrow(effect.token, this.#service);
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
+    const request = { token, key, payloadDigest, operation, read, voidable, voidScope };
+    const attempt = { carrier, key, operation, upstreamKey: upstreamKey(carrier, key, payloadDigest), voidScope, externalRef: "" };
     for (let round = 0; round < maxRounds; round++) {
-      const admitted = await this.#admit({ token, key, payloadDigest, operation, holder: randomUUID() });
+      const admitted = await this.#admit({ ...request, holder: randomUUID() });
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
         receipt = await this.#check(admitted.permit);
-        if (!receipt) return this.#act(admitted.permit, { id: admitted.attemptId, carrier, key, operation }, act);
+        if (!receipt) return this.#act(admitted, { id: admitted.attemptId, ...attempt }, act, read);
       } else {
         receipt = admitted;
       }
-      if (receipt.outcome !== "failed") return { ...receipt, replayed: true };
+      if (!freesKey(receipt.outcome)) return { ...receipt, replayed: true };
       // The permit ended unused. Only a new Admit tells why: a revoke, a stale view or a rebind.
     }
     throw new RootfenceError("UNAVAILABLE", `the sink withdrew ${maxRounds} permits before their use; try again`);
   }
 
-  /** Settles the service's due permits, up to 256 at once, until `stop`. Every process of a service may run this. */
+  /** Settles the service's due, voidable permits, up to 256 at once, until `stop`. Every process may run this. */
   runResolver(resolve: Resolve, stop: AbortSignal): Promise<void> {
     return new Resolver(this.#sink, this.#service, resolve).run(stop);
   }
@@ -103,7 +113,7 @@ export class Guard {
       const reply = await this.#sink("Admit", request);
       if (reply.receipt) return readReceipt(reply);
       if (!reply.permit || !reply.attemptId) throw unreadable("permit");
-      return { permit: String(reply.permit), attemptId: String(reply.attemptId) };
+      return { permit: String(reply.permit), attemptId: String(reply.attemptId), declarations: reply.declarations ?? {} };
     };
     const again = (reason: string) => {
       lost ||= kindOf(reason) === "unknown" && reason !== "IN_PROGRESS";
@@ -139,26 +149,34 @@ export class Guard {
     return receipt;
   }
 
-  async #act(permit: string, attempt: Attempt, act: Act): Promise<Receipt> {
-    let request: Json;
-    let marked: Error | undefined;
+  async #act({ permit, declarations }: Admitted, attempt: Attempt, act: Act, read: boolean): Promise<Receipt> {
+    let result: Result | undefined;
+    let thrown: { error: unknown } | undefined;
     const stopPulse = this.#pulse(permit);
     try {
-      request = settlement(permit, "committed", (await act(attempt)) ?? undefined);
+      result = (await act(attempt)) ?? undefined;
     } catch (error) {
-      if (!(error instanceof NotDone || error instanceof ResultLost)) {
-        const what = `the upstream gave no certain answer, so attempt ${attempt.id} stays open`;
-        throw failure("OUTCOME_UNKNOWN", what, error);
-      }
-      marked = error;
-      request = settlement(permit, error instanceof NotDone ? "failed" : "unknown");
-    } finally {
-      stopPulse();
+      thrown = { error };
+    }
+    stopPulse();
+
+    const seen = thrown ? observeError(thrown.error) : observeResult(result);
+    const verdict = classify({ ...seen, read }, declarations);
+    const kept = verdict.sameKey === "first_answer" ? result : { externalRef: result?.externalRef };
+    const request = settlement(permit, verdict.outcome, kept, verdict.reliesOn || verdict.wouldEnd);
+    const settled = this.#settle(request, `attempt ${attempt.id}`);
+    if (verdict.holds && thrown) {
+      await settled.catch(() => {});
+      const what = `the upstream gave no certain answer, so attempt ${attempt.id} stays open`;
+      throw failure("OUTCOME_UNKNOWN", what, thrown.error);
     }
     // The first settlement wins, whoever made it.
-    const receipt = await this.#settle(request, `attempt ${attempt.id}`);
+    const receipt = await settled;
     if (receipt.outcome !== "failed") return receipt;
-    if (marked) throw failure("UNAVAILABLE", "the upstream did not do the effect", marked);
+    if (verdict.outcome !== "committed") {
+      const cause = thrown ? thrown.error : new NotDone("the attempt is void");
+      throw failure("UNAVAILABLE", "the upstream did not do the effect", cause);
+    }
     warn(`attempt ${attempt.id} acted after it was settled as failed; fix the resolver, which must void it`);
     throw new RootfenceError(
       "OUTCOME_UNKNOWN",
@@ -186,7 +204,7 @@ export class Guard {
       return await retry(() => this.#sink("Settle", request).then(readReceipt), this.#patienceMs);
     } catch (error) {
       if (isTransient(reasonOf(error))) await this.#finishLater("Settle", request);
-      throw failure("OUTCOME_UNKNOWN", `the sink did not confirm that ${subject} settled as ${request.outcome}`, error);
+      throw failure("OUTCOME_UNKNOWN", `the sink did not confirm that ${subject} is ${request.outcome}`, error);
     }
   }
 
@@ -199,6 +217,16 @@ export class Guard {
       .finally(() => this.#leftovers.delete(call));
     this.#leftovers.add(call);
   }
+}
+
+function observeError(error: unknown): Observation {
+  if (error instanceof NotDone) return { kind: "not_sent" };
+  return { kind: error instanceof ResultLost ? "final_failure" : "no_answer" };
+}
+
+function observeResult({ kind, status = 0 }: Result = {}): Observation {
+  if (!Number.isInteger(status)) return { kind: "no_answer" };
+  return { kind: kind ?? (status ? kindOfStatus(status) : "done"), status };
 }
 
 function failure(reason: string, what: string, cause: unknown): RootfenceError {

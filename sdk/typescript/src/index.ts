@@ -5,6 +5,7 @@
  * reports that nothing happened. A service is sent only its own part of a token, and nothing travels in plain text off
  * loopback.
  */
+export { type AnswerKind, isReadMethod, kindOfStatus } from "./classify.js";
 export { type CallOptions, type Carrier, type CarrierSpec, Client, type ClientOptions } from "./client.js";
 export { type Kind, kindOf, RootfenceError } from "./errors.js";
 export { type Act, type Guard, type GuardedEffect, NotDone, ResultLost } from "./guard.js";

@@ -1,4 +1,6 @@
 // The values that calls take and return, and their JSON forms.
+import { createHash } from "node:crypto";
+import type { AnswerKind } from "./classify.js";
 import { RootfenceError, warn } from "./errors.js";
 
 const maxResult = 66 << 10;
@@ -20,7 +22,10 @@ export interface Effect {
 /** The first and only answer to one key of a carrier at a service. */
 export interface Receipt {
   id: string;
-  /** "committed" or "declined"; rarely "unknown" or "abandoned". */
+  /**
+   * "committed", "declined", "refused", "read", "unknown" or "abandoned". Or "not_processed", after which the key runs
+   * again, or "open", while the request may still land.
+   */
   outcome: string;
   root: string;
   epoch: number;
@@ -29,6 +34,11 @@ export interface Receipt {
   attemptId: string;
   /** An earlier call or attempt made the effect. */
   replayed: boolean;
+  /** The owner's declaration that the outcome relies on. */
+  declaration: string;
+  /** The name of the key of the person on whose word the outcome stands. */
+  settledBy: string;
+  note: string;
 }
 
 /** One try at an external effect, made while its permit is open. */
@@ -38,6 +48,12 @@ export interface Attempt {
   carrier: string;
   key: string;
   operation: string;
+  /** An idempotency key for the upstream, which stays the same across a retry, a sibling and a new epoch. */
+  upstreamKey: string;
+  /** The effect's. */
+  voidScope: string;
+  /** For a resolver: what the holder kept when it left the permit open, such as a task's id. */
+  externalRef: string;
 }
 
 /** What the upstream answered. The receipt keeps it. A field over its limit is left out, with a warning. */
@@ -46,11 +62,29 @@ export interface Result {
   body?: Uint8Array | string;
   /** The upstream's own name for the effect: at most 1,024 bytes of plain text. */
   externalRef?: string;
+  /** The HTTP status or JSON-RPC error code of an answer that was read to its end. */
+  status?: number;
+  /** By default, that of the status, and "done" if there is no status. */
+  kind?: AnswerKind;
 }
 
-/** What a resolver found: the effect, a void attempt, or one that can no longer land and left no trace. */
-export interface Resolution extends Result {
-  outcome: "committed" | "failed" | "unknown";
+/** What a resolver found. */
+export interface Resolution extends Pick<Result, "body" | "externalRef"> {
+  /**
+   * "committed" or "refused": the upstream has finished, with yes or no. "failed": the attempt is void. "unknown": it
+   * can no longer land, and left no trace. "open": the upstream is still at work.
+   */
+  outcome: "committed" | "refused" | "failed" | "unknown" | "open";
+}
+
+/** `payloadDigest` is in base64. The key has the form of a UUID. */
+export function upstreamKey(carrier: string, key: string, payloadDigest: string): string {
+  const birthRoot = carrier.split("/").slice(0, -2).join("/");
+  // Neither a root's id nor a key holds a zero byte.
+  const sum = createHash("sha256").update(`rootfence upstream key\0${birthRoot}\0${key}\0`).update(payloadDigest, "base64").digest();
+  sum.writeUInt8((sum.readUInt8(6) & 0x0f) | 0x40, 6);
+  sum.writeUInt8((sum.readUInt8(8) & 0x3f) | 0x80, 8);
+  return sum.toString("hex", 0, 16).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
 }
 
 /** Refuses other types, which Buffer.from would turn into bytes that the caller did not mean. */
@@ -68,7 +102,9 @@ export function unreadable(what: string): RootfenceError {
 }
 
 export function readReceipt(reply: Json): Receipt {
-  const { id, outcome, root, epoch, result, externalRef, attemptId } = (reply.receipt ?? {}) as Json;
+  const receipt = (reply.receipt ?? {}) as Json;
+  const { outcome, root, epoch, result, externalRef, attemptId, declaration, settledBy, note } = receipt;
+  const id = outcome === "open" ? "" : receipt.id;
   if (typeof id !== "string" || typeof outcome !== "string") throw unreadable("receipt");
   return {
     id,
@@ -79,11 +115,14 @@ export function readReceipt(reply: Json): Receipt {
     externalRef: String(externalRef ?? ""),
     attemptId: String(attemptId ?? ""),
     replayed: reply.replayed === true,
+    declaration: String(declaration ?? ""),
+    settledBy: String(settledBy ?? ""),
+    note: String(note ?? ""),
   };
 }
 
 /** Builds a request that the sink cannot refuse for its size: a permit must settle whatever its result. */
-export function settlement(permit: string, outcome: Resolution["outcome"], result?: Result): Json {
+export function settlement(permit: string, outcome: string, result?: Result, declaration = ""): Json {
   if (isData(result)) warn("settling a permit without its result; return it as { body }");
   let body = result?.body ?? "";
   let externalRef = result?.externalRef ?? "";
@@ -97,5 +136,5 @@ export function settlement(permit: string, outcome: Resolution["outcome"], resul
     externalRef = "";
   }
   const encoded = Buffer.from(body).toString("base64");
-  return { permit, outcome, externalRef, result: encoded, upstreamFinished: outcome === "unknown" };
+  return { permit, outcome, externalRef, result: encoded, upstreamFinished: outcome === "unknown", declaration };
 }

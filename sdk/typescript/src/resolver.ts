@@ -2,16 +2,17 @@
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { backoff, messageOf, retry, warn } from "./errors.js";
-import { type Attempt, type Resolution, type Sink, settlement } from "./messages.js";
+import { type Attempt, type Resolution, type Sink, settlement, upstreamKey } from "./messages.js";
 
 const pollIntervalMs = 200;
 const resolveTimeoutMs = 5000;
 const maxRunning = 256;
 const maxListed = 1 << 16;
+const decided = ["committed", "refused", "failed", "unknown"];
 
 /**
  * Either finds the attempt's effect or voids the attempt, in one atomic step at the upstream, so that a holder that
- * wakes later is refused there. Any error decides nothing. The signal ends after 5 s.
+ * wakes later is refused there. Found must mean finished. Any error decides nothing. The signal ends after 5 s.
  */
 export type Resolve = (attempt: Attempt, signal: AbortSignal) => Resolution | Promise<Resolution>;
 
@@ -22,6 +23,10 @@ interface Permit {
   key: string;
   operation?: string;
   fenced?: boolean;
+  voidable?: boolean;
+  voidScope?: string;
+  payloadDigest?: string;
+  externalRef?: string;
 }
 
 export class Resolver {
@@ -41,7 +46,10 @@ export class Resolver {
   async run(stop: AbortSignal): Promise<void> {
     while (!stop.aborted) {
       for (const permit of this.#take(await this.#listDue())) {
-        const settled = this.#settle(permit).catch((error) => this.#setBack(permit.attemptId, error));
+        const settled = this.#settle(permit).catch((error) => {
+          const failures = this.#setBack(permit.attemptId);
+          if (failures === 1) warn(`could not resolve attempt ${permit.attemptId}; trying again: ${messageOf(error)}`);
+        });
         this.#running.set(
           permit.attemptId,
           settled.finally(() => this.#running.delete(permit.attemptId)),
@@ -57,8 +65,11 @@ export class Resolver {
     let pageToken: unknown = "";
     try {
       do {
-        const page = await this.#sink("ListPermits", { service: this.#service, dueOnly: true, pageToken });
-        for (const permit of (page.permits ?? []) as Permit[]) due.set(permit.attemptId, permit);
+        const request = { service: this.#service, dueOnly: true, voidableOnly: true, pageToken };
+        const page = await this.#sink("ListPermits", request);
+        for (const permit of (page.permits ?? []) as Permit[]) {
+          if (permit.voidable === true) due.set(permit.attemptId, permit);
+        }
         pageToken = page.nextPageToken;
       } while (pageToken && due.size < maxListed);
       this.#listingFails = false;
@@ -80,22 +91,33 @@ export class Resolver {
       .slice(0, maxRunning - this.#running.size);
   }
 
-  async #settle({ permit, attemptId, carrier, key, operation = "" }: Permit): Promise<void> {
+  async #settle(permit: Permit): Promise<void> {
     const signal = AbortSignal.timeout(resolveTimeoutMs);
     // A resolver that ignores the signal must not hold its place for ever.
     const timedOut = once(signal, "abort").then(() => Promise.reject(signal.reason));
     timedOut.catch(() => {});
-    const found = await Promise.race([this.#resolve({ id: attemptId, carrier, key, operation }, signal), timedOut]);
-    if (!["committed", "failed", "unknown"].includes(found?.outcome)) {
-      throw new Error(`the resolver returned the outcome ${found?.outcome}; return committed, failed or unknown`);
+    const found = await Promise.race([this.#resolve(attemptOf(permit), signal), timedOut]);
+    if (found?.outcome === "open") {
+      this.#setBack(permit.attemptId);
+      return;
     }
-    const request = settlement(permit, found.outcome, found);
+    if (!decided.includes(found?.outcome)) {
+      throw new Error(`the resolver returned the outcome ${found?.outcome}; return ${decided.join(", ")} or open`);
+    }
+    const request = settlement(permit.permit, found.outcome, found);
     await retry(() => this.#sink("Settle", request), resolveTimeoutMs);
   }
 
-  #setBack(id: string, error: unknown): void {
+  /** Puts an undecided attempt behind the others, and returns how often that has happened. */
+  #setBack(id: string): number {
     const failures = (this.#setbacks.get(id)?.failures ?? 0) + 1;
     this.#setbacks.set(id, { failures, until: performance.now() + backoff(failures) });
-    if (failures === 1) warn(`could not resolve attempt ${id}; trying again: ${messageOf(error)}`);
+    return failures;
   }
+}
+
+function attemptOf(permit: Permit): Attempt {
+  const { attemptId, carrier, key, operation = "", payloadDigest = "", voidScope = "", externalRef = "" } = permit;
+  const derived = upstreamKey(carrier, key, payloadDigest);
+  return { id: attemptId, carrier, key, operation, upstreamKey: derived, voidScope, externalRef };
 }

@@ -57,22 +57,24 @@ test("close says that permits may stay open", async () => {
 });
 
 test("the resolver reads every page and settles only what is decided", async () => {
-  const permit = { permit: "p1", attemptId: "a1", carrier: "run-7/1/3", key: "k" };
+  const permit = { permit: "p1", attemptId: "a1", carrier: "run-7/1/3", key: "k", voidable: true };
+  const unstoppable = { ...permit, permit: "p2", attemptId: "a2", voidable: false };
   const findings: Resolve[] = [
     () => Promise.reject(new NotDone("no connection")),
     () => undefined as never,
+    () => ({ outcome: "open" }),
     () => ({ outcome: "committed", body: "ok" }),
   ];
   const settled: Json[] = [];
   const stop = new AbortController();
   const sink: Sink = async (method, request) => {
-    if (method === "ListPermits") return request.pageToken ? { permits: [permit] } : { nextPageToken: "2" };
+    if (method === "ListPermits") return request.pageToken ? { permits: [unstoppable, permit] } : { nextPageToken: "2" };
     settled.push(request);
     stop.abort();
     return {};
   };
   await new Guard("mail", sink).runResolver((...args) => (findings.shift() as Resolve)(...args), stop.signal);
   assert.deepEqual(settled, [
-    { permit: "p1", outcome: "committed", externalRef: "", result: "b2s=", upstreamFinished: false },
+    { permit: "p1", outcome: "committed", externalRef: "", result: "b2s=", upstreamFinished: false, declaration: "" },
   ]);
 });

@@ -4,10 +4,11 @@ Every Error speaks for all attempts of its call: once one attempt may have taken
 nothing happened. A service is sent only its own part of a token, and nothing travels in plain text off loopback.
 """
 
+from ._classify import is_read_method, kind_of_status
 from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
 from ._guard import Guard, NotDone, ResultLost
-from ._messages import Attempt, Receipt, Resolution, Result
+from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
 from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, RootEpoch, RootGrant, Survivor, Wait
 from ._token import Token, narrow, parse_token, protected_headers
 
@@ -17,6 +18,9 @@ __all__ = [
     "CarrierSpec",
     "Certificate",
     "Client",
+    "AnswerKind",
+    "is_read_method",
+    "kind_of_status",
     "Error",
     "Guard",
     "Kind",

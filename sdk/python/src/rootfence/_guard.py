@@ -5,6 +5,7 @@ that no fence has arrived. It settles only what it knows for certain, and otherw
 revoke waits for a resolver. It never reports "this did nothing" about a call that may have done something.
 """
 
+import contextlib
 import dataclasses
 import hashlib
 import inspect
@@ -14,8 +15,9 @@ from collections.abc import Callable
 from typing import Self
 
 from ._background import Leftovers, Pulse, log
+from ._classify import classify, frees_key, kind_of_status
 from ._errors import Error, is_transient, retry
-from ._messages import Attempt, Json, Receipt, Resolution, Result, Sink, read_receipt, to_base64, to_bytes, unreadable
+from ._messages import Attempt, Json, Receipt, Resolution, Result, Sink, read_receipt, to_base64, to_bytes, unreadable, upstream_key
 from ._resolver import Resolver
 from ._settlement import settlement
 from ._token import narrow, parse_token
@@ -44,15 +46,38 @@ class Guard:
         self._pulse = Pulse(sink)
         self._leftovers = Leftovers(sink)
 
-    def run(self, token: str, key: str, payload: bytes | str, act: Act, *, operation: str = "") -> Receipt:
+    def run(
+        self,
+        token: str,
+        key: str,
+        payload: bytes | str,
+        act: Act,
+        *,
+        operation: str = "",
+        read: bool = False,
+        voidable: bool = True,
+        void_scope: str = "",
+    ) -> Receipt:
         """Admit the effect, check its permit, call `act` and settle. A replay gets the first receipt, and does not act.
 
-        The sink sees only the payload's digest, and refuses the key with any other. `act` must have finished the effect
-        when it returns, and must not resend. Its exception is the __cause__ of the Error, which is UNAVAILABLE for
-        NotDone. Any other but ResultLost gives OUTCOME_UNKNOWN, and leaves the permit open.
+        The sink sees only the payload's digest, and refuses the key with any other. `act` must not resend, and must
+        send nothing once it has ended. Its exception is the __cause__ of the Error, which is UNAVAILABLE for NotDone.
+        Any other but ResultLost gives OUTCOME_UNKNOWN, and leaves the permit open.
+
+        `read` says that the request only reads, which counts if the service declares that reads have no effects.
+        `voidable=False` keeps the service's resolver from an attempt that it could not stop. `void_scope` tells the
+        resolver where the attempt can be voided, in at most 128 bytes.
         """
-        digest = to_base64(hashlib.sha256(to_bytes(payload)).digest())
-        effect = {"token": narrow(token, self._service), "key": key, "payloadDigest": digest, "operation": operation}
+        digest = hashlib.sha256(to_bytes(payload)).digest()
+        effect = {
+            "token": narrow(token, self._service),
+            "key": key,
+            "payloadDigest": to_base64(digest),
+            "operation": operation,
+            "read": read,
+            "voidable": voidable,
+            "voidScope": void_scope,
+        }
         carrier = parse_token(token).carrier
         for _ in range(_MAX_ROUNDS):
             admitted = self._admit({**effect, "holder": secrets.token_urlsafe(16)})
@@ -61,17 +86,20 @@ class Guard:
             elif unused := self._check(admitted["permit"]):
                 receipt = unused
             else:
-                return self._act(admitted["permit"], Attempt(admitted["attemptId"], carrier, key, operation), act)
-            if receipt.outcome != "failed":
+                derived = upstream_key(carrier, key, digest)
+                attempt = Attempt(admitted["attemptId"], carrier, key, operation, derived, void_scope)
+                return self._act(admitted, attempt, act, read)
+            if not frees_key(receipt.outcome):
                 return dataclasses.replace(receipt, replayed=True)
             # The permit ended unused. Only a new Admit tells why: a revoke, a stale view or a rebind.
         raise Error("UNAVAILABLE", f"the sink withdrew {_MAX_ROUNDS} permits in a row before their use; try again")
 
     def run_resolver(self, resolve: Callable[[Attempt], Resolution], stop: threading.Event) -> None:
-        """Settle the service's due permits until `stop` is set. Every process of a service may run this.
+        """Settle the service's due, voidable permits until `stop` is set. Every process of a service may run this.
 
-        `resolve` either finds the attempt's effect or voids the attempt, in one atomic step at the upstream. Any
-        exception decides nothing. Up to 256 calls run at once, each on a thread, and need timeouts of their own.
+        `resolve` either finds the attempt's effect or voids the attempt, in one atomic step at the upstream. Found
+        must mean finished. Any exception decides nothing. Up to 256 calls run at once, each on a thread, and need
+        timeouts of their own.
         """
         Resolver(self._sink, self._service, resolve).run(stop)
 
@@ -136,24 +164,34 @@ class Guard:
             raise _failure("UNAVAILABLE", "the permit could not be checked, so it was not used", unanswered)
         return receipt
 
-    def _act(self, permit: str, attempt: Attempt, act: Act) -> Receipt:
-        outcome, result, marked = "committed", None, None
+    def _act(self, admitted: Json, attempt: Attempt, act: Act, read: bool) -> Receipt:
+        result, raised = None, None
         try:
-            with self._pulse.during(permit):
+            with self._pulse.during(admitted["permit"]):
                 result = act(attempt)
-            if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
-                raise TypeError("act returned before its effect had finished; pass a plain, blocking function")
-        except (NotDone, ResultLost) as error:
-            outcome, marked = "failed" if isinstance(error, NotDone) else "unknown", error
         except Exception as error:
-            what = f"the upstream gave no certain answer, so attempt {attempt.id} stays open"
-            raise _failure("OUTCOME_UNKNOWN", what, error) from error
+            raised = error
+        stays_open = f"the upstream gave no certain answer, so attempt {attempt.id} stays open"
+        if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+            # It may send at any time, so the sink is not told that it has stopped.
+            early = TypeError("act returned before its effect had finished; pass a plain, blocking function")
+            raise _failure("OUTCOME_UNKNOWN", stays_open, early) from early
+
+        verdict = classify(*_observe(result, raised), read, admitted.get("declarations") or {})
+        if isinstance(result, Result) and verdict.same_key != "first_answer":
+            result = Result(external_ref=result.external_ref)
+        request = settlement(admitted["permit"], verdict.outcome, result, verdict.relies_on or verdict.would_end)
+        if verdict.holds and raised is not None:
+            with contextlib.suppress(Error):
+                self._settle(request, f"attempt {attempt.id}")
+            raise _failure("OUTCOME_UNKNOWN", stays_open, raised) from raised
         # The first settlement wins, whoever made it.
-        receipt = self._settle(settlement(permit, outcome, result), f"attempt {attempt.id}")
+        receipt = self._settle(request, f"attempt {attempt.id}")
         if receipt.outcome != "failed":
             return receipt
-        if marked is not None:
-            raise _failure("UNAVAILABLE", "the upstream did not do the effect", marked) from marked
+        if verdict.outcome != "committed":
+            cause = NotDone("the attempt is void") if raised is None else raised
+            raise _failure("UNAVAILABLE", "the upstream did not do the effect", cause) from cause
         log.error("attempt %s acted after it was settled as failed; fix the resolver, which must void it", attempt.id)
         raise Error(
             "OUTCOME_UNKNOWN",
@@ -170,8 +208,24 @@ class Guard:
                 self._leftovers.add("Settle", request)
             if not isinstance(error, Error):
                 raise
-            what = f"the sink did not confirm that {subject} settled as {request['outcome']}"
+            what = f"the sink did not confirm that {subject} is {request['outcome']}"
             raise _failure("OUTCOME_UNKNOWN", what, error) from error
+
+
+def _observe(result: object, raised: Exception | None) -> tuple[str, int]:
+    """Return the kind and the status of what an act returned or raised."""
+    if isinstance(raised, NotDone):
+        return "not_sent", 0
+    if isinstance(raised, ResultLost):
+        return "final_failure", 0
+    if raised is not None:
+        return "no_answer", 0
+    if not isinstance(result, Result):
+        return "done", 0
+    if not isinstance(result.status, int):
+        return "no_answer", 0
+    status = int(result.status)
+    return result.kind or (kind_of_status(status) if status else "done"), status
 
 
 def _failure(reason: str, what: str, cause: BaseException) -> Error:

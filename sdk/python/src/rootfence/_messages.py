@@ -1,6 +1,8 @@
 """The values that calls take and return, and their JSON forms."""
 
 import base64
+import hashlib
+import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -10,6 +12,10 @@ from ._errors import Error
 Json = dict[str, Any]
 Sink = Callable[[str, Json], Json]
 """Makes one attempt at a Sink method of one service. It returns within seconds, or raises Error."""
+AnswerKind = Literal[
+    "not_sent", "done", "refusal", "send_again", "final_failure", "started", "doubtful_failure", "no_answer"
+]
+"""What the holder of a permit saw of its request. Each but not_sent and no_answer needs a whole answer."""
 
 
 @dataclass(frozen=True)
@@ -18,7 +24,8 @@ class Receipt:
 
     id: str
     outcome: str
-    """Either committed or declined; rarely unknown or abandoned."""
+    """One of committed, declined, refused, read, unknown and abandoned. Or not_processed, after which the key runs
+    again, or open, while the request may still land."""
     root: str
     epoch: int
     result: bytes
@@ -26,6 +33,11 @@ class Receipt:
     attempt_id: str
     replayed: bool
     """An earlier call or attempt made the effect."""
+    declaration: str = ""
+    """The owner's declaration that the outcome relies on."""
+    settled_by: str = ""
+    """The name of the key of the person on whose word the outcome stands."""
+    note: str = ""
 
 
 @dataclass(frozen=True)
@@ -37,6 +49,12 @@ class Attempt:
     carrier: str
     key: str
     operation: str
+    upstream_key: str = ""
+    """An idempotency key for the upstream, which stays the same across a retry, a sibling and a new epoch."""
+    void_scope: str = ""
+    """As given to Guard.run."""
+    external_ref: str = ""
+    """For a resolver: what the holder kept when it left the permit open, such as a task's id."""
 
 
 @dataclass(frozen=True)
@@ -47,14 +65,27 @@ class Result:
     """At most 66 KiB."""
     external_ref: str = ""
     """The upstream's own name for the effect: at most 1,024 bytes of plain text."""
+    status: int = 0
+    """The HTTP status or JSON-RPC error code of an answer that was read to its end."""
+    kind: AnswerKind | None = None
+    """By default, that of the status, and done if there is no status."""
 
 
 @dataclass(frozen=True)
 class Resolution:
-    """What a resolver found: the effect, a void attempt, or one that can no longer land and left no trace."""
+    """What a resolver found."""
 
-    outcome: Literal["committed", "failed", "unknown"]
+    outcome: Literal["committed", "refused", "failed", "unknown", "open"]
+    """committed or refused: the upstream has finished, with yes or no. failed: the attempt is void. unknown: it can
+    no longer land, and left no trace. open: the upstream is still at work."""
     result: Result | None = None
+
+
+def upstream_key(carrier: str, key: str, payload_digest: bytes) -> str:
+    birth_root = carrier.rsplit("/", 2)[0]
+    # Neither a root's id nor a key holds a zero byte.
+    digest = hashlib.sha256(f"rootfence upstream key\0{birth_root}\0{key}\0".encode() + payload_digest).digest()
+    return str(uuid.UUID(bytes=digest[:16], version=4))
 
 
 def to_bytes(data: bytes | str) -> bytes:
@@ -73,7 +104,7 @@ def read_receipt(reply: Json) -> Receipt:
     try:
         r = reply["receipt"]
         return Receipt(
-            id=r["id"],
+            id="" if r["outcome"] == "open" else r["id"],
             outcome=r["outcome"],
             root=r.get("root", ""),
             epoch=r.get("epoch", 0),
@@ -81,6 +112,9 @@ def read_receipt(reply: Json) -> Receipt:
             external_ref=r.get("externalRef", ""),
             attempt_id=r.get("attemptId", ""),
             replayed=reply.get("replayed") is True,
+            declaration=r.get("declaration", ""),
+            settled_by=r.get("settledBy", ""),
+            note=r.get("note", ""),
         )
     except (KeyError, TypeError, ValueError):
         raise unreadable("receipt") from None

@@ -1,18 +1,20 @@
 """Settles the permits whose holder has fallen silent, and those that a revoke waits for."""
 
+import base64
 import threading
 import time
 from collections.abc import Callable
 
 from ._background import log
 from ._errors import Error, backoff, retry
-from ._messages import Attempt, Json, Resolution, Sink
+from ._messages import Attempt, Json, Resolution, Sink, upstream_key
 from ._settlement import settlement
 
 _POLL_INTERVAL = 0.2
 _SETTLE_FOR = 5.0
 _MAX_RUNNING = 256
 _MAX_LISTED = 1 << 16
+_DECIDED = ("committed", "refused", "failed", "unknown")
 
 
 class Resolver:
@@ -35,9 +37,10 @@ class Resolver:
     def _list_due(self) -> list[Json]:
         permits: list[Json] = []
         page_token = ""
+        request = {"service": self._service, "dueOnly": True, "voidableOnly": True}
         try:
             while True:
-                page = self._sink("ListPermits", {"service": self._service, "dueOnly": True, "pageToken": page_token})
+                page = self._sink("ListPermits", {**request, "pageToken": page_token})
                 permits += page.get("permits", [])
                 page_token = page.get("nextPageToken", "")
                 if not page_token or len(permits) >= _MAX_LISTED:
@@ -51,7 +54,7 @@ class Resolver:
 
     def _take(self, permits: list[Json]) -> list[Json]:
         """Those that have failed least go first, and among them the ones that a revoke waits for."""
-        due = {permit["attemptId"]: permit for permit in permits}
+        due = {permit["attemptId"]: permit for permit in permits if permit.get("voidable") is True}
         now = time.monotonic()
         with self._lock:
             setbacks = self._setbacks = {name: self._setbacks.get(name, (0, now)) for name in due}
@@ -62,19 +65,39 @@ class Resolver:
         return [due[name] for name in taken]
 
     def _settle(self, permit: Json) -> None:
-        attempt = Attempt(permit["attemptId"], permit["carrier"], permit["key"], permit.get("operation", ""))
+        attempt = _attempt_of(permit)
         try:
             found = self._resolve(attempt)
-            if found.outcome not in ("committed", "failed", "unknown"):
-                raise ValueError(f"the resolver returned {found.outcome!r}; return committed, failed or unknown")
+            if found.outcome == "open":
+                self._set_back(attempt.id)
+                return
+            if found.outcome not in _DECIDED:
+                raise ValueError(f"the resolver returned {found.outcome!r}; return {', '.join(_DECIDED)} or open")
             request = settlement(permit["permit"], found.outcome, found.result)
             retry(lambda: self._sink("Settle", request), _SETTLE_FOR)
         except Exception as error:
-            with self._lock:
-                failures = self._setbacks.get(attempt.id, (0, 0.0))[0] + 1
-                self._setbacks[attempt.id] = (failures, time.monotonic() + backoff(failures))
+            failures = self._set_back(attempt.id)
             if failures == 1:
                 log.warning("could not resolve attempt %s; trying again: %r", attempt.id, error)
         finally:
             with self._lock:
                 self._running.discard(attempt.id)
+
+    def _set_back(self, attempt_id: str) -> int:
+        """Put an undecided attempt behind the others, and return how often that has happened."""
+        with self._lock:
+            failures = self._setbacks.get(attempt_id, (0, 0.0))[0] + 1
+            self._setbacks[attempt_id] = (failures, time.monotonic() + backoff(failures))
+        return failures
+
+
+def _attempt_of(permit: Json) -> Attempt:
+    return Attempt(
+        id=permit["attemptId"],
+        carrier=permit["carrier"],
+        key=permit["key"],
+        operation=permit.get("operation", ""),
+        upstream_key=upstream_key(permit["carrier"], permit["key"], base64.b64decode(permit.get("payloadDigest", ""))),
+        void_scope=permit.get("voidScope", ""),
+        external_ref=permit.get("externalRef", ""),
+    )

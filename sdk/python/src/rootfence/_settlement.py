@@ -10,7 +10,7 @@ _MAX_EXTERNAL_REF = 1024
 _PLAIN_TEXT = re.compile(r"[^\x00-\x1f\x7f-\x9f\ud800-\udfff]*")
 
 
-def settlement(permit: str, outcome: str, result: object = None) -> Json:
+def settlement(permit: str, outcome: str, result: object = None, declaration: str = "") -> Json:
     if not isinstance(result, Result | None):
         log.warning("settling a permit without its result, which is a %s; return a Result", type(result).__name__)
     body, ref = (result.body, result.external_ref) if isinstance(result, Result) else (b"", "")
@@ -28,4 +28,5 @@ def settlement(permit: str, outcome: str, result: object = None) -> Json:
         "externalRef": ref,
         "result": to_base64(body),
         "upstreamFinished": outcome == "unknown",
+        "declaration": declaration,
     }

@@ -1,0 +1,60 @@
+import base64
+import unittest
+from typing import Any
+
+from support import TOKEN, vectors
+
+from rootfence import Guard, Result, is_read_method, kind_of_status
+from rootfence._classify import classify
+from rootfence._messages import upstream_key
+
+VECTORS = vectors("classify.json")
+
+
+def settlement_of(result: Result, read: bool, declarations: object) -> dict[str, Any]:
+    """Return the Settle request that a guard sends for an act's result."""
+    settled: dict[str, Any] = {}
+
+    def sink(method: str, request: dict[str, Any]) -> dict[str, Any]:
+        if method != "Settle":
+            return {"permit": "p1", "attemptId": "a1", "declarations": declarations, "proceed": True}
+        settled.update(request)
+        return {"receipt": {"id": "mail.0-1", "outcome": "committed"}}
+
+    Guard("mail", sink).run(TOKEN, "k", "", lambda _: result, read=read)
+    return settled
+
+
+class ClassifyTest(unittest.TestCase):
+    def test_statuses_and_methods(self) -> None:
+        for kind, statuses in VECTORS["statuses"].items():
+            self.assertEqual([kind_of_status(status) for status in statuses], [kind] * len(statuses))
+        methods = VECTORS["readMethods"] + VECTORS["otherMethods"]
+        self.assertEqual(list(filter(is_read_method, methods)), VECTORS["readMethods"])
+
+    def test_cases(self) -> None:
+        for v in VECTORS["cases"]:
+            with self.subTest(v["name"]):
+                kind, status, read = v["seen"]["kind"], v["seen"].get("status", 0), v["seen"].get("read", False)
+                got, want = classify(kind, status, read, v["declarations"]), v["want"]
+                self.assertEqual(
+                    [got.outcome, got.holds, got.same_key, got.relies_on, got.would_end],
+                    [want[field] for field in ("outcome", "holds", "sameKey", "reliesOn", "wouldEnd")],
+                )
+                settled = settlement_of(Result("ok", "ref", status, kind), read, v["declarations"])
+                kept = "b2s=" if want["sameKey"] == "first_answer" else ""
+                self.assertEqual(
+                    [settled[field] for field in ("outcome", "declaration", "externalRef", "result")],
+                    [want["outcome"], want["reliesOn"] or want["wouldEnd"], "ref", kept],
+                )
+
+    def test_a_status_alone_gives_the_kind(self) -> None:
+        statuses: list[Any] = [0, 201, 404, 429, 500, "500"]
+        outcomes = [settlement_of(Result(status=status), False, None)["outcome"] for status in statuses]
+        self.assertEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open", "open"])
+
+    def test_upstream_keys(self) -> None:
+        for v in VECTORS["upstreamKeys"]:
+            for place in ("1/1", "2/7"):
+                got = upstream_key(f"{v['birthRoot']}/{place}", v["key"], base64.b64decode(v["payloadDigest"]))
+                self.assertEqual(got, v["want"])

@@ -1,0 +1,85 @@
+// Decides whether an outside request can still land, and what happened. sdk/vectors/classify.json has the cases.
+
+const reads = "reads-have-no-effects";
+const anyTime = "finished-within";
+const internalError = -32603;
+
+/** What the holder of a permit saw of its request. Each but "not_sent" and "no_answer" needs a whole answer. */
+export type AnswerKind =
+  | "not_sent"
+  | "done"
+  | "refusal"
+  | "send_again"
+  | "final_failure"
+  | "started"
+  | "doubtful_failure"
+  | "no_answer";
+
+export interface Observation {
+  kind: AnswerKind;
+  status?: number;
+  read?: boolean;
+}
+
+/** Facts that a service's owner vouches for. */
+export interface Declarations {
+  finalStatuses?: number[];
+  readsHaveNoEffects?: boolean;
+}
+
+/** What an observation means for its permit. */
+export interface Verdict {
+  outcome: string;
+  /** The request may still land, so a revoke's acknowledgement waits. */
+  holds: boolean;
+  sameKey: "runs" | "first_answer" | "in_progress";
+  /** The declaration without which the outcome would be another. */
+  reliesOn: string;
+  /** The declaration that would have ended an attempt that stays open. */
+  wouldEnd: string;
+}
+
+/** Returns the kind of a whole HTTP answer from an API. */
+export function kindOfStatus(status: number): AnswerKind {
+  if (status === 202) return "started";
+  if ([307, 308, 425, 429].includes(status)) return "send_again";
+  if ([501, 505].includes(status)) return "final_failure";
+  if (canBeFinal(status)) return "doubtful_failure";
+  if (status >= 200 && status < 300) return "done";
+  return status >= 300 && status < 500 ? "refusal" : "no_answer";
+}
+
+/** Reports whether HTTP defines the method as one that only reads. */
+export function isReadMethod(method: string): boolean {
+  return ["GET", "HEAD", "OPTIONS", "PROPFIND", "REPORT", "SEARCH", "QUERY"].includes(method);
+}
+
+/** Goes only by what the holder saw and what the service's owner declared. An unknown kind is no answer. */
+export function classify({ kind, status = 0, read }: Observation, owner: Declarations): Verdict {
+  if (kind === "not_sent") return ended("failed");
+  if (kind === "send_again") return ended("not_processed");
+  if (kind === "refusal") return ended("refused");
+  if (read && owner.readsHaveNoEffects) return ended("read", reads);
+  if (kind === "done") return ended("committed");
+  if (kind === "final_failure") return ended("unknown");
+  const declarable = (kind === "started" || kind === "doubtful_failure") && canBeFinal(status);
+  const finalStatus = `final-status=${status}`;
+  if (declarable && owner.finalStatuses?.includes(status)) {
+    return ended(kind === "started" ? "committed" : "unknown", finalStatus);
+  }
+  const sameKey = kind === "started" ? "first_answer" : "in_progress";
+  const wouldEnd = read ? reads : declarable ? finalStatus : anyTime;
+  return { outcome: "open", holds: true, sameKey, reliesOn: "", wouldEnd };
+}
+
+export function freesKey(outcome: string): boolean {
+  return outcome === "failed" || outcome === "not_processed";
+}
+
+function ended(outcome: string, reliesOn = ""): Verdict {
+  return { outcome, holds: false, sameKey: freesKey(outcome) ? "runs" : "first_answer", reliesOn, wouldEnd: "" };
+}
+
+function canBeFinal(status: number): boolean {
+  return [202, 408, internalError].includes(status) || (status >= 499 && status < 600 && ![501, 505].includes(status));
+}

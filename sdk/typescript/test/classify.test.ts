@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { classify } from "../src/classify.js";
+import { Guard } from "../src/guard.js";
+import { isReadMethod, kindOfStatus, type Result } from "../src/index.js";
+import { type Json, type Sink, upstreamKey } from "../src/messages.js";
+import { token, vectors } from "./support.js";
+
+const { statuses, readMethods, otherMethods, cases, upstreamKeys } = vectors("classify.json");
+
+/** Returns the Settle request that a guard sends for an act's result. */
+async function settlementOf(result: Result, read: boolean, declarations: unknown): Promise<Json> {
+  let settled: Json = {};
+  const sink: Sink = async (method, request) => {
+    if (method !== "Settle") return { permit: "p1", attemptId: "a1", declarations, proceed: true };
+    settled = request;
+    return { receipt: { id: "mail.0-1", outcome: "committed" } };
+  };
+  await new Guard("mail", sink).run({ token, key: "k", read }, () => result);
+  return settled;
+}
+
+test("statuses and methods", () => {
+  for (const [kind, list] of Object.entries<number[]>(statuses)) {
+    for (const status of list) assert.equal(kindOfStatus(status), kind, `${status}`);
+  }
+  assert.deepEqual([...readMethods, ...otherMethods].filter(isReadMethod), readMethods);
+});
+
+for (const { name, seen, declarations, want } of cases) {
+  test(name, async () => {
+    assert.deepEqual(classify(seen, declarations), want);
+    const settled = await settlementOf({ body: "ok", externalRef: "ref", ...seen }, seen.read, declarations);
+    assert.deepEqual(
+      [settled.outcome, settled.declaration, settled.externalRef, settled.result],
+      [want.outcome, want.reliesOn || want.wouldEnd, "ref", want.sameKey === "first_answer" ? "b2s=" : ""],
+    );
+  });
+}
+
+test("a status alone gives the kind", async () => {
+  const results = [0, 201, 404, 429, 500, "500" as never].map((status) => settlementOf({ status }, false, null));
+  const outcomes = (await Promise.all(results)).map(({ outcome }) => outcome);
+  assert.deepEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open", "open"]);
+});
+
+test("upstream keys", () => {
+  for (const v of upstreamKeys) {
+    for (const place of ["1/1", "2/7"]) {
+      assert.equal(upstreamKey(`${v.birthRoot}/${place}`, v.key, v.payloadDigest), v.want);
+    }
+  }
+});
