@@ -92,14 +92,14 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 		return nil, err
 	}
 	digest := effect.digest()
-	_, resolves := upstream.(Resolver)
+	effect = effect.For(upstream)
 	for range maxRounds {
 		if ctx.Err() != nil {
 			return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
 		}
 		admitted, err := g.admit(ctx, &apiv1.AdmitRequest{
 			Token: effect.Token, Key: effect.Key, PayloadDigest: digest, Holder: g.lock.newHolder(),
-			Operation: effect.Operation, Voidable: effect.Voidable || resolves, Read: effect.Read,
+			Operation: effect.Operation, Voidable: effect.Voidable, Read: effect.Read,
 			VoidScope: effect.VoidScope,
 		})
 		if err != nil {

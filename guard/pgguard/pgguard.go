@@ -7,6 +7,9 @@
 // The row is written by the same protocol message that commits it, and the server
 // runs no message before it has all of it. So a process that stops, wherever it
 // stops, holds no lock that a resolver needs, and nobody's session is ever ended.
+//
+// An attempt is admitted for one database on one timeline, and can neither commit nor be voided
+// in another. So a resolver on a promoted standby never speaks for a holder on the old primary.
 package pgguard
 
 import (
@@ -14,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -58,6 +62,8 @@ type DB struct {
 	sink     guard.Sink
 	// service is "CLUSTER/SERVICE", since several of each may share a database.
 	service string
+	// scope is the value of currentScope that was last seen.
+	scope atomic.Pointer[string]
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -66,10 +72,13 @@ type DB struct {
 // Open checks the table, and then resolves the service's due permits and prunes
 // its rows until Close. The client's key needs the service's role. ctx bounds only this call.
 //
-// Every effect of the service must be a transaction of this package in this
-// database, because an attempt that has no row here is declared not to have happened.
+// Its resolver decides only the transactions of this package. The service may have other effects too.
 func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service string) (*DB, error) {
 	if err := checkTable(ctx, pool); err != nil {
+		return nil, err
+	}
+	db := &DB{pool: pool, sink: c.GuardSink(service), service: c.Map().GetClusterId() + "/" + service}
+	if err := db.learnScope(ctx); err != nil {
 		return nil, err
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -80,11 +89,8 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service str
 		stop()
 		return nil, err
 	}
-	db := &DB{
-		pool: pool, reserved: reserved, guard: c.Guard(service), sink: c.GuardSink(service),
-		service: c.Map().GetClusterId() + "/" + service, stop: stop,
-	}
-	db.background.Go(func() { db.guard.RunResolver(life, db) })
+	db.reserved, db.guard, db.stop = reserved, c.Guard(service), stop
+	db.background.Go(func() { db.guard.RunResolver(life, permitResolver{db}) })
 	db.background.Go(func() { db.keepPruning(life) })
 	return db, nil
 }
@@ -92,13 +98,16 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service str
 // checkTable finds at the start what would otherwise be found in the middle of a revoke.
 func checkTable(ctx context.Context, pool *pgxpool.Pool) error {
 	var allowed, standby bool
-	err := pool.QueryRow(ctx, `SELECT bool_and(has_table_privilege('rootfence.attempts_v1', privilege)), pg_is_in_recovery()
+	err := pool.QueryRow(ctx, `SELECT bool_and(has_table_privilege('rootfence.attempts_v1', privilege)),
+		pg_is_in_recovery()
 		FROM unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) AS privilege`).Scan(&allowed, &standby)
 	switch {
 	case err != nil:
-		return fmt.Errorf("cannot use rootfence.attempts_v1; check the connection, run pgguard.Migrate, and grant this role USAGE on the schema: %w", err)
+		return fmt.Errorf("cannot use rootfence.attempts_v1; check the connection, "+
+			"run pgguard.Migrate, and grant this role USAGE on the schema: %w", err)
 	case !allowed:
-		return errors.New("this role lacks a privilege; grant it SELECT, INSERT, UPDATE and DELETE on rootfence.attempts_v1")
+		return errors.New("this role lacks a privilege; " +
+			"grant it SELECT, INSERT, UPDATE and DELETE on rootfence.attempts_v1")
 	case standby:
 		return errors.New("this server is a standby; connect to the primary")
 	}
@@ -107,7 +116,9 @@ func checkTable(ctx context.Context, pool *pgxpool.Pool) error {
 
 // Do runs work in a transaction, unless the effect is refused or its key has a receipt.
 // Its results are those of guard.Guard.Do.
-func (db *DB) Do(ctx context.Context, effect guard.Effect, options pgx.TxOptions, work Work) (*apiv1.CommitResponse, error) {
+func (db *DB) Do(
+	ctx context.Context, effect guard.Effect, options pgx.TxOptions, work Work,
+) (*apiv1.CommitResponse, error) {
 	return db.guard.Do(ctx, effect, db.Transaction(options, work))
 }
 

@@ -38,8 +38,8 @@ func (db *DB) keepPruning(ctx context.Context) {
 func (db *DB) Prune(ctx context.Context) (deleted int64, err error) {
 	for after := ""; ; {
 		// Rows are read before permits: a row's permit was opened earlier, so if it is not listed it has settled.
-		ids, err := db.strings(ctx, `SELECT id FROM rootfence.attempts_v1 WHERE id > $1 AND service = $2 AND committed ORDER BY id LIMIT $3`,
-			after, db.service, pruneBatch)
+		ids, err := db.strings(ctx, `SELECT id FROM rootfence.attempts_v1
+			WHERE id > $1 AND service = $2 AND committed ORDER BY id LIMIT $3`, after, db.service, pruneBatch)
 		if err != nil || len(ids) == 0 {
 			return deleted, err
 		}
@@ -81,7 +81,8 @@ func (db *DB) openAttempts(ctx context.Context) (map[string]bool, error) {
 			return nil, err
 		}
 		if len(page.Unreachable) > 0 {
-			return nil, fmt.Errorf("the partitions %v did not list their permits, so any row may still be needed", page.Unreachable)
+			return nil, fmt.Errorf("the partitions %v did not list their permits, so any row may still be needed",
+				page.Unreachable)
 		}
 		for _, permit := range page.Permits {
 			open[permit.AttemptId] = true

@@ -2,7 +2,10 @@ package pgguard
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
@@ -10,31 +13,60 @@ import (
 
 // voidUnlessFound is one message too, since a resolver's process can stop like any other.
 // It returns no data, which the server might wait to send while it holds the row.
+// Its arguments are the attempt's id, the service and the attempt's scope.
 //
+// It writes a void row only in the attempt's own database, since anywhere else that would not stop the holder.
 // A row that it finds is written again: the commit of that write then waits until
 // the row is on disk and on the standbys, even if its first writer did not.
 // The timeout frees the connection for other attempts while a COMMIT is slow.
-const voidUnlessFound = `BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL lock_timeout = '500ms';` + durably + `
-INSERT INTO rootfence.attempts_v1 AS attempt (id, service, committed) VALUES (%s, %s, false)
+const voidUnlessFound = `BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE;
+SET LOCAL lock_timeout = '500ms';` + durably + `
+INSERT INTO rootfence.attempts_v1 AS attempt (id, service, committed) SELECT %[1]s, %[2]s, false
+	WHERE %[3]s = ` + currentScope + ` OR EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = %[1]s)
 	ON CONFLICT (id) DO UPDATE SET committed = attempt.committed;
 COMMIT`
 
+const readAttempt = "SELECT committed, external_ref, result FROM rootfence.attempts_v1 WHERE id = $1"
+
 // Resolve finds the attempt's transaction, or makes sure that it can never commit.
+// After a failover it can only find, and returns an error for an attempt that the new primary has no row of.
 // Open has it called for the service's due permits.
 func (db *DB) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	void := fmt.Sprintf(voidUnlessFound, textLiteral(attempt.ID), textLiteral(db.service))
-	if _, err := db.reserved.Exec(ctx, void); err != nil {
-		return guard.Resolution{}, fmt.Errorf("voiding attempt %s: %w", attempt.ID, err)
+	return db.resolve(ctx, attempt.ID, db.scopeOf(attempt))
+}
+
+// permitResolver resolves what the sink lists. A permit without a scope was not admitted for a transaction
+// of this package, so it is never voided.
+type permitResolver struct{ db *DB }
+
+func (r permitResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
+	return r.db.resolve(ctx, attempt.ID, attempt.VoidScope)
+}
+
+func (db *DB) resolve(ctx context.Context, id, scope string) (guard.Resolution, error) {
+	// Two connections might reach two servers.
+	conn, err := db.reserved.Acquire(ctx)
+	if err != nil {
+		return guard.Resolution{}, fmt.Errorf("connecting to resolve attempt %s: %w", id, err)
+	}
+	defer conn.Release()
+	void := fmt.Sprintf(voidUnlessFound, textLiteral(id), textLiteral(db.service), textLiteral(scope))
+	if _, err := conn.Exec(ctx, void); err != nil {
+		return guard.Resolution{}, fmt.Errorf("voiding attempt %s: %w", id, err)
 	}
 	var committed bool
 	var externalRef, body []byte
-	err := db.reserved.QueryRow(ctx, "SELECT committed, external_ref, result FROM rootfence.attempts_v1 WHERE id = $1", attempt.ID).
-		Scan(&committed, &externalRef, &body)
-	if err != nil {
-		return guard.Resolution{}, fmt.Errorf("reading attempt %s: %w", attempt.ID, err)
-	}
-	if !committed {
+	err = conn.QueryRow(ctx, readAttempt, id).Scan(&committed, &externalRef, &body)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return guard.Resolution{}, fmt.Errorf("attempt %s has no row here, and was admitted for another database (%q), "+
+			"where it may have committed or may yet; after a failover, stop the old primary for good, "+
+			"and then run rootfence permit settle", id, scope)
+	case err != nil:
+		return guard.Resolution{}, fmt.Errorf("reading attempt %s: %w", id, err)
+	case !committed:
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
-	return guard.Resolution{Outcome: ident.Committed, Result: guard.Result{ExternalRef: string(externalRef), Body: body}}, nil
+	result := guard.Result{ExternalRef: string(externalRef), Body: body}
+	return guard.Resolution{Outcome: ident.Committed, Result: result}, nil
 }

@@ -18,18 +18,25 @@ import (
 const finishTimeout = 10 * time.Second
 
 // durably keeps a crash or a failover from undoing what the sink is about to be told.
-const durably = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply';`
+const durably = `SELECT set_config('synchronous_commit', 'on', true)
+	WHERE current_setting('synchronous_commit') <> 'remote_apply';`
 
 // recordAndCommit must travel as one message. Deferred constraints go first,
 // because they can wait for the locks of another process that is stopped.
+// Outside the attempt's scope the column committed is null, which the table refuses.
 const recordAndCommit = `SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
-INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES (%s, %s, true, %s, %s);
+INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
+	(%s, %s, CASE WHEN %s = ` + currentScope + ` THEN true END, %s, %s);
 COMMIT`
+
+// notNullViolation is an SQLSTATE.
+const notNullViolation = "23502"
 
 // idle is the protocol's status of a session outside any transaction.
 const idle = 'I'
 
-var errEndedByWork = errors.New("the work must not end its transaction; return nil to commit it, or an error to roll it back")
+var errEndedByWork = errors.New("the work must not end its transaction; " +
+	"return nil to commit it, or an error to roll it back")
 
 // Work is an effect. All that it does must be in tx, which commits if it returns
 // nil and is rolled back if not. It may use savepoints, and must not end tx.
@@ -39,17 +46,35 @@ type Work func(ctx context.Context, tx pgx.Tx) (guard.Result, error)
 // An error leaves the permit open only if the reply to COMMIT is lost and the database cannot be asked.
 // options.CommitQuery is not used.
 func (db *DB) Transaction(options pgx.TxOptions, work Work) guard.Upstream {
-	return guard.Func(func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-		result, commitErr, err := db.transact(ctx, attempt, options, work)
-		if commitErr != nil {
-			return db.afterFailedCommit(ctx, attempt, commitErr)
-		}
-		return result, err
-	})
+	return transaction{db, options, work}
+}
+
+// transaction is a guard.Resolver and guard.Scoped too, so a guard admits its attempts as voidable in this database.
+type transaction struct {
+	*DB
+	options pgx.TxOptions
+	work    Work
+}
+
+func (t transaction) VoidScope() string { return *t.scope.Load() }
+
+func (t transaction) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+	attempt.VoidScope = t.scopeOf(attempt)
+	result, commitErr, err := t.transact(ctx, attempt, t.options, t.work)
+	if commitErr != nil {
+		return t.afterFailedCommit(ctx, attempt, commitErr)
+	}
+	if err != nil {
+		return guard.Result{}, err
+	}
+	// The transaction has committed, whatever kind of answer the work calls its result.
+	return guard.Result{ExternalRef: result.ExternalRef, Body: result.Body}, nil
 }
 
 // transact returns commitErr if COMMIT may have been sent, and else err, marked for the guard.
-func (db *DB) transact(ctx context.Context, attempt guard.Attempt, options pgx.TxOptions, work Work) (result guard.Result, commitErr, err error) {
+func (db *DB) transact(
+	ctx context.Context, attempt guard.Attempt, options pgx.TxOptions, work Work,
+) (result guard.Result, commitErr, err error) {
 	// After recordAndCommit, tx.Commit only has to retire the handle and return its connection.
 	options.CommitQuery = ";"
 	tx, err := db.pool.BeginTx(ctx, options)
@@ -67,7 +92,7 @@ func (db *DB) transact(ctx context.Context, attempt guard.Attempt, options pgx.T
 	}
 	return result, finish(ctx, func(ctx context.Context) error {
 		_, err := tx.Exec(ctx, fmt.Sprintf(recordAndCommit, textLiteral(attempt.ID), textLiteral(db.service),
-			bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body)))
+			textLiteral(attempt.VoidScope), bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body)))
 		if err != nil {
 			return err
 		}
@@ -82,8 +107,13 @@ func (db *DB) transact(ctx context.Context, attempt guard.Attempt, options pgx.T
 // afterFailedCommit asks the table, since an error does not always mean that nothing was committed.
 func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, commitErr error) (guard.Result, error) {
 	var refusal *pgconn.PgError
-	if errors.As(commitErr, &refusal) && refusal.ConstraintName == primaryKey {
-		commitErr = guard.ErrVoided
+	if errors.As(commitErr, &refusal) && refusal.SchemaName == "rootfence" {
+		if refusal.Code == notNullViolation && refusal.ColumnName == "committed" {
+			return guard.Result{}, guard.NotDone(errors.Join(errOtherServer, finish(ctx, db.learnScope)))
+		}
+		if refusal.ConstraintName == primaryKey {
+			commitErr = guard.ErrVoided
+		}
 	}
 	var found guard.Resolution
 	err := finish(ctx, func(ctx context.Context) (err error) {
@@ -96,7 +126,8 @@ func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, comm
 	case found.Outcome == ident.Committed && !errors.Is(commitErr, guard.ErrVoided):
 		return found.Result, nil
 	case found.Outcome == ident.Committed:
-		return guard.Result{}, fmt.Errorf("attempt %s has already committed a transaction; use one for each attempt", attempt.ID)
+		return guard.Result{}, fmt.Errorf("attempt %s has already committed a transaction; use one for each attempt",
+			attempt.ID)
 	}
 	return guard.Result{}, guard.NotDone(commitErr)
 }

@@ -20,6 +20,24 @@ type Database struct {
 func Start(t testing.TB, settings ...string) *Database {
 	t.Helper()
 	server, err := Launch(t.Context(), settings...)
+	return adopt(t, server, err)
+}
+
+// StartStandby launches an asynchronous standby that ends with the test.
+func (d *Database) StartStandby() *Database {
+	d.t.Helper()
+	server, err := d.Standby(d.t.Context(), nil)
+	return adopt(d.t, server, err)
+}
+
+// Promote makes a standby a primary. The old primary runs on.
+func (d *Database) Promote() {
+	d.t.Helper()
+	d.Want("true", "SELECT pg_promote()")
+}
+
+func adopt(t testing.TB, server *Server, err error) *Database {
+	t.Helper()
 	d := &Database{Server: server, t: t}
 	d.must(err)
 	t.Cleanup(func() {

@@ -28,8 +28,10 @@ type process struct {
 	url string
 }
 
-func (r *rig) process() *process {
-	program := r.pg.Run(r.Cluster, "github.com/rootfence/rootfence/examples/postgres")
+func (r *rig) process() *process { return r.processAt(r.pg) }
+
+func (r *rig) processAt(pg *pgtest.Database) *process {
+	program := pg.Run(r.Cluster, "github.com/rootfence/rootfence/examples/postgres")
 	return &process{program, program.Printed(`http://\S+/charges`)}
 }
 
