@@ -119,7 +119,9 @@ func (a *app) work(ctx context.Context, _ []string) (err error) {
 	workers := river.NewWorkers()
 	river.AddWorker(workers, &invoicer{db: db})
 	queue, err := river.NewClient(riverpgxv5.New(a.pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{Client: a.fence, Service: service, Guard: db.Guard()}},
+		Middleware: []rivertype.Middleware{&riverguard.Middleware{
+			Client: a.fence, Service: service, Guard: db.Guard(), OnlyAct: []string{invoice{}.Kind()},
+		}},
 		Queues:     map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 16}},
 		Workers:    workers, JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
 	})

@@ -41,13 +41,15 @@ func WithParent(ctx context.Context, token, key string) context.Context {
 func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertParams,
 	insert func(context.Context) ([]*rivertype.JobInsertResult, error),
 ) ([]*rivertype.JobInsertResult, error) {
-	jobs := slices.DeleteFunc(slices.Clone(all), func(job *rivertype.JobInsertParams) bool { return m.exempts(job.Kind) })
+	exempt := func(job *rivertype.JobInsertParams) bool { return m.exempts(job.Kind) }
+	jobs := slices.DeleteFunc(slices.Clone(all), exempt)
 	if len(jobs) == 0 {
 		return insert(ctx)
 	}
 	p, ok := ctx.Value(parentKey{}).(parent)
 	if !ok {
-		return nil, reason.Invalid.Errorf("a job of kind %q has no parent; insert it with riverguard.WithParent, or exempt the kind", jobs[0].Kind)
+		return nil, reason.Invalid.Errorf("a job of kind %q has no parent; "+
+			"insert it with riverguard.WithParent, or exempt the kind", jobs[0].Kind)
 	}
 	specs, metadata, err := m.describe(p.key, jobs)
 	if err != nil {
@@ -58,7 +60,11 @@ func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertP
 		return nil, err
 	}
 	for i, job := range jobs {
-		if metadata[i][CarrierKey], err = json.Marshal(carrier{metadataVersion, carriers[i].Id, carriers[i].Token}); err != nil {
+		// Metadata that was copied from another job says nothing about this one's carrier.
+		delete(metadata[i], usedKeysKey)
+		delete(metadata[i], ReceiptKey)
+		metadata[i][CarrierKey], err = json.Marshal(carrier{metadataVersion, carriers[i].Id, carriers[i].Token})
+		if err != nil {
 			return nil, err
 		}
 		if job.Metadata, err = json.Marshal(metadata[i]); err != nil {
@@ -69,7 +75,9 @@ func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertP
 }
 
 // describe checks all the jobs before any is spawned, and returns their carriers' specifications and their metadata.
-func (m *Middleware) describe(key string, jobs []*rivertype.JobInsertParams) (specs []*apiv1.CarrierSpec, metadata []map[string]json.RawMessage, err error) {
+func (m *Middleware) describe(
+	key string, jobs []*rivertype.JobInsertParams,
+) (specs []*apiv1.CarrierSpec, metadata []map[string]json.RawMessage, err error) {
 	if err := limits.Text("the key of riverguard.WithParent", key, MaxKey); err != nil {
 		return nil, nil, err
 	}
@@ -80,19 +88,24 @@ func (m *Middleware) describe(key string, jobs []*rivertype.JobInsertParams) (sp
 			return nil, nil, err
 		}
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q%s", job.Kind, job.EncodedArgs))
-		spec := &apiv1.CarrierSpec{Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: "job", Services: []string{m.Service}}
+		spec := &apiv1.CarrierSpec{
+			Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: "job", Services: []string{m.Service},
+		}
 		if job.State == rivertype.JobStateScheduled {
 			spec.Kind = "callback"
 		}
 		if named[spec.Name] {
-			return nil, nil, reason.Invalid.Errorf("two jobs of kind %q have the same arguments, so only one would act; insert them with different keys", job.Kind)
+			return nil, nil, reason.Invalid.Errorf("two jobs of kind %q have the same arguments, so only one would act; "+
+				"insert them with different keys", job.Kind)
 		}
 		named[spec.Name], specs, metadata = true, append(specs, spec), append(metadata, fields)
 	}
 	return specs, metadata, nil
 }
 
-func (m *Middleware) spawn(ctx context.Context, token string, specs []*apiv1.CarrierSpec) (carriers []*apiv1.SpawnedCarrier, err error) {
+func (m *Middleware) spawn(
+	ctx context.Context, token string, specs []*apiv1.CarrierSpec,
+) (carriers []*apiv1.SpawnedCarrier, err error) {
 	ctx, cancel := context.WithTimeout(ctx, spawnTimeout)
 	defer cancel()
 	for chunk := range slices.Chunk(specs, limits.CarriersPerSpawn) {

@@ -1,9 +1,12 @@
 // Package riverguard is middleware that fences the jobs of a River queue.
 //
-// A job is a carrier, spawned before the job is inserted, and working it is that
-// carrier's one effect. A worker runs only under an open permit, and never once
-// the effect has a receipt. A job with no carrier is neither inserted nor worked,
-// unless its kind is exempt.
+// A job is a carrier, spawned before the job is inserted. Its effect runs only under an
+// open permit, and never again once it has succeeded. A run that ends in the worker's own
+// error may have done part of its work, so it uses up its key, and the next run has another.
+// A job with no carrier is neither inserted nor worked, unless its kind is exempt.
+//
+// A permit is admitted as voidable only for an upstream that its resolver can stop,
+// never for a worker as a whole.
 package riverguard
 
 import (
@@ -25,6 +28,8 @@ const (
 	CarrierKey = "rootfence_carrier"
 	// ReceiptKey has the receipt as the JSON API spells it, once the job has one.
 	ReceiptKey = "rootfence_receipt"
+	// usedKeysKey has how many of the carrier's keys ended in a worker's error. It only saves asking about them again.
+	usedKeysKey = "rootfence_used_keys"
 )
 
 const metadataVersion = 1
@@ -41,6 +46,9 @@ type Middleware struct {
 	Guard *guard.Guard
 	// Exempt lists the kinds of job that act for no agent, such as periodic housekeeping. They are not fenced.
 	Exempt []string
+	// OnlyAct lists the kinds whose workers have no effect outside Act. They take their permit in Act and hold none
+	// before it, so one that dies there leaves no permit for a person to settle. Their other code is not fenced.
+	OnlyAct []string
 }
 
 var (
@@ -65,15 +73,21 @@ func parseMetadata(metadata []byte) (map[string]json.RawMessage, error) {
 	return fields, nil
 }
 
-func carrierOf(job *rivertype.JobRow) (c carrier, err error) {
+func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error) {
 	fields, err := parseMetadata(job.Metadata)
-	switch {
-	case err != nil:
-		return c, err
-	case fields[CarrierKey] == nil:
-		return c, fmt.Errorf("job %d has no carrier; insert it through riverguard.Middleware, or exempt the kind %q", job.ID, job.Kind)
-	case json.Unmarshal(fields[CarrierKey], &c) != nil || c.Version != metadataVersion:
-		return c, fmt.Errorf("job %d has a carrier in another format than version %d; upgrade this worker", job.ID, metadataVersion)
+	if err != nil {
+		return c, 0, err
 	}
-	return c, nil
+	if fields[CarrierKey] == nil {
+		return c, 0, fmt.Errorf("job %d has no carrier; insert it through riverguard.Middleware, or exempt the kind %q",
+			job.ID, job.Kind)
+	}
+	if err := json.Unmarshal(fields[CarrierKey], &c); err != nil || c.Version != metadataVersion {
+		return c, 0, fmt.Errorf("job %d has a carrier in another format than version %d; upgrade this worker",
+			job.ID, metadataVersion)
+	}
+	if err := json.Unmarshal(fields[usedKeysKey], &usedKeys); err != nil {
+		return c, 0, nil //nolint:nilerr // Starting from the first key is always right.
+	}
+	return c, usedKeys, nil
 }

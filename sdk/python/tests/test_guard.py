@@ -97,7 +97,12 @@ class GuardTest(unittest.TestCase):
     def test_the_resolver_reads_every_page_and_settles_only_what_is_decided(self) -> None:
         permit = {"permit": "p1", "attemptId": "a1", "carrier": "run-7/1/3", "key": "k", "voidable": True}
         unstoppable = {**permit, "permit": "p2", "attemptId": "a2", "voidable": False}
-        findings: list[Any] = [NotDone("no connection"), None, Resolution("open"), Resolution("committed", Result("ok", "ref"))]
+        findings: list[Any] = [
+            NotDone("no connection"),
+            None,
+            Resolution("open"),
+            Resolution("committed", Result("ok", "ref")),
+        ]
         settled: queue.Queue[dict[str, Any]] = queue.Queue()
         stop = threading.Event()
         self.addCleanup(stop.set)

@@ -6,14 +6,7 @@ const internalError = -32603;
 
 /** What the holder of a permit saw of its request. Each but "not_sent" and "no_answer" needs a whole answer. */
 export type AnswerKind =
-  | "not_sent"
-  | "done"
-  | "refusal"
-  | "send_again"
-  | "final_failure"
-  | "started"
-  | "doubtful_failure"
-  | "no_answer";
+  "not_sent" | "done" | "refusal" | "send_again" | "final_failure" | "started" | "doubtful_failure" | "no_answer";
 
 export interface Observation {
   kind: AnswerKind;

@@ -75,7 +75,14 @@ export class Guard {
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
     const request = { token, key, payloadDigest, operation, read, voidable, voidScope };
-    const attempt = { carrier, key, operation, upstreamKey: upstreamKey(carrier, key, payloadDigest), voidScope, externalRef: "" };
+    const attempt = {
+      carrier,
+      key,
+      operation,
+      upstreamKey: upstreamKey(carrier, key, payloadDigest),
+      voidScope,
+      externalRef: "",
+    };
     for (let round = 0; round < maxRounds; round++) {
       const admitted = await this.#admit({ ...request, holder: randomUUID() });
       let receipt: Receipt | undefined;
@@ -113,7 +120,11 @@ export class Guard {
       const reply = await this.#sink("Admit", request);
       if (reply.receipt) return readReceipt(reply);
       if (!reply.permit || !reply.attemptId) throw unreadable("permit");
-      return { permit: String(reply.permit), attemptId: String(reply.attemptId), declarations: reply.declarations ?? {} };
+      return {
+        permit: String(reply.permit),
+        attemptId: String(reply.attemptId),
+        declarations: reply.declarations ?? {},
+      };
     };
     const again = (reason: string) => {
       lost ||= kindOf(reason) === "unknown" && reason !== "IN_PROGRESS";

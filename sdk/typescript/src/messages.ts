@@ -81,7 +81,10 @@ export interface Resolution extends Pick<Result, "body" | "externalRef"> {
 export function upstreamKey(carrier: string, key: string, payloadDigest: string): string {
   const birthRoot = carrier.split("/").slice(0, -2).join("/");
   // Neither a root's id nor a key holds a zero byte.
-  const sum = createHash("sha256").update(`rootfence upstream key\0${birthRoot}\0${key}\0`).update(payloadDigest, "base64").digest();
+  const sum = createHash("sha256")
+    .update(`rootfence upstream key\0${birthRoot}\0${key}\0`)
+    .update(payloadDigest, "base64")
+    .digest();
   sum.writeUInt8((sum.readUInt8(6) & 0x0f) | 0x40, 6);
   sum.writeUInt8((sum.readUInt8(8) & 0x3f) | 0x80, 8);
   return sum.toString("hex", 0, 16).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");

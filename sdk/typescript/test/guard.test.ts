@@ -68,7 +68,8 @@ test("the resolver reads every page and settles only what is decided", async () 
   const settled: Json[] = [];
   const stop = new AbortController();
   const sink: Sink = async (method, request) => {
-    if (method === "ListPermits") return request.pageToken ? { permits: [unstoppable, permit] } : { nextPageToken: "2" };
+    if (method === "ListPermits")
+      return request.pageToken ? { permits: [unstoppable, permit] } : { nextPageToken: "2" };
     settled.push(request);
     stop.abort();
     return {};

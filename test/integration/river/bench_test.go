@@ -44,7 +44,7 @@ func BenchmarkJob(b *testing.B) {
 					middleware = append(middleware, &riverguard.Middleware{Client: operator, Service: service, Guard: g})
 				}
 				roots++
-				q, token, jobs := startWorking(b, pg.Pool, succeed, middleware...), localtest.Carrier(b, operator, fmt.Sprint(roots), service), batch(b.N)
+				q, token, jobs := startWorking(b, pg.Pool, 0, succeed, middleware...), localtest.Carrier(b, operator, fmt.Sprint(roots), service), batch(b.N)
 				b.ResetTimer()
 				for chunk := range slices.Chunk(jobs, size) {
 					working.Add(len(chunk))

@@ -44,6 +44,8 @@ type rig struct {
 	inserter queue
 	// runs counts the calls of the workers in this process.
 	runs atomic.Int64
+	// jobTimeout is that of the workers started next. Zero means River's default.
+	jobTimeout time.Duration
 }
 
 func start(t *testing.T) *rig {
@@ -70,11 +72,15 @@ func migrate(ctx context.Context, pool *pgxpool.Pool) error {
 }
 
 // startWorking works invoices in this process until the test ends.
-func startWorking(t testing.TB, pool *pgxpool.Pool, work func(context.Context, *river.Job[invoice]) error, middleware ...rivertype.Middleware) queue {
+func startWorking(
+	t testing.TB, pool *pgxpool.Pool, timeout time.Duration,
+	work func(context.Context, *river.Job[invoice]) error, middleware ...rivertype.Middleware,
+) queue {
 	workers := river.NewWorkers()
 	river.AddWorker(workers, river.WorkFunc(work))
 	q, err := river.NewClient(riverpgxv5.New(pool), &river.Config{
-		Middleware: middleware, Workers: workers, Queues: map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}},
+		Middleware: middleware, Workers: workers, JobTimeout: timeout,
+		Queues:        map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}},
 		FetchCooldown: time.Millisecond, FetchPollInterval: 50 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err == nil {
@@ -87,6 +93,14 @@ func startWorking(t testing.TB, pool *pgxpool.Pool, work func(context.Context, *
 	return q
 }
 
+// openDB starts the resolver of pgguard.
+func (r *rig) openDB() *pgguard.DB {
+	db, err := pgguard.Open(r.Ctx, r.pg.Pool, r.Client, service)
+	r.Must(err)
+	r.Cleanup(func() { r.Must(db.Close(context.Background())) })
+	return db
+}
+
 // plainWorker works jobs under a guard that has no resolver.
 func (r *rig) plainWorker(work func(context.Context, *river.Job[invoice]) error, exempt ...string) queue {
 	g := r.Client.Guard(service)
@@ -95,7 +109,7 @@ func (r *rig) plainWorker(work func(context.Context, *river.Job[invoice]) error,
 }
 
 func (r *rig) worker(m *riverguard.Middleware, work func(context.Context, *river.Job[invoice]) error) queue {
-	return startWorking(r.T, r.pg.Pool, func(ctx context.Context, job *river.Job[invoice]) error {
+	return startWorking(r.T, r.pg.Pool, r.jobTimeout, func(ctx context.Context, job *river.Job[invoice]) error {
 		r.runs.Add(1)
 		return work(ctx, job)
 	}, m)

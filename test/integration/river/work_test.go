@@ -70,9 +70,7 @@ func TestAJobReboundInMidEffectActsOnceUnderItsNewRoot(t *testing.T) {
 	r := start(t)
 	r.agent("heir")
 	job, gate := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1}), r.pg.Gate("invoices", "true")
-	db, err := pgguard.Open(r.Ctx, r.pg.Pool, r.Client, service)
-	r.Must(err)
-	t.Cleanup(func() { r.Must(db.Close(context.Background())) })
+	db := r.openDB()
 	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()}, issue(db))
 	gate.Reached()
 	r.Must(r.Rebind(r.carrier(job), "heir"))
@@ -95,6 +93,9 @@ func issue(db *pgguard.DB) func(context.Context, *river.Job[invoice]) error {
 func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 	r := start(t)
 	failure := errors.New("it broke")
+	answers := func(result guard.Result, err error) func(context.Context) error {
+		return func(ctx context.Context) error { return riverguard.Act(ctx, answer(result, err)) }
+	}
 	cases := map[string]struct {
 		// first is the job's first run. A later one succeeds.
 		first     func(context.Context) error
@@ -112,6 +113,10 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 		"an error after the effect": {func(ctx context.Context) error {
 			return guard.NotDone(errors.Join(riverguard.Act(ctx, answer(guard.Result{ExternalRef: "sent"}, nil)), failure))
 		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'", 1, certificate.AcceptedBeforeCut, 1},
+		"a refusal": {answers(guard.Result{Kind: guard.Refusal, Status: 404}, nil),
+			"state = 'cancelled' AND errors::text LIKE '%upstream refused%'", 1, certificate.AcceptedBeforeCut, 0},
+		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
+			"state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
 		"a swallowed failure": {func(ctx context.Context) error {
 			_ = riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(failure)))
 			return nil
@@ -141,10 +146,12 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 	}
 }
 
-func TestAnUncertainJobWithNoResolverWaitsForAnOperator(t *testing.T) {
+func TestACallThatMayStillLandWaitsForAnOperator(t *testing.T) {
 	r := start(t)
 	job := r.enqueue(r.agent("run"), "acme", nil)
-	r.plainWorker(func(context.Context, *river.Job[invoice]) error { return errors.New("timeout") })
+	r.plainWorker(func(ctx context.Context, _ *river.Job[invoice]) error {
+		return riverguard.Act(ctx, answer(guard.Result{}, errors.New("timeout")))
+	})
 	r.reaches(job, snoozed)
 	r.Pending(fleet.Revocation("run"))
 	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{}) {

@@ -13,14 +13,12 @@ from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, Roo
 from ._token import Token, narrow, parse_token, protected_headers
 
 __all__ = [
+    "AnswerKind",
     "Attempt",
     "Carrier",
     "CarrierSpec",
     "Certificate",
     "Client",
-    "AnswerKind",
-    "is_read_method",
-    "kind_of_status",
     "Error",
     "Guard",
     "Kind",
@@ -37,7 +35,9 @@ __all__ = [
     "Survivor",
     "Token",
     "Wait",
+    "is_read_method",
     "kind_of",
+    "kind_of_status",
     "narrow",
     "parse_token",
     "protected_headers",

@@ -17,7 +17,19 @@ from typing import Self
 from ._background import Leftovers, Pulse, log
 from ._classify import classify, frees_key, kind_of_status
 from ._errors import Error, is_transient, retry
-from ._messages import Attempt, Json, Receipt, Resolution, Result, Sink, read_receipt, to_base64, to_bytes, unreadable, upstream_key
+from ._messages import (
+    Attempt,
+    Json,
+    Receipt,
+    Resolution,
+    Result,
+    Sink,
+    read_receipt,
+    to_base64,
+    to_bytes,
+    unreadable,
+    upstream_key,
+)
 from ._resolver import Resolver
 from ._settlement import settlement
 from ._token import narrow, parse_token

@@ -1,0 +1,102 @@
+package riverguard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+)
+
+const (
+	// firstKey is the same for every job, since each has a carrier of its own.
+	// A job's id would not do: an insert that is repeated makes two rows.
+	firstKey = "work"
+	// workerFailed is the external reference of a run that ended in the worker's own error.
+	// Ledgers hold it, so it never changes.
+	workerFailed = "the worker returned an error"
+)
+
+// keys runs a job's effect under its carrier's first key that has not ended in a worker's error.
+// Every row of one carrier goes through the same keys in the same order, so all of them stop at one success.
+type keys struct {
+	guard  *guard.Guard
+	effect guard.Effect
+	used   uint64
+}
+
+// ending is what guard.Guard.Do returned.
+type ending struct {
+	receipt *apiv1.Receipt
+	err     error
+}
+
+// do calls act at most once. It admits the attempt as it would for the upstream like, which may be nil.
+func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) ending {
+	for {
+		effect := k.effect.For(like)
+		effect.Key = firstKey
+		if k.used > 0 {
+			effect.Key = fmt.Sprintf("%s#%d", firstKey, k.used+1)
+		}
+		done, err := k.guard.Do(ctx, effect, act)
+		if !isWorkerFailure(done.GetReceipt()) {
+			return ending{done.GetReceipt(), err}
+		}
+		k.used++
+		if !done.Replayed {
+			return ending{receipt: done.Receipt}
+		}
+	}
+}
+
+func isWorkerFailure(receipt *apiv1.Receipt) bool {
+	return receipt.GetOutcome() == ident.Unknown.String() && receipt.GetExternalRef() == workerFailed
+}
+
+// answer is what an upstream's Act returned.
+type answer struct {
+	result guard.Result
+	err    error
+}
+
+// lastWord returns the answer of a worker that has returned. An error that it did not mark is its own last word.
+func lastWord(err error) answer {
+	if guard.KindOfError(err) == guard.NoAnswer {
+		return answer{guard.Result{ExternalRef: workerFailed}, guard.ResultLost(err)}
+	}
+	return answer{err: err}
+}
+
+// permit is an open permit that no resolver may void. A goroutine keeps it,
+// so that a worker can give it back in the middle of its own call.
+type permit struct {
+	attempt guard.Attempt
+	answers chan answer
+	endings chan ending
+}
+
+// open returns a permit, which the caller must settle, or else why there is none.
+func (k *keys) open(ctx context.Context) (*permit, ending) {
+	p := &permit{answers: make(chan answer), endings: make(chan ending)}
+	opened := make(chan guard.Attempt)
+	go func() {
+		p.endings <- k.do(ctx, nil, func(_ context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+			opened <- attempt
+			a := <-p.answers
+			return a.result, a.err
+		})
+	}()
+	select {
+	case p.attempt = <-opened:
+		return p, ending{}
+	case end := <-p.endings:
+		return nil, end
+	}
+}
+
+func (p *permit) settle(a answer) ending {
+	p.answers <- a
+	return <-p.endings
+}
