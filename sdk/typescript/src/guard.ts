@@ -81,7 +81,6 @@ export class Guard {
       operation,
       upstreamKey: upstreamKey(carrier, key, payloadDigest),
       voidScope,
-      externalRef: "",
     };
     for (let round = 0; round < maxRounds; round++) {
       const admitted = await this.#admit({ ...request, holder: randomUUID() });
@@ -183,6 +182,14 @@ export class Guard {
     }
     // The first settlement wins, whoever made it.
     const receipt = await settled;
+    if (verdict.outcome === "read" && thrown) {
+      const what = `the read got no answer (${messageOf(thrown.error)})`;
+      throw new RootfenceError(
+        "OUTCOME_UNKNOWN",
+        `${what}; it has no effects, so try again with a new key`,
+        thrown.error,
+      );
+    }
     if (receipt.outcome !== "failed") return receipt;
     if (verdict.outcome !== "committed") {
       const cause = thrown ? thrown.error : new NotDone("the attempt is void");

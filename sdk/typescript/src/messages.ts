@@ -53,7 +53,9 @@ export interface Attempt {
   /** The effect's. */
   voidScope: string;
   /** For a resolver: what the holder kept when it left the permit open, such as a task's id. */
-  externalRef: string;
+  externalRef?: string;
+  /** For a resolver: "alive", "silent" or "stopped". Only a holder that has stopped is known to send no more. */
+  holderState?: string;
 }
 
 /** What the upstream answered. The receipt keeps it. A field over its limit is left out, with a warning. */

@@ -4,7 +4,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { backoff, messageOf, retry, warn } from "./errors.js";
 import { type Attempt, type Resolution, type Sink, settlement, upstreamKey } from "./messages.js";
 
+// The sink holds a poll for this long, unless a fence ends it.
 const pollIntervalMs = 200;
+const busyPollIntervalMs = 20;
 const resolveTimeoutMs = 5000;
 const maxRunning = 256;
 const maxListed = 1 << 16;
@@ -27,6 +29,7 @@ interface Permit {
   voidScope?: string;
   payloadDigest?: string;
   externalRef?: string;
+  holderState?: string;
 }
 
 export class Resolver {
@@ -45,6 +48,7 @@ export class Resolver {
 
   async run(stop: AbortSignal): Promise<void> {
     while (!stop.aborted) {
+      const began = performance.now();
       for (const permit of this.#take(await this.#listDue())) {
         const settled = this.#settle(permit).catch((error) => {
           const failures = this.#setBack(permit.attemptId);
@@ -55,7 +59,8 @@ export class Resolver {
           settled.finally(() => this.#running.delete(permit.attemptId)),
         );
       }
-      await sleep(pollIntervalMs);
+      const pauseMs = this.#listingFails ? pollIntervalMs : busyPollIntervalMs;
+      await sleep(Math.max(began + pauseMs - performance.now(), 0));
     }
     await Promise.all(this.#running.values());
   }
@@ -65,7 +70,13 @@ export class Resolver {
     let pageToken: unknown = "";
     try {
       do {
-        const request = { service: this.#service, dueOnly: true, voidableOnly: true, pageToken };
+        const request = {
+          service: this.#service,
+          dueOnly: true,
+          voidableOnly: true,
+          waitMs: pollIntervalMs,
+          pageToken,
+        };
         const page = await this.#sink("ListPermits", request);
         for (const permit of (page.permits ?? []) as Permit[]) {
           if (permit.voidable === true) due.set(permit.attemptId, permit);
@@ -119,5 +130,14 @@ export class Resolver {
 function attemptOf(permit: Permit): Attempt {
   const { attemptId, carrier, key, operation = "", payloadDigest = "", voidScope = "", externalRef = "" } = permit;
   const derived = upstreamKey(carrier, key, payloadDigest);
-  return { id: attemptId, carrier, key, operation, upstreamKey: derived, voidScope, externalRef };
+  return {
+    id: attemptId,
+    carrier,
+    key,
+    operation,
+    upstreamKey: derived,
+    voidScope,
+    externalRef,
+    holderState: permit.holderState,
+  };
 }

@@ -9,7 +9,19 @@ import time
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
 
-from rootfence import Attempt, CarrierSpec, Client, Error, NotDone, Resolution, Result, protected_headers
+from rootfence import (
+    Attempt,
+    CarrierSpec,
+    Client,
+    Error,
+    NotAcknowledged,
+    NotDone,
+    Resolution,
+    Result,
+    Revocation,
+    RootEpoch,
+    protected_headers,
+)
 
 url, upstream, ca_file = sys.argv[1:]
 tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
@@ -35,7 +47,54 @@ def resolve(attempt: Attempt) -> Resolution:
     return Resolution(ask("/resolve", attempt))
 
 
-def perform(op: str, token: str, service: str, key: str, times: int) -> dict[str, object]:
+def guard_answer(request: Any) -> dict[str, object]:
+    attempts: list[Attempt] = []
+
+    def respond(attempt: Attempt) -> Result:
+        attempts.append(attempt)
+        if not request["status"]:
+            raise TimeoutError
+        return Result("the answer", status=request["status"])
+
+    receipt = guard.run(
+        request["token"], request["key"], "", respond, read=request["read"], voidable=request["voidable"]
+    )
+    upstream_key = attempts[0].upstream_key if attempts else ""
+    return {**vars(receipt), "id": request["id"], "result": receipt.result.decode(), "upstreamKey": upstream_key}
+
+
+def summary(r: Revocation) -> dict[str, object]:
+    survivors = [f"{s.carrier} {s.bucket} {s.rebound_to.root if s.rebound_to else ''}".strip() for s in r.survivors]
+    counts = {"rebound": r.rebound, "indeterminate": r.indeterminate, "openPermits": r.open_permits}
+    return {"state": r.state, "survivors": survivors, **counts}
+
+
+def revoke(root: str, once: bool) -> dict[str, object]:
+    try:
+        return {"revocations": list(map(summary, client.revoke(root, reason="a test", retry_for=0 if once else 60)))}
+    except NotAcknowledged as error:
+        return {"reason": error.reason, "kind": error.kind, "revocations": list(map(summary, error.revocations))}
+
+
+def perform(request: Any) -> dict[str, object]:
+    root = RootEpoch(request["key"], request["epoch"])
+    match request["op"]:
+        case "answer":
+            return guard_answer(request)
+        case "create":
+            return vars(client.create_root(root.root, [request["service"]], labels={"made by": "a driver"}))
+        case "reauthorize":
+            return vars(client.reauthorize(root))
+        case "rebind":
+            return {"rebound": client.rebind(*request["carriers"], to=root)}
+        case "revoke":
+            return revoke(root.root, request["once"])
+        case "certificate":
+            return vars(client.get_certificate(root))
+    return perform_as_agent(*(request[field] for field in ("op", "token", "service", "key", "times")))
+
+
+def perform_as_agent(op: str, token: str, service: str, key: str, times: int) -> dict[str, object]:
     if op == "spawn":
         return {"token": client.spawn(token, CarrierSpec(key, [service]))[0].token}
     if op == "headers":
@@ -54,9 +113,9 @@ def perform(op: str, token: str, service: str, key: str, times: int) -> dict[str
 
 
 def answer(request: dict[str, Any]) -> None:
-    reply = {"id": request.pop("id")}
+    reply = {"id": request["id"]}
     try:
-        reply |= perform(**request)
+        reply |= perform(request)
     except Error as error:
         reply |= {"reason": error.reason, "kind": error.kind, "message": error.message}
     os.write(sys.stdout.fileno(), json.dumps(reply).encode() + b"\n")

@@ -29,6 +29,8 @@ type Driver []string
 type request struct {
 	ID int `json:"id"`
 	// Op is "spawn", "commit", "guard", "headers" or "resolve", which starts the resolver.
+	// "answer" guards an act that only returns Status, or fails if that is 0.
+	// "create", "reauthorize", "rebind", "revoke" and "certificate" are for the root named Key, and Epoch.
 	Op      string `json:"op"`
 	Token   string `json:"token"`
 	Service string `json:"service"`
@@ -36,6 +38,14 @@ type request struct {
 	Key string `json:"key"`
 	// Times repeats the call in a row, with new keys and an act that does nothing.
 	Times int `json:"times"`
+
+	Status   int      `json:"status"`
+	Read     bool     `json:"read"`
+	Voidable bool     `json:"voidable"`
+	Epoch    uint32   `json:"epoch"`
+	Carriers []string `json:"carriers"`
+	// Once makes a revoke with one attempt.
+	Once bool `json:"once"`
 }
 
 type reply struct {
@@ -47,6 +57,20 @@ type reply struct {
 	Headers               map[string]string
 	// CPU is the driver's own, in microseconds, for all Times calls.
 	CPU float64
+
+	Declaration, UpstreamKey string
+	Epoch                    uint32
+	Rebound                  []string
+	Revocations              []revocation
+	Envelope                 string
+	Final                    bool
+}
+
+type revocation struct {
+	State                               string
+	Rebound, Indeterminate, OpenPermits int
+	// Survivors has "CARRIER BUCKET" for each, and then " ROOT" if it is rebound.
+	Survivors []string
 }
 
 // told is the outcome, or the error's reason.

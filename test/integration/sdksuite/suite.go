@@ -29,6 +29,11 @@ func Run(t *testing.T, driver Driver) {
 	run("killed before its effect", small, killedBeforeItsEffect)
 	run("killed after its effect", small, killedAfterItsEffect)
 	run("slow but alive", small, slowButAlive)
+	run("outside answers", small, outsideAnswers)
+	run("declared answers", small, declaredAnswers)
+	run("an attempt that cannot be voided", small, unvoidable)
+	run("the life of a root", small, lifeOfARoot)
+	run("a forced revoke", small, forcedRevoke)
 	run("a revoke races load while nodes fail", small, revokeRacesLoad)
 	t.Run("a protected API", func(t *testing.T) { protectedAPI(t, driver) })
 }

@@ -1,7 +1,16 @@
 // The driver that package sdksuite describes.
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { type Attempt, Client, NotDone, protectedHeaders, type Resolution, RootfenceError } from "rootfence";
+import {
+  type Attempt,
+  Client,
+  NotAcknowledged,
+  NotDone,
+  protectedHeaders,
+  type Resolution,
+  type Revocation,
+  RootfenceError,
+} from "rootfence";
 
 interface Request {
   id: number;
@@ -10,6 +19,12 @@ interface Request {
   service: string;
   key: string;
   times: number;
+  status: number;
+  read: boolean;
+  voidable: boolean;
+  epoch: number;
+  carriers: string[];
+  once: boolean;
 }
 
 const [url, upstream, caFile] = process.argv.slice(2);
@@ -28,7 +43,43 @@ async function act(attempt: Attempt) {
   return { body: "done" };
 }
 
-async function perform({ op, token, service, key, times }: Request): Promise<object> {
+async function guardAnswer({ token, key, status, read, voidable }: Request): Promise<object> {
+  let upstreamKey = "";
+  const { outcome, replayed, declaration, result } = await guard.run({ token, key, read, voidable }, (attempt) => {
+    upstreamKey = attempt.upstreamKey;
+    if (!status) throw new Error("a timeout");
+    return { body: "the answer", status };
+  });
+  return { outcome, replayed, declaration, upstreamKey, result: new TextDecoder().decode(result) };
+}
+
+function summary(r: Revocation): object {
+  return { ...r, survivors: r.survivors.map((s) => `${s.carrier} ${s.bucket} ${s.reboundTo?.root ?? ""}`.trim()) };
+}
+
+async function revoke(root: string, once: boolean): Promise<object> {
+  try {
+    const revocations = await client.revoke({ roots: [root], reason: "a test" }, { retryForMs: once ? 0 : 60_000 });
+    return { revocations: revocations.map(summary) };
+  } catch (error) {
+    if (!(error instanceof NotAcknowledged)) throw error;
+    return { reason: error.reason, kind: error.kind, revocations: error.revocations.map(summary) };
+  }
+}
+
+async function perform(request: Request): Promise<object> {
+  const { op, key: root, epoch } = request;
+  if (op === "answer") return guardAnswer(request);
+  if (op === "create")
+    return client.createRoot({ root, services: [request.service], labels: { "made by": "a driver" } });
+  if (op === "reauthorize") return client.reauthorize({ root, epoch });
+  if (op === "rebind") return { rebound: await client.rebind(request.carriers, { root, epoch }) };
+  if (op === "revoke") return revoke(root, request.once);
+  if (op === "certificate") return client.getCertificate({ root, epoch });
+  return performAsAgent(request);
+}
+
+async function performAsAgent({ op, token, service, key, times }: Request): Promise<object> {
   if (op === "spawn") return { token: (await client.spawn(token, [{ name: key, services: [service] }]))[0].token };
   if (op === "headers") return { headers: protectedHeaders(token, service, key) };
   if (op === "resolve") {

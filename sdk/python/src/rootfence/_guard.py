@@ -199,6 +199,9 @@ class Guard:
             raise _failure("OUTCOME_UNKNOWN", stays_open, raised) from raised
         # The first settlement wins, whoever made it.
         receipt = self._settle(request, f"attempt {attempt.id}")
+        if verdict.outcome == "read" and raised is not None:
+            message = f"the read got no answer ({raised!r}); it has no effects, so try again with a new key"
+            raise Error("OUTCOME_UNKNOWN", message) from raised
         if receipt.outcome != "failed":
             return receipt
         if verdict.outcome != "committed":

@@ -55,6 +55,8 @@ class Attempt:
     """As given to Guard.run."""
     external_ref: str = ""
     """For a resolver: what the holder kept when it left the permit open, such as a task's id."""
+    holder_state: str = ""
+    """For a resolver: alive, silent or stopped. Only a holder that has stopped is known to send no more."""
 
 
 @dataclass(frozen=True)

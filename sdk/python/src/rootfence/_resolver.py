@@ -10,7 +10,9 @@ from ._errors import Error, backoff, retry
 from ._messages import Attempt, Json, Resolution, Sink, upstream_key
 from ._settlement import settlement
 
+# The sink holds a poll for this long, unless a fence ends it.
 _POLL_INTERVAL = 0.2
+_BUSY_POLL_INTERVAL = 0.02
 _SETTLE_FOR = 5.0
 _MAX_RUNNING = 256
 _MAX_LISTED = 1 << 16
@@ -30,14 +32,21 @@ class Resolver:
 
     def run(self, stop: threading.Event) -> None:
         while not stop.is_set():
+            began = time.monotonic()
             for permit in self._take(self._list_due()):
                 threading.Thread(target=self._settle, args=(permit,), name="rootfence-resolver", daemon=True).start()
-            stop.wait(_POLL_INTERVAL)
+            pause = _POLL_INTERVAL if self._listing_fails else _BUSY_POLL_INTERVAL
+            stop.wait(began + pause - time.monotonic())
 
     def _list_due(self) -> list[Json]:
         permits: list[Json] = []
         page_token = ""
-        request = {"service": self._service, "dueOnly": True, "voidableOnly": True}
+        request = {
+            "service": self._service,
+            "dueOnly": True,
+            "voidableOnly": True,
+            "waitMs": round(1000 * _POLL_INTERVAL),
+        }
         try:
             while True:
                 page = self._sink("ListPermits", {**request, "pageToken": page_token})
@@ -100,4 +109,5 @@ def _attempt_of(permit: Json) -> Attempt:
         upstream_key=upstream_key(permit["carrier"], permit["key"], base64.b64decode(permit.get("payloadDigest", ""))),
         void_scope=permit.get("voidScope", ""),
         external_ref=permit.get("externalRef", ""),
+        holder_state=permit.get("holderState", ""),
     )
