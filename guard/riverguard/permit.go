@@ -2,7 +2,10 @@ package riverguard
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"net/url"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -61,12 +64,30 @@ type answer struct {
 	err    error
 }
 
-// lastWord returns the answer of a worker that has returned. An error that it did not mark is its own last word.
+// lastWord returns the answer of a worker that has returned. An error that it did not mark is its own last word,
+// and ends the permit, unless it shows a request that may still land.
 func lastWord(err error) answer {
-	if guard.KindOfError(err) == guard.NoAnswer {
-		return answer{guard.Result{ExternalRef: workerFailed}, guard.ResultLost(err)}
+	if guard.KindOfError(err) != guard.NoAnswer {
+		return answer{err: err}
 	}
-	return answer{err: err}
+	if !showsUnansweredRequest(err) {
+		err = guard.ResultLost(err)
+	}
+	return answer{guard.Result{ExternalRef: workerFailed}, err}
+}
+
+// showsUnansweredRequest reports whether the error is from a network call that may have been sent.
+func showsUnansweredRequest(err error) bool {
+	if operation, ok := errors.AsType[*net.OpError](err); ok {
+		return operation.Op != "dial"
+	}
+	request, ok := errors.AsType[*url.Error](err)
+	return ok && request.Op != "parse"
+}
+
+// leftOpen reports whether this is a worker's last word that keeps its permit open.
+func (a answer) leftOpen() bool {
+	return a.result.ExternalRef == workerFailed && guard.KindOfError(a.err) == guard.NoAnswer
 }
 
 // permit is an open permit that no resolver may void. A goroutine keeps it,

@@ -40,6 +40,7 @@ type deliveryKey struct{}
 
 // Work runs the job's worker under a permit. If the worker never calls Act, what it returns settles the permit:
 // nil commits, guard.NotDone fails, and any other error or a panic leaves the outcome unknown.
+// An error from an unanswered network call leaves the permit open too.
 // River may then run the job again, unless the error is guard.ResultLost.
 func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
 	if m.exempts(job.Kind) {
@@ -79,6 +80,10 @@ func (d *delivery) run(ctx context.Context, work func(context.Context) error) (w
 			d.answer = new(lastWord(workErr))
 		}
 		d.end = d.permit.settle(*d.answer)
+		if d.answer.leftOpen() {
+			// A revoke waits for this permit, and the job does not.
+			d.keys.used++
+		}
 	}()
 	return work(context.WithValue(ctx, deliveryKey{}, d))
 }

@@ -5,6 +5,9 @@ package river
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -12,7 +15,9 @@ import (
 
 	"github.com/riverqueue/river"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/riverguard"
 	"github.com/rootfence/rootfence/test/fleet"
@@ -68,6 +73,8 @@ func (r *rig) keysOf(job int64) (rows []string) {
 
 func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 	r := start(t)
+	closed := httptest.NewServer(nil)
+	closed.Close()
 	firstRuns := map[string]func(context.Context) error{
 		"error":  func(context.Context) error { return errors.New("it broke") },
 		"snooze": func(context.Context) error { return river.JobSnooze(0) },
@@ -76,6 +83,7 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		},
+		"nobody listens": func(ctx context.Context) error { return post(ctx, closed.URL) },
 		"snooze in Act": func(ctx context.Context) error {
 			return riverguard.Act(ctx, answer(guard.Result{}, river.JobSnooze(0)))
 		},
@@ -106,6 +114,43 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 			t.Errorf("%s: the ledger has %q", name, got)
 		}
 	}
+}
+
+func post(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("sending the invoice: %w", err)
+	}
+	return response.Body.Close()
+}
+
+func TestAWorkerWhoseRequestMayStillLandRunsAgainAndHoldsTheRevoke(t *testing.T) {
+	r := start(t)
+	waiting, giveUp := context.WithCancel(r.Ctx)
+	api := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		giveUp()
+		<-t.Context().Done()
+	}))
+	t.Cleanup(api.Close)
+	job := r.enqueue(r.agent("run"), "acme", nil)
+	r.plainWorker(func(_ context.Context, job *river.Job[invoice]) error {
+		if job.Attempt > 1 {
+			return nil
+		}
+		return post(waiting, api.URL)
+	})
+	r.reaches(job, "state = 'completed' AND metadata #>> '{rootfence_receipt,key}' = 'work#2'")
+	r.Pending(fleet.Revocation("run"))
+
+	_, err := r.Client.Cluster(client.Options{}).Declare(r.Ctx,
+		&apiv1.DeclareRequest{Service: service, Declarations: &apiv1.Declarations{FinishedWithinMs: 100}})
+	r.Must(err)
+	r.Acknowledge("run")
+	r.Certified("run", r.carrier(job), certificate.Indeterminate, 1)
 }
 
 func TestACancelledWorkerHoldsNoRevokeAndCanBeRetriedUntilThen(t *testing.T) {
