@@ -79,6 +79,7 @@ type nextStep struct {
 func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	repair := nextStep{Purpose: "To see which nodes must come back"}
 	follow := nextStep{Purpose: "To see how far it has come"}
+	others := nextStep{Purpose: "To see the other revokes, under which a shared carrier may have a call open"}
 	look := nextStep{Purpose: "To see the calls that may still land"}
 	declare := nextStep{Purpose: "If the service's owner vouches for it, this ends such calls, now and later"}
 	settle := nextStep{Purpose: "Once the upstream shows a call's OUTCOME (committed, failed or unknown)"}
@@ -97,6 +98,9 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 			add(&follow, fmt.Sprint("revocation --epoch ", r.Epoch), r.Root)
 		}
 		for _, wait := range r.WaitingOn {
+			if wait.Step == "release" {
+				add(&others, "root list --state cut,fenced", "")
+			}
 			if wait.Step != "permit" {
 				add(&repair, "status", "")
 				continue
@@ -117,7 +121,7 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 			add(&evidence, fmt.Sprint("certificate --epoch ", r.Epoch), r.Root)
 		}
 	}
-	steps := []nextStep{repair, follow, look, declare, settle, abandon, holders, evidence}
+	steps := []nextStep{repair, follow, others, look, declare, settle, abandon, holders, evidence}
 	return slices.DeleteFunc(steps, func(step nextStep) bool { return len(step.Commands) == 0 })
 }
 
