@@ -29,8 +29,8 @@ type Keyring struct {
 	Masters map[uint16][]byte
 	// Derived has a sink's keys, by service and then by id.
 	Derived map[string]map[uint16][]byte
-	// Oldest, if set, returns the id of the oldest key that is not retired. It may rise at any time.
-	Oldest func() uint32
+	// CheckKey, if set, returns an error with a reason for a key that must not be honoured now, such as a retired one.
+	CheckKey func(id uint16) error
 
 	signers sync.Pool
 }
@@ -98,14 +98,16 @@ func (k *Keyring) Mint(carrier ident.Carrier, services []string) string {
 }
 
 // Verify checks that the token was minted by this cluster for every one of the audiences.
-// Its error is UNAUTHENTICATED, or FORBIDDEN for an audience that the token lacks.
+// Its error is UNAUTHENTICATED, or FORBIDDEN for an audience that the token lacks, or CheckKey's.
 func (k *Keyring) Verify(t Token, audiences ...string) error {
 	if t.Cluster != k.Cluster || t.Generation != k.Generation {
 		return reason.Unauthenticated.Errorf("the token is from cluster %x, generation %d, and this is %x, generation %d; send it to its own cluster",
 			t.Cluster, t.Generation, k.Cluster, k.Generation)
 	}
-	if k.Oldest != nil && uint32(t.KeyID) < k.Oldest() {
-		return reason.Unauthenticated.Errorf("the token's key %d is retired; get a new token from the issuer", t.KeyID)
+	if k.CheckKey != nil {
+		if err := k.CheckKey(t.KeyID); err != nil {
+			return err
+		}
 	}
 	s := k.signer(t.Claims)
 	defer k.signers.Put(s)

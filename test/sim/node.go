@@ -61,10 +61,14 @@ func (n *node) start() {
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
 		Open: p.spyOn(w.machines), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
 		Peers: access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
+		HighestVersion: highestVersion,
 	})
 	must(err)
 	p.followControl()
 }
+
+// highestVersion is one more than the program's, so that a run can raise it.
+const highestVersion = topology.HighestVersion + 1
 
 // certified lets every node host everything, since clients enter at any. Only members may speak as replicas.
 func (w *world) certified(topology.NodeID) []string {

@@ -63,14 +63,32 @@ func (s *spy) Apply(entry replica.Entry) any {
 	return s.Machine.Apply(entry)
 }
 
+const ledAtNextVersion = "a Role began at the next version"
+
 func (s *spy) Lead(leader replica.Leader) replica.Role {
+	if leader.Version() == highestVersion {
+		s.process.w.note(ledAtNextVersion, s.group.Name)
+	}
 	term := s.process.node.status(s.group.ID).Term
 	if f := s.facts; term > f.term {
 		f.term, f.leader = term, s.process
 	} else if term == f.term && f.leader != s.process {
 		history.Violate(history.OneLog, "nodes %d and %d both lead term %d of %s", f.leader.node.id, s.process.node.id, term, s.group.Name)
 	}
-	return &spyRole{s.Machine.Lead(leader), s, term}
+	return &spyRole{s.Machine.Lead(oneVersion{leader, leader.Version()}), s, term}
+}
+
+// oneVersion checks that a Role proposes at one version, which is not the first.
+type oneVersion struct {
+	replica.Leader
+	began topology.Version
+}
+
+func (l oneVersion) Propose(data []byte, applied func(any)) {
+	if l.began < topology.LowestVersion || l.Version() != l.began {
+		history.Violate(history.OneLog, "a Role that began at version %d proposes at version %d", l.began, l.Version())
+	}
+	l.Leader.Propose(data, applied)
 }
 
 type spyRole struct {

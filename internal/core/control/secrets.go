@@ -9,7 +9,23 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/reason"
 )
+
+// CheckTokenKey refuses a token key that is retired. One that is older than the node's active
+// key may be retired at any moment, so it is honoured only under the lease on the state.
+func (c *Cache) CheckTokenKey(id, active uint16) error {
+	// The lease is read first: the state that it covers was stored before it.
+	unconfirmed := id < active && !c.Current()
+	if uint32(id) < c.Map().Proto.Retired.GetOldestTokenKey() {
+		return reason.Unauthenticated.Errorf("the token's key %d is retired; get a new token from the issuer", id)
+	}
+	if unconfirmed {
+		return reason.StaleView.Errorf("this node has not heard from the control group lately, so it cannot tell " +
+			"whether the token's key was retired; try again, or try another node")
+	}
+	return nil
+}
 
 // retireSecrets only ever adds to what is retired.
 func (d *draft) retireSecrets(retire *apiv1.RetiredSecrets) (*apiv1.AuditEvent, error) {

@@ -142,11 +142,12 @@ func (n *node) startFront(services Services) error {
 	if err != nil {
 		return err
 	}
-	keyring.Oldest = func() uint32 { return n.cache.Map().Proto.Retired.GetOldestTokenKey() }
+	tokenKey := c.TokenKey()
+	keyring.CheckKey = func(id uint16) error { return n.cache.CheckTokenKey(id, tokenKey) }
 	n.admin = admin.New(admin.Config{
 		Self: c.ID, DataDir: c.DataDir, Cache: n.cache, Host: n.host, Network: n.peers,
 		Authority: c.Authority, Services: c.ServiceNames(), Log: n.log,
-		Secrets:        admin.Secrets{Revision: c.Keys.Revision, TokenKey: uint32(c.TokenKey()), Issuer: n.certificates.issuer},
+		Secrets:        admin.Secrets{Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)

@@ -116,4 +116,10 @@ var mutants = []mutant{
 	{"twins", []edit{
 		{shard + "births.go", "if !parentIsShared {", "if true {"},
 	}},
+	{"forgotten-version", []edit{
+		{"internal/replica/checkpoint.go", "r.members, r.version}", "r.members, topology.FirstVersion}"},
+	}},
+	{"role-before-version", []edit{
+		{"internal/replica/members.go", "if r.version < r.wantedVersion() {\n\t\t\t\tr.proposeVersion()", "if false {"},
+	}},
 }
