@@ -79,7 +79,7 @@ func BenchmarkRivalFormats(b *testing.B) {
 		b.Run("seal/"+name, func(b *testing.B) {
 			size := 0
 			for b.Loop() {
-				size = len(must.Get(signers[Authority].seal(statementPayloadType, carriers, MaxSize)))
+				size = len(must.Get(signers[Authority].envelopeOf(carriers, MaxSize)))
 			}
 			b.ReportMetric(float64(size), "bytes")
 		})

@@ -11,13 +11,16 @@ import (
 
 // place is the bucket rule. The first match wins. Unfenced lists the carrier's
 // services whose partition has given no leaf.
-func (f *facts) place(root ident.Root, unfenced []string) Carrier {
+func (ev *evidence) place(f *facts, unfenced []string) Carrier {
 	c := Carrier{
-		ID: f.id, Name: f.Name, Kind: f.Kind, Scope: f.scope, Shared: f.sharedUnder(root),
-		Accepted: f.committed, Unknown: f.unknown, Abandoned: f.abandoned,
-		Why: strings.Join(f.doubts(root, unfenced), "; "),
+		ID: f.id, Name: f.Name, Kind: f.Kind, Scope: f.scope, Shared: f.sharedUnder(ev.root),
+		Accepted: f.Committed, Refused: f.Refused, Read: f.Read, NotProcessed: f.NotProcessed,
+		Unknown: f.Unknown, Abandoned: f.Abandoned,
+		Why: strings.Join(f.doubts(ev.root, unfenced), "; "),
 	}
-	if f.Parent.Ordinal != 0 {
+	if parent := ev.find(f.Parent); parent != nil {
+		c.Parent = parent.id
+	} else if f.Parent.Ordinal != 0 {
 		c.Parent = f.Parent.String()
 	}
 	switch {
@@ -25,7 +28,7 @@ func (f *facts) place(root ident.Root, unfenced []string) Carrier {
 		c.Bucket = Indeterminate
 	case f.release != nil && f.release.HeldBy != "":
 		c.Bucket, c.ReboundTo, c.ReboundToEpoch = Rebound, f.release.HeldBy.Name(), f.release.HeldBy.Epoch()
-	case f.committed > 0:
+	case f.Total() > 0:
 		c.Bucket = AcceptedBeforeCut
 	default:
 		c.Bucket = Rejected
@@ -45,7 +48,7 @@ func (f *facts) doubts(root ident.Root, unfenced []string) []string {
 	at("open permit at", f.openAt)
 	at("unknown outcome at", f.unknownAt)
 	at("abandoned permit at", f.abandonedAt)
-	if f.abandoned == 0 && f.release != nil && f.release.Abandoned {
+	if f.Abandoned == 0 && f.release != nil && f.release.Abandoned {
 		doubts = append(doubts, "abandoned permit under another root")
 	}
 	if f.awaitsRelease(root) {
@@ -71,10 +74,10 @@ func (c *Certificate) judge(ev *evidence) error {
 	c.Carriers = make([]Carrier, len(ev.carriers))
 	for i := range ev.carriers {
 		f := &ev.carriers[i]
-		c.Carriers[i] = f.place(ev.root, unfenced.of(f))
+		c.Carriers[i] = ev.place(f, unfenced.of(f))
 		c.Counts.Add(c.Carriers[i].counts())
 		// A permit abandoned under another root cannot land on this one's authority, so it forces nothing.
-		c.Forced = c.Forced || c.Final && f.abandoned > 0
+		c.Forced = c.Forced || c.Final && f.Abandoned > 0
 	}
 	c.WaitingOn = ev.waits(slices.Sorted(maps.Keys(unfenced.all)))
 	switch {
@@ -94,7 +97,7 @@ func (c *Certificate) judge(ev *evidence) error {
 }
 
 func (c *Carrier) counts() Counts {
-	n := Counts{Effects: c.Accepted}
+	n := Counts{Effects: c.Accepted, Refused: c.Refused, Read: c.Read, NotProcessed: c.NotProcessed}
 	switch c.Bucket {
 	case AcceptedBeforeCut:
 		n.AcceptedBeforeCut = 1
@@ -115,7 +118,8 @@ func (ev *evidence) waits(unfenced []string) []Wait {
 	}
 	for _, l := range ev.leaves {
 		for _, permit := range l.Open {
-			waits = append(waits, Wait{Step: "permit", Service: l.Service, Carrier: permit.Carrier, AttemptID: permit.AttemptId})
+			wait := Wait{Step: "permit", Service: l.Service, Carrier: permit.Carrier, AttemptID: permit.AttemptId}
+			waits = append(waits, wait)
 		}
 	}
 	for i := range ev.carriers {

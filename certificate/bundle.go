@@ -38,6 +38,28 @@ type Summary struct {
 	Forced  bool         `json:"forced"`
 	Counts  Counts       `json:"counts"`
 	Ledger  LedgerReport `json:"ledger"`
+	// These count the outcomes that the certificate's grounds and amendments list.
+	OnPersonsWord  uint64 `json:"onPersonsWord,omitzero"`
+	OnDeclarations uint64 `json:"onDeclarations,omitzero"`
+}
+
+func (c *Certificate) onPersonsWord() uint64 {
+	n := c.UnlistedGrounds + uint64(len(c.Amendments))
+	for _, g := range c.Grounds {
+		if g.SettledBy != "" {
+			n += g.Count
+		}
+	}
+	return n
+}
+
+func (c *Certificate) onDeclarations() (n uint64) {
+	for _, g := range c.Grounds {
+		if g.Declaration != "" {
+			n += g.Count
+		}
+	}
+	return n
 }
 
 // IsBundle reports whether a file that starts with these bytes is meant as a bundle. It needs two.
@@ -130,7 +152,10 @@ func (b *Bundle) summarize(i int) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("%q: %w", c.evidence.root, err)
 	}
-	return Summary{Root: c.Root, Epoch: c.Epoch, Verdict: c.Verdict, Forced: c.Forced, Counts: c.Counts, Ledger: report}, nil
+	return Summary{
+		Root: c.Root, Epoch: c.Epoch, Verdict: c.Verdict, Forced: c.Forced, Counts: c.Counts, Ledger: report,
+		OnPersonsWord: c.onPersonsWord(), OnDeclarations: c.onDeclarations(),
+	}, nil
 }
 
 // Certificate reads and verifies the i-th certificate of the index. The bundle's file must still be open.

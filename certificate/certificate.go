@@ -3,19 +3,19 @@
 // A certificate is an in-toto statement in a DSSE envelope. Its invariants:
 //
 //   - Every finding follows from the evidence in the certificate: the manifest,
-//     the sinks' signed leaves and the releases. Issue and Verify derive the
-//     findings with the same code, and Verify refuses any difference.
+//     the sinks' signed leaves and amendments, and the releases. Issue and Verify
+//     derive the findings with the same code, and Verify refuses any difference.
 //   - Every leaf names the manifest's digest, so the authority's key alone cannot
 //     drop a carrier, change a count or settle a carrier that a sink has not.
 //   - The same input always gives the same bytes.
 //
-// To audit the verifier, read verify.go, evidence.go and bucket.go.
+// To audit the verifier, read verify.go, evidence.go, leaf.go, amendment.go and bucket.go.
 // docs/certificate.md specifies the format.
 package certificate
 
 import "github.com/rootfence/rootfence/api/leafv1"
 
-// MaxSize is the largest certificate, in bytes. It leaves room for the tallies
+// MaxSize is the largest certificate, in bytes. It leaves room for first-format tallies
 // of 10,000 carriers with the longest ids that have each acted at 64 services.
 const MaxSize = 256 << 20
 
@@ -48,6 +48,7 @@ const (
 )
 
 // Certificate is the statement's predicate. The order of its fields is part of the format.
+// What the second format added is left out when empty, so one type spells both.
 type Certificate struct {
 	Cluster   string            `json:"cluster"`
 	Root      string            `json:"root"`
@@ -60,6 +61,11 @@ type Certificate struct {
 	RevokedAt   string `json:"revokedAt"`
 	CertifiedAt string `json:"certifiedAt"`
 
+	// Revision counts the final certificates of this epoch before this one, and Follows is the
+	// SHA-256 of the last of them, in hex. Only a certificate with amendments has them.
+	Revision int    `json:"revision,omitzero"`
+	Follows  string `json:"follows,omitzero"`
+
 	Final bool `json:"final"`
 	// Forced says that a permit under this epoch was abandoned, so the revoke ended unacknowledged.
 	Forced    bool    `json:"forced"`
@@ -68,23 +74,34 @@ type Certificate struct {
 	WaitingOn []Wait  `json:"waitingOn"`
 	Cut       Cut     `json:"cut"`
 
+	// Grounds lists the outcomes that stand on a declaration or on a person's word.
+	Grounds []Ground `json:"grounds,omitzero"`
+	// UnlistedGrounds counts further settlements by people, for which the leaves had no room.
+	UnlistedGrounds uint64      `json:"unlistedGrounds,omitzero"`
+	Amendments      []Amendment `json:"amendments,omitzero"`
+
 	// Scopes holds each distinct list of services once, in order of first use.
 	Scopes [][]string `json:"scopes"`
 	// Carriers is the manifest, in its order, with the finding for each.
 	Carriers []Carrier       `json:"carriers"`
 	Releases []ReleaseRecord `json:"releases"`
 	Leaves   []LeafRecord    `json:"leaves"`
+	// SignedAmendments is the evidence for Amendments.
+	SignedAmendments []LeafRecord `json:"signedAmendments,omitzero"`
 
 	evidence *evidence
 }
 
-// Counts is the number of carriers in each bucket, and of their committed effects.
+// Counts is the number of carriers in each bucket, and of their calls by outcome.
 type Counts struct {
 	AcceptedBeforeCut int    `json:"acceptedBeforeCut"`
 	Rejected          int    `json:"rejected"`
 	Rebound           int    `json:"rebound"`
 	Indeterminate     int    `json:"indeterminate"`
 	Effects           uint64 `json:"effects"`
+	Refused           uint64 `json:"refused,omitzero"`
+	Read              uint64 `json:"read,omitzero"`
+	NotProcessed      uint64 `json:"notProcessed,omitzero"`
 }
 
 // Add adds other to the counts.
@@ -94,6 +111,33 @@ func (n *Counts) Add(other Counts) {
 	n.Rebound += other.Rebound
 	n.Indeterminate += other.Indeterminate
 	n.Effects += other.Effects
+	n.Refused += other.Refused
+	n.Read += other.Read
+	n.NotProcessed += other.NotProcessed
+}
+
+// Ground counts the settlements at one partition that stand on one declaration, or on one note of a person.
+type Ground struct {
+	Service     string `json:"service"`
+	Outcome     string `json:"outcome"`
+	Count       uint64 `json:"count"`
+	Declaration string `json:"declaration,omitzero"`
+	Carrier     string `json:"carrier,omitzero"`
+	SettledBy   string `json:"settledBy,omitzero"`
+	Note        string `json:"note,omitzero"`
+}
+
+// Amendment is a person's word on an effect whose outcome was unknown.
+type Amendment struct {
+	// Row is the id of the ledger's row, which still says "unknown".
+	Row       string `json:"row"`
+	Service   string `json:"service"`
+	Carrier   string `json:"carrier"`
+	AttemptID string `json:"attemptId"`
+	Outcome   string `json:"outcome"`
+	AmendedBy string `json:"amendedBy"`
+	Note      string `json:"note"`
+	AmendedAt string `json:"amendedAt"`
 }
 
 // Wait is one thing that a provisional certificate waits for.
@@ -131,10 +175,14 @@ type Carrier struct {
 	Scope  int    `json:"scope"`
 	Shared bool   `json:"shared,omitzero"`
 	Bucket Bucket `json:"bucket"`
-	// Accepted, Unknown and Abandoned count its effects under this epoch, whatever its bucket.
-	Accepted  uint64 `json:"accepted"`
-	Unknown   uint64 `json:"unknown,omitzero"`
-	Abandoned uint64 `json:"abandoned,omitzero"`
+	// These count its calls under this epoch by outcome, after amendments and whatever its bucket.
+	// Accepted counts those that were committed.
+	Accepted     uint64 `json:"accepted"`
+	Refused      uint64 `json:"refused,omitzero"`
+	Read         uint64 `json:"read,omitzero"`
+	NotProcessed uint64 `json:"notProcessed,omitzero"`
+	Unknown      uint64 `json:"unknown,omitzero"`
+	Abandoned    uint64 `json:"abandoned,omitzero"`
 	// ReboundTo and ReboundToEpoch name the holder of a rebound carrier.
 	ReboundTo      string `json:"reboundTo"`
 	ReboundToEpoch uint32 `json:"reboundToEpoch,omitzero"`
@@ -150,13 +198,34 @@ type ReleaseRecord struct {
 	Abandoned   bool   `json:"abandoned,omitzero"`
 }
 
-// LeafRecord is a signed leaf as a certificate spells it.
+// LeafRecord is a signed leaf, or signed amendments, as a certificate spells it.
 type LeafRecord struct {
-	KeyID     string `json:"keyid"`
-	Body      []byte `json:"body"`
-	Signature []byte `json:"sig"`
+	KeyID     string       `json:"keyid"`
+	Body      []byte       `json:"body"`
+	Signature []byte       `json:"sig"`
+	Batch     *BatchRecord `json:"batch,omitzero"`
+}
+
+// BatchRecord is a leaf's place in the Merkle tree that its partition signed.
+type BatchRecord struct {
+	Index    uint32 `json:"index"`
+	Size     uint32 `json:"size"`
+	TreeHash []byte `json:"treeHash"`
+	Proof    []byte `json:"proof"`
+}
+
+func recordOf(signed *leafv1.SignedLeaf) LeafRecord {
+	r := LeafRecord{KeyID: signed.KeyId, Body: signed.Body, Signature: signed.Signature}
+	if b := signed.Batch; b != nil {
+		r.Batch = &BatchRecord{Index: b.Index, Size: b.Size, TreeHash: b.TreeHash, Proof: b.Proof}
+	}
+	return r
 }
 
 func (r *LeafRecord) signed() *leafv1.SignedLeaf {
-	return &leafv1.SignedLeaf{KeyId: r.KeyID, Body: r.Body, Signature: r.Signature}
+	signed := &leafv1.SignedLeaf{KeyId: r.KeyID, Body: r.Body, Signature: r.Signature}
+	if b := r.Batch; b != nil {
+		signed.Batch = &leafv1.Batch{Index: b.Index, Size: b.Size, TreeHash: b.TreeHash, Proof: b.Proof}
+	}
+	return signed
 }

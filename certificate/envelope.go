@@ -2,25 +2,41 @@ package certificate
 
 import (
 	"bytes"
-	"crypto/ed25519"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
-// envelope is a DSSE envelope with exactly one signature, the authority's.
+// maxSignatures bounds the work that an envelope can ask for before one of its signatures holds.
+const maxSignatures = 32
+
+// envelope is a DSSE envelope. The authority writes one signature, and others may add theirs.
 type envelope struct {
-	PayloadType string       `json:"payloadType"`
-	Payload     []byte       `json:"payload"`
-	Signatures  [1]signature `json:"signatures"`
+	PayloadType string      `json:"payloadType"`
+	Payload     anyBase64   `json:"payload"`
+	Signatures  []signature `json:"signatures"`
 }
 
 type signature struct {
-	KeyID string `json:"keyid"`
-	Sig   []byte `json:"sig"`
+	KeyID string    `json:"keyid"`
+	Sig   anyBase64 `json:"sig"`
+}
+
+// anyBase64 is written as standard base64. It is read in either alphabet, as DSSE requires, padded or not.
+type anyBase64 []byte
+
+func (b *anyBase64) UnmarshalText(text []byte) (err error) {
+	encoding := base64.RawStdEncoding
+	if bytes.IndexByte(text, '-') >= 0 || bytes.IndexByte(text, '_') >= 0 {
+		encoding = base64.RawURLEncoding
+	}
+	*b, err = encoding.AppendDecode(nil, bytes.TrimRight(text, "="))
+	return err
 }
 
 const (
@@ -31,11 +47,10 @@ const (
 
 var payloads = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// seal encodes and signs content. It refuses to make what unseal would refuse for its size.
-func (s Signer) seal(payloadType string, content any, limit int) ([]byte, error) {
-	if s.KeyID == "" || len(s.Key) != ed25519.PrivateKeySize {
-		return nil, errors.New("the signer lacks an id or an Ed25519 private key")
-	}
+type signFunc func(message []byte) ([]byte, error)
+
+// encodeEnvelope encodes and signs content. It refuses to make what openEnvelope would refuse for its size.
+func encodeEnvelope(payloadType string, content any, limit int, keyID string, sign signFunc) ([]byte, error) {
 	buffer := payloads.Get().(*bytes.Buffer)
 	defer payloads.Put(buffer)
 	buffer.Reset()
@@ -45,41 +60,75 @@ func (s Signer) seal(payloadType string, content any, limit int) ([]byte, error)
 	}
 	payload := buffer.Bytes()[preAuthRoom:]
 	header := appendPreAuthHeader(nil, payloadType, len(payload))
-	signed := buffer.Bytes()[preAuthRoom-len(header):]
-	copy(signed, header)
-	sig := signature{KeyID: s.KeyID, Sig: ed25519.Sign(s.Key, signed)}
+	message := buffer.Bytes()[preAuthRoom-len(header):]
+	copy(message, header)
+	sig, err := sign(message)
+	if err != nil {
+		return nil, err
+	}
 	// The payload goes into an empty envelope, which spares the encoder's two copies of it.
-	empty, err := json.Marshal(&envelope{PayloadType: payloadType, Payload: []byte{}, Signatures: [1]signature{sig}})
+	empty, err := json.Marshal(&envelope{PayloadType: payloadType, Signatures: []signature{{keyID, sig}}})
 	if err != nil {
 		return nil, err
 	}
 	size := len(empty) + base64.StdEncoding.EncodedLen(len(payload))
 	if size > limit {
-		return nil, fmt.Errorf("it would have %d bytes, and the limit is %d", size, limit)
+		return nil, errTooLarge(size, limit)
 	}
 	at := bytes.Index(empty, []byte(payloadOpens)) + len(payloadOpens)
-	return append(base64.StdEncoding.AppendEncode(append(make([]byte, 0, size), empty[:at]...), payload), empty[at:]...), nil
+	out := append(make([]byte, 0, size), empty[:at]...)
+	return append(base64.StdEncoding.AppendEncode(out, payload), empty[at:]...), nil
 }
 
-// unseal decodes an envelope's payload, but only once it is known to be the authority's.
-func (t *Trust) unseal(sealed []byte, payloadType string, content any, limit int) error {
+// openEnvelope decodes an envelope's payload, but only once it is known to be the authority's.
+func (t *Trust) openEnvelope(data []byte, payloadType string, content any, limit int) error {
 	if t == nil {
 		return errors.New("no trust file was given")
 	}
-	var e envelope
-	if err := decodeJSON(sealed, limit, &e); err != nil {
-		return fmt.Errorf("not a DSSE envelope with one signature: %w", err)
+	if len(data) > limit {
+		return errTooLarge(len(data), limit)
 	}
-	if e.PayloadType != payloadType {
+	// Unknown fields are ignored. "Payload" beside "payload" counts as repeated, since some parsers would read it.
+	var e envelope
+	err := json.Unmarshal(data, &e, json.MatchCaseInsensitiveNames(true), jsonv1.MatchCaseSensitiveDelimiter(true))
+	switch {
+	case err != nil:
+		return fmt.Errorf("not a DSSE envelope: %w", err)
+	case len(e.Signatures) == 0:
+		return errors.New("not a DSSE envelope: it has no signature")
+	case len(e.Signatures) > maxSignatures:
+		return fmt.Errorf("the envelope has %d signatures, and the limit is %d", len(e.Signatures), maxSignatures)
+	case e.PayloadType != payloadType:
 		return fmt.Errorf("the payload's type is %.160q, not %q", e.PayloadType, payloadType)
 	}
-	if err := t.verify(Authority, e.Signatures[0].KeyID, payloadType, e.Payload, e.Signatures[0].Sig); err != nil {
+	if err := t.verifyAuthority(preAuth(payloadType, e.Payload), e.Signatures); err != nil {
 		return err
 	}
 	if err := decodeJSON(e.Payload, limit, content); err != nil {
 		return fmt.Errorf("the signed payload is malformed, or is for a newer verifier: %w", err)
 	}
 	return nil
+}
+
+// verifyAuthority looks for one signature by any key of the authority. A keyid is not signed, so it is only a hint.
+func (t *Trust) verifyAuthority(message []byte, signatures []signature) error {
+	var mismatch error
+	for _, hinted := range []bool{true, false} {
+		for _, s := range signatures {
+			for _, k := range t.Keys {
+				if k.Signer != Authority || (k.ID == s.KeyID) != hinted {
+					continue
+				}
+				if k.signed(message, s.Sig) {
+					return nil
+				}
+				if hinted || s.KeyID == "" {
+					mismatch = cmp.Or(mismatch, errNoMatch(Authority, k.ID))
+				}
+			}
+		}
+	}
+	return cmp.Or(mismatch, errNoKey(Authority, signatures[0].KeyID))
 }
 
 func (t *Trust) checkCluster(cluster string) error {
@@ -93,7 +142,11 @@ func (t *Trust) checkCluster(cluster string) error {
 // repeated or differently cased names, invalid UTF-8, and data after the value.
 func decodeJSON(data []byte, limit int, into any) error {
 	if len(data) > limit {
-		return fmt.Errorf("it has %d bytes, and the limit is %d", len(data), limit)
+		return errTooLarge(len(data), limit)
 	}
 	return json.Unmarshal(data, into, json.RejectUnknownMembers(true))
+}
+
+func errTooLarge(size, limit int) error {
+	return fmt.Errorf("it has %d bytes, and the limit is %d", size, limit)
 }

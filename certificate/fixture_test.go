@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -48,10 +49,15 @@ func makeTrust() *Trust {
 // history plays the cluster's part for one epoch. Each service has two partitions.
 type history struct {
 	Input
-	rows     []Row
-	open     map[string][]*leafv1.OpenPermit
-	silent   map[string]bool
-	editLeaf func(*leafv1.Leaf)
+	rows []Row
+	// chained is how many of the rows version 1 recorded.
+	chained int
+	// signsAlone signs leaves as version 1 did. Otherwise they are in batches of at least three, or of batch.
+	signsAlone bool
+	batch      int
+	open       map[string][]*leafv1.OpenPermit
+	silent     map[string]bool
+	editLeaf   func(*leafv1.Leaf)
 }
 
 func newHistory(root ident.Root) *history {
@@ -70,6 +76,38 @@ func (h *history) spawn(parent ident.Carrier, name, kind string, services ...str
 
 func partitionOf(service string, c ident.Carrier) string {
 	return fmt.Sprintf("%s-%d", service, c.Home()>>15)
+}
+
+// firstFormat makes the history one of version 1 alone.
+func (h *history) firstFormat() *history {
+	h.FirstFormat, h.chained = true, len(h.rows)
+	return h
+}
+
+// attempt is act for an external effect. The row that it returns is valid until the next.
+func (h *history) attempt(c ident.Carrier, service string, outcome ident.Outcome) *Row {
+	h.act(c, service, outcome)
+	row := &h.rows[len(h.rows)-1]
+	row.AttemptID = ident.AcceptanceID(testCluster+"-"+partitionOf(service, c), uint64(100+len(h.rows)))
+	row.Operation, row.ExternalRef = "POST /v1/send", "msg_"+row.Key
+	return row
+}
+
+// amend signs an amendment of a row, and makes the history's certificate the next revision.
+func (h *history) amend(t testing.TB, row Row, outcome ident.Outcome, edits ...func(*leafv1.Amendments)) {
+	partition, sequence, _ := ident.ParseAcceptanceID(row.ID)
+	body := &leafv1.Amendments{
+		ClusterId: h.Cluster, Partition: partition, Root: row.Root, Epoch: row.Epoch,
+		Amendments: []*leafv1.Amendment{{
+			Sequence: sequence, Carrier: row.Carrier, AttemptId: row.AttemptID, Outcome: outcome.String(),
+			AmendedBy: "ann", Note: "the provider's log has it", TimeMs: h.CertifiedAtMs + 1000,
+		}},
+	}
+	for _, edit := range edits {
+		edit(body)
+	}
+	h.Follows, h.Revision, h.FirstFormat = EnvelopeDigest(h.issue(t)), h.Revision+1, false
+	h.Amendments = append(h.Amendments, signers[row.Service].SignAmendments(body))
 }
 
 func (h *history) act(c ident.Carrier, service string, outcome ident.Outcome) {
@@ -105,6 +143,7 @@ func (h *history) input() *Input {
 				Root: h.Root.Name(), Epoch: h.Root.Epoch(), ManifestDigest: digest[:], FenceIndex: 5000 + uint64(len(leaves)), FenceTerm: 2,
 				Tallies: h.tallies(partition), Open: h.open[partition],
 			})
+			h.addLaterRows(leaves[len(leaves)-1])
 		}
 	}
 	for _, l := range leaves {
@@ -112,14 +151,65 @@ func (h *history) input() *Input {
 		if h.editLeaf != nil {
 			h.editLeaf(l)
 		}
-		in.Leaves = append(in.Leaves, signer.SignLeaf(l))
+		if h.FirstFormat || h.signsAlone {
+			in.Leaves = append(in.Leaves, signer.SignLeaf(l))
+		} else {
+			in.Leaves = append(in.Leaves, signInBatch(signer, l, max(h.batch, 3)))
+		}
 	}
 	return &in
 }
 
+// signInBatch signs the leaf as the second of a batch.
+func signInBatch(signer Signer, l *leafv1.Leaf, size int) *leafv1.SignedLeaf {
+	var batch []*leafv1.SignedLeaf
+	for i := range size {
+		batch = append(batch, &leafv1.SignedLeaf{Body: fmt.Append(nil, "leaf ", i)})
+	}
+	batch[1].Body = EncodeLeaf(l)
+	signer.SignBatch(batch)
+	return batch[1]
+}
+
+func (h *history) addLaterRows(l *leafv1.Leaf) {
+	byKey, digest := map[string]*Tally{}, sha256.New()
+	for _, row := range h.rows[h.chained:] {
+		at, sequence, _ := ident.ParseAcceptanceID(row.ID)
+		if at != l.Partition {
+			continue
+		}
+		carrier := must.Get(ident.ParseCarrier(row.Carrier))
+		key := string(carrier.Key())
+		if byKey[key] == nil {
+			byKey[key] = &Tally{Carrier: carrier}
+		}
+		*byKey[key].Of(ident.ParseOutcome(row.Outcome))++
+		_, attempt, _ := ident.ParseAcceptanceID(row.AttemptID)
+		hashed := HashedRow{
+			(*[32]byte)(row.PayloadDigest), []byte(row.Key), sequence, row.TimeMs, ident.ParseOutcome(row.Outcome),
+			carrier, row.Result, attempt, []byte(row.Operation), []byte(row.ExternalRef),
+			[]byte(row.Declaration), []byte(row.SettledBy), []byte(row.Note),
+		}
+		digest.Write(hashed.Append(nil, h.Root))
+		if g := groundOf(&row); g != nil {
+			l.Grounds = append(l.Grounds, &leafv1.Ground{
+				Outcome: g.Outcome, Count: 1, Declaration: g.Declaration,
+				Carrier: g.Carrier, SettledBy: g.SettledBy, Note: g.Note,
+			})
+		}
+	}
+	var tallies []Tally
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		tallies = append(tallies, *byKey[key])
+	}
+	if len(tallies) > 0 {
+		l.Counts, l.RowsDigest = PackCounts(h.Root, tallies), digest.Sum(nil)
+	}
+}
+
 func (h *history) tallies(partition string) (tallies []*leafv1.Tally) {
 	byCarrier := map[string]*leafv1.Tally{}
-	for _, row := range h.rows {
+	for _, row := range h.rows[:h.chained] {
 		at, sequence, _ := ident.ParseAcceptanceID(row.ID)
 		if at != partition {
 			continue
@@ -186,6 +276,28 @@ func forced() *history {
 	return h
 }
 
+// mixed has rows from version 1, and then one of each kind that came later. Its last row is unknown.
+func mixed() *history {
+	h := quiescent()
+	h.chained = 3
+	h.rows[3].Result, h.rows[5].Result = []byte("balance 12"), bytes.Repeat([]byte("long "), 10)
+	p := h.Manifest[planner].Carrier
+	h.attempt(p, "mail", ident.Refused)
+	h.attempt(p, "mail", ident.Read).Declaration = "reads-have-no-effects"
+	h.attempt(p, "mail", ident.NotProcessed)
+	settled := h.attempt(p, "mail", ident.Committed)
+	settled.SettledBy, settled.Note = "oncall", "it is in the outbox"
+	h.attempt(h.Manifest[idle].Carrier, "mail", ident.Unknown).Declaration = "final-status=500"
+	return h
+}
+
+// amended follows mixed, and has found that its unknown effect happened.
+func amended(t testing.TB) *history {
+	h := mixed()
+	h.amend(t, h.rows[len(h.rows)-1], ident.Committed)
+	return h
+}
+
 // pending waits for a fence, a permit and two releases.
 func pending() *history {
 	h := quiescent()
@@ -237,7 +349,11 @@ func payloadOf(sealed []byte) []byte {
 // signPayload signs any bytes at all, as one who has stolen the key would.
 func signPayload(signer Signer, payloadType string, payload []byte) []byte {
 	sig := signature{KeyID: signer.KeyID, Sig: ed25519.Sign(signer.Key, preAuth(payloadType, payload))}
-	return must.Get(json.Marshal(envelope{PayloadType: payloadType, Payload: payload, Signatures: [1]signature{sig}}))
+	return must.Get(json.Marshal(envelope{PayloadType: payloadType, Payload: payload, Signatures: []signature{sig}}))
+}
+
+func (s Signer) envelopeOf(content any, limit int) ([]byte, error) {
+	return encodeEnvelope(statementPayloadType, content, limit, s.KeyID, s.sign)
 }
 
 func wantError(t *testing.T, err error, part string) {

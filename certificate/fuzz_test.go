@@ -57,7 +57,7 @@ func FuzzLeaf(f *testing.F) {
 			return
 		}
 		var claimed statement
-		must.Get(0, trust.unseal(must.Get(Issue(&in, signers[Authority])), statementPayloadType, &claimed, MaxSize))
+		must.Get(0, trust.openEnvelope(must.Get(Issue(&in, signers[Authority])), statementPayloadType, &claimed, MaxSize))
 		if err := compare(&claimed, must.Get(derive(must.Get(claimed.Predicate.input())))); err != nil {
 			t.Fatal(err)
 		}

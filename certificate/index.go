@@ -45,8 +45,13 @@ type IndexEntry struct {
 // A provisional certificate changes, so whoever lists one must also hand over those very bytes.
 func NewIndexEntry(root ident.Root, envelope []byte) IndexEntry {
 	envelope = bytes.TrimSpace(envelope)
+	return IndexEntry{Root: root.Name(), Epoch: root.Epoch(), Size: len(envelope), SHA256: EnvelopeDigest(envelope)}
+}
+
+// EnvelopeDigest names a certificate's bytes, in an index and in the certificate that follows it.
+func EnvelopeDigest(envelope []byte) string {
 	sum := sha256.Sum256(envelope)
-	return IndexEntry{Root: root.Name(), Epoch: root.Epoch(), Size: len(envelope), SHA256: hex.EncodeToString(sum[:])}
+	return hex.EncodeToString(sum[:])
 }
 
 // IssueIndex returns the index in a signed DSSE envelope. Its certificates may come in any order.
@@ -55,17 +60,17 @@ func IssueIndex(index Index, signer Signer) ([]byte, error) {
 	if err := index.check(); err != nil {
 		return nil, fmt.Errorf("no index can be issued: %w", err)
 	}
-	sealed, err := signer.seal(indexPayloadType, &index, maxIndexSize)
+	envelope, err := encodeEnvelope(indexPayloadType, &index, maxIndexSize, signer.KeyID, signer.sign)
 	if err != nil {
 		return nil, fmt.Errorf("signing the index: %w", err)
 	}
-	return sealed, nil
+	return envelope, nil
 }
 
 // VerifyIndex checks an index's signature and form. VerifyBundle also checks what it lists.
 func VerifyIndex(envelope []byte, trust *Trust) (*Index, error) {
 	index := new(Index)
-	err := trust.unseal(envelope, indexPayloadType, index, maxIndexSize)
+	err := trust.openEnvelope(envelope, indexPayloadType, index, maxIndexSize)
 	if err == nil {
 		err = cmp.Or(trust.checkCluster(index.Cluster), index.check())
 	}
@@ -84,7 +89,8 @@ func (x *Index) check() error {
 		return errors.New("it names no cluster or no certificate")
 	}
 	if len(x.Certificates) > MaxBundleCertificates {
-		return fmt.Errorf("it lists %d certificates, and the limit is %d; split the incident", len(x.Certificates), MaxBundleCertificates)
+		return fmt.Errorf("it lists %d certificates, and the limit is %d; split the incident",
+			len(x.Certificates), MaxBundleCertificates)
 	}
 	for i, e := range x.Certificates {
 		root, err := parseRoot(e.Root, e.Epoch)

@@ -13,7 +13,8 @@ import (
 const (
 	statementPayloadType = "application/vnd.in-toto+json"
 	statementType        = "https://in-toto.io/Statement/v1"
-	predicateType        = "https://github.com/rootfence/rootfence/certificate/v1"
+	predicateType        = "https://github.com/rootfence/rootfence/certificate/v2"
+	firstPredicateType   = "https://github.com/rootfence/rootfence/certificate/v1"
 
 	cutMeaning = "The cut is this set of log positions, not a time. " +
 		"An effect is before the cut if its partition's log admitted it before that partition's fence, " +
@@ -48,6 +49,13 @@ type Input struct {
 	Releases []Release
 	// Final needs a closed leaf from every partition that the manifest reaches, and every release.
 	Final bool
+	// FirstFormat is for a certificate that became final under version 1, and must keep its bytes.
+	FirstFormat bool
+
+	// A certificate with amendments is final, and follows another: see Certificate.
+	Amendments []*leafv1.SignedLeaf
+	Revision   int
+	Follows    string
 }
 
 type statement struct {
@@ -66,17 +74,37 @@ type subject struct {
 }
 
 // Issue returns a signed certificate. It makes every check that Verify makes,
-// except of the leaves' signatures, and signs nothing that fails one.
+// except of the sinks' signatures, and signs nothing that fails one.
 func Issue(in *Input, signer Signer) ([]byte, error) {
+	envelope, _, err := IssueWithSignature(in, signer)
+	return envelope, err
+}
+
+// IssueWithSignature is Issue, and also returns the signature, for Reissue.
+func IssueWithSignature(in *Input, signer Signer) (envelope, signature []byte, err error) {
+	envelope, err = render(in, signer.KeyID, func(message []byte) ([]byte, error) {
+		signature, err = signer.sign(message)
+		return signature, err
+	})
+	return envelope, signature, err
+}
+
+// Reissue returns the bytes that the same input was issued as, without the private key.
+// It does not check the signature.
+func Reissue(in *Input, keyID string, signature []byte) ([]byte, error) {
+	return render(in, keyID, func([]byte) ([]byte, error) { return signature, nil })
+}
+
+func render(in *Input, keyID string, sign signFunc) ([]byte, error) {
 	s, err := derive(in)
 	if err != nil {
 		return nil, fmt.Errorf("the evidence gives no certificate: %w", err)
 	}
-	sealed, err := signer.seal(statementPayloadType, s, MaxSize)
+	envelope, err := encodeEnvelope(statementPayloadType, s, MaxSize, keyID, sign)
 	if err != nil {
 		return nil, fmt.Errorf("signing the certificate of %q: %w", in.Root, err)
 	}
-	return sealed, nil
+	return envelope, nil
 }
 
 // derive returns the only statement that the input supports.
@@ -89,33 +117,45 @@ func derive(in *Input) (*statement, error) {
 		Cluster: in.Cluster, Root: in.Root.Name(), Epoch: in.Root.Epoch(),
 		Issuer: in.Issuer, Labels: map[string]string{}, RevokedBy: in.RevokedBy, Reason: in.Reason,
 		RevokedAt: formatTime(in.RevokedAtMs), CertifiedAt: formatTime(in.CertifiedAtMs),
-		Final: in.Final,
+		Revision: in.Revision, Follows: in.Follows, Final: in.Final,
 		Cut: Cut{
 			Meaning:   cutMeaning,
 			Authority: Position{Group: in.Shard, Index: in.CutIndex, Term: in.CutTerm},
 			Fences:    make([]Position, len(ev.leaves)),
 		},
-		Scopes: ev.scopes, Releases: []ReleaseRecord{}, Leaves: make([]LeafRecord, len(ev.leaves)),
+		Grounds: ev.grounds, UnlistedGrounds: ev.unlistedGrounds, Amendments: ev.amendments,
+		Scopes: ev.scopes, Releases: ev.releaseRecords(), Leaves: make([]LeafRecord, len(ev.leaves)),
 		evidence: ev,
 	}}
+	if in.FirstFormat {
+		s.PredicateType = firstPredicateType
+	}
 	s.Subject[0].Name = in.Root.String()
 	s.Subject[0].Digest.SHA256 = hex.EncodeToString(ev.manifestDigest[:])
 	c := &s.Predicate
 	maps.Copy(c.Labels, in.Labels)
 	for i, l := range ev.leaves {
 		c.Cut.Fences[i] = Position{Service: l.Service, Group: l.Partition, Index: l.FenceIndex, Term: l.FenceTerm}
-		c.Leaves[i] = LeafRecord{KeyID: l.signed.KeyId, Body: l.signed.Body, Signature: l.signed.Signature}
+		c.Leaves[i] = recordOf(l.signed)
 	}
+	for _, signed := range in.Amendments {
+		c.SignedAmendments = append(c.SignedAmendments, recordOf(signed))
+	}
+	return s, c.judge(ev)
+}
+
+func (ev *evidence) releaseRecords() []ReleaseRecord {
+	records := []ReleaseRecord{}
 	for i := range ev.carriers {
 		if f := &ev.carriers[i]; f.release != nil {
 			record := ReleaseRecord{Carrier: f.id, Abandoned: f.release.Abandoned}
 			if holder := f.release.HeldBy; holder != "" {
 				record.HeldBy, record.HeldByEpoch = holder.Name(), holder.Epoch()
 			}
-			c.Releases = append(c.Releases, record)
+			records = append(records, record)
 		}
 	}
-	return s, c.judge(ev)
+	return records
 }
 
 func formatTime(ms int64) string {

@@ -35,7 +35,12 @@ func TestGolden(t *testing.T) {
 		t.Fatal("the adopted carrier must reach a partition of its own")
 	}
 	golden(t, "trust.json", must.Get(json.Marshal(trust, jsontext.WithIndent("  "))))
-	for name, h := range map[string]*history{"quiescent": quiescent(), "forced": forced(), "pending": pending()} {
+	for name, h := range map[string]*history{
+		"quiescent": quiescent(), "forced": forced(), "pending": pending(),
+		"mixed": mixed(), "amended": amended(t),
+		"format-1/quiescent": quiescent().firstFormat(), "format-1/forced": forced().firstFormat(),
+		"format-1/pending": pending().firstFormat(),
+	} {
 		golden(t, name+".dsse.json", h.issue(t))
 		golden(t, name+".jsonl", export(h.rows))
 		var tree bytes.Buffer
@@ -45,6 +50,7 @@ func TestGolden(t *testing.T) {
 		golden(t, name+".tree.txt", tree.Bytes())
 	}
 	golden(t, "index.dsse.json", indexOf(quiescent().issue(t)))
+	golden(t, "format-1/index.dsse.json", indexOf(quiescent().firstFormat().issue(t)))
 }
 
 func TestOrderOfEvidenceChangesNoByte(t *testing.T) {
@@ -70,6 +76,9 @@ func TestBucketRule(t *testing.T) {
 	}{
 		"never acted":        {bucket: Rejected, verdict: VerdictQuiescent},
 		"acted":              {outcomes: committed, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
+		"only refused":       {outcomes: []ident.Outcome{ident.Refused}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
+		"only read":          {outcomes: []ident.Outcome{ident.Read}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
+		"not processed":      {outcomes: []ident.Outcome{ident.NotProcessed}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
 		"no leaf":            {silent: true, bucket: Indeterminate, why: "no leaf yet from mail", verdict: VerdictPending},
 		"open permit":        {outcomes: committed, open: true, bucket: Indeterminate, why: "open permit at mail", verdict: VerdictPending},
 		"unknown":            {outcomes: both, bucket: Indeterminate, why: "unknown outcome at mail", verdict: VerdictIndeterminate},
@@ -88,7 +97,10 @@ func TestBucketRule(t *testing.T) {
 			want := Carrier{ID: "run-42/2/1", Name: "only", Kind: "task", Shared: tc.shared, Bucket: tc.bucket, Why: tc.why}
 			for _, outcome := range tc.outcomes {
 				h.act(c, "mail", outcome)
-				*map[ident.Outcome]*uint64{ident.Committed: &want.Accepted, ident.Unknown: &want.Unknown, ident.Abandoned: &want.Abandoned}[outcome]++
+				*map[ident.Outcome]*uint64{
+					ident.Committed: &want.Accepted, ident.Unknown: &want.Unknown, ident.Abandoned: &want.Abandoned,
+					ident.Refused: &want.Refused, ident.Read: &want.Read, ident.NotProcessed: &want.NotProcessed,
+				}[outcome]++
 			}
 			if tc.open {
 				h.admit(c, "mail", "attempt-1")
@@ -177,7 +189,7 @@ func TestIssueRefusesMalformedInput(t *testing.T) {
 	}
 	_, err := Issue(quiescent().input(), Signer{})
 	wantError(t, err, "lacks an id")
-	_, err = signers[Authority].seal(statementPayloadType, "content", 100)
+	_, err = signers[Authority].envelopeOf("content", 100)
 	wantError(t, err, "the limit is 100")
 }
 
@@ -194,6 +206,11 @@ func TestManifestDigestAllocatesNothingForEachEntry(t *testing.T) {
 func TestSizeFollowsTheManifest(t *testing.T) {
 	if size := len(fleet(runRoot, 300, 0).issue(t)); size > 70<<10 {
 		t.Errorf("300 carriers with 12 services take %d bytes", size)
+	}
+	busy := fleet(numberedRoot(1), 300, 20*3600)
+	busy.batch = 32
+	if size := len(busy.issue(t)); size > 100_000 {
+		t.Errorf("300 carriers that each acted 20 times at 12 services take %d bytes", size)
 	}
 	h := quiescent()
 	before := len(h.issue(t))

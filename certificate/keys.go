@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
@@ -18,8 +15,6 @@ const (
 	TrustVersion = 1
 	// MaxTrustSize is the largest trust file, in bytes.
 	MaxTrustSize = 4 << 20
-
-	leafType = "application/vnd.rootfence.leaf.v1+protobuf"
 )
 
 // Signer is a private key, and the id that the trust file lists it under.
@@ -28,14 +23,11 @@ type Signer struct {
 	Key   ed25519.PrivateKey
 }
 
-// SignLeaf encodes and signs a leaf. The same leaf always gives the same bytes.
-func (s Signer) SignLeaf(leaf *leafv1.Leaf) *leafv1.SignedLeaf {
-	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(leaf)
-	if err != nil {
-		// Only text that is not UTF-8 fails, and no such name enters a log.
-		panic(fmt.Sprintf("certificate: encoding a leaf of %q: %v", leaf.Root, err))
+func (s Signer) sign(message []byte) ([]byte, error) {
+	if s.KeyID == "" || len(s.Key) != ed25519.PrivateKeySize {
+		return nil, errors.New("the signer lacks an id or an Ed25519 private key")
 	}
-	return &leafv1.SignedLeaf{Body: body, KeyId: s.KeyID, Signature: ed25519.Sign(s.Key, preAuth(leafType, body))}
+	return ed25519.Sign(s.Key, message), nil
 }
 
 // Trusted returns the trust file's entry for this key, signing as Authority or as a service.
@@ -119,16 +111,30 @@ func (t *Trust) check() error {
 	return nil
 }
 
-// verify checks that the signature was made by a key of that signer.
-func (t *Trust) verify(signer, keyID, payloadType string, payload, signature []byte) error {
+// verify checks that the signature was made by that key of that signer.
+func (t *Trust) verify(signer, keyID string, message, signature []byte) error {
 	for _, k := range t.Keys {
-		if k.ID != keyID || k.Signer != signer || len(k.PublicKey) != ed25519.PublicKeySize {
+		if k.ID != keyID || k.Signer != signer {
 			continue
 		}
-		if !ed25519.Verify(k.PublicKey, preAuth(payloadType, payload), signature) {
-			return fmt.Errorf("the signature does not match key %.160q of %.160q: the content was changed, or the trust file is another cluster's", keyID, signer)
+		if !k.signed(message, signature) {
+			return errNoMatch(signer, keyID)
 		}
 		return nil
 	}
-	return fmt.Errorf("the trust file has no key %.160q for %.160q; check that it is this cluster's, and current", keyID, signer)
+	return errNoKey(signer, keyID)
+}
+
+func (k *TrustedKey) signed(message, signature []byte) bool {
+	return len(k.PublicKey) == ed25519.PublicKeySize && ed25519.Verify(k.PublicKey, message, signature)
+}
+
+func errNoMatch(signer, keyID string) error {
+	return fmt.Errorf("the signature does not match key %.160q of %.160q: "+
+		"the content was changed, or the trust file is another cluster's", keyID, signer)
+}
+
+func errNoKey(signer, keyID string) error {
+	return fmt.Errorf("the trust file has no key %.160q for %.160q; check that it is this cluster's, and current",
+		keyID, signer)
 }

@@ -3,14 +3,12 @@ package certificate
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 )
 
@@ -28,45 +26,72 @@ type Row struct {
 	Key           string `json:"key"`
 	PayloadDigest []byte `json:"payloadDigest"`
 
-	// No digest covers the fields below.
+	// In a row that version 1 recorded, no digest covers these five.
 	TimeMs      int64  `json:"timeMs,string,omitzero"`
 	Result      []byte `json:"result,omitzero"`
 	AttemptID   string `json:"attemptId,omitzero"`
 	Operation   string `json:"operation,omitzero"`
 	ExternalRef string `json:"externalRef,omitzero"`
+
+	Declaration string `json:"declaration,omitzero"`
+	SettledBy   string `json:"settledBy,omitzero"`
+	Note        string `json:"note,omitzero"`
+	// Amends must be empty: an amendment is in a certificate, and in no export.
+	Amends string `json:"amends,omitzero"`
 }
+
+// UncheckedFields names the fields that are not checked in the rows that LedgerReport.PartlyChecked counts.
+const UncheckedFields = "timeMs, result, attemptId, operation and externalRef"
 
 // LedgerReport counts the rows of an export that passed.
 type LedgerReport struct {
 	// Matched rows are exactly those that the leaves' digests cover.
 	Matched uint64 `json:"matched"`
+	// PartlyChecked counts those of the matched rows that version 1 recorded, whose digests leave out UncheckedFields.
+	PartlyChecked uint64 `json:"partlyChecked"`
 	// Unsettled rows are those that a provisional certificate can say nothing about yet.
 	Unsettled uint64 `json:"unsettled"`
 	// OtherRoots rows are under epochs that none of the certificates is about.
 	OtherRoots uint64 `json:"otherRoots"`
 }
 
+// Add adds other to the report.
+func (r *LedgerReport) Add(other LedgerReport) {
+	r.Matched += other.Matched
+	r.PartlyChecked += other.PartlyChecked
+	r.Unsettled += other.Unsettled
+	r.OtherRoots += other.OtherRoots
+}
+
 // CheckLedger holds an export, in JSON Lines, against certificates that Verify returned.
 // It fails if a row of their epochs is missing, added or changed. Rows may come in any order.
-// It keeps about 100 bytes for each row of those epochs in memory.
-func CheckLedger(export io.Reader, certificates ...*Certificate) (LedgerReport, error) {
-	check := ledgerCheck{epochs: map[epochName]*evidence{}, chains: map[chainKey]*chain{}}
-	for _, c := range certificates {
-		if c == nil || c.evidence == nil {
-			return LedgerReport{}, errors.New("a ledger can be held only against a certificate that Verify returned")
-		}
-		if err := check.expect(c.evidence); err != nil {
-			return LedgerReport{}, err
-		}
+// It keeps about 150 bytes for each row of those epochs in memory, and the row's text.
+func CheckLedger(export io.Reader, certificates ...*Certificate) (report LedgerReport, err error) {
+	check, err := NewLedgerCheck(certificates...)
+	if err != nil {
+		return report, err
 	}
-	err := check.read(export)
+	check.anyOrder = true
+	err = check.read(export)
 	if err == nil {
-		err = check.compare()
+		report, err = check.Finish()
 	}
 	if err != nil {
 		return LedgerReport{}, fmt.Errorf("the ledger does not match: %w", err)
 	}
-	return check.report, nil
+	return report, nil
+}
+
+// LedgerCheck is CheckLedger for rows that come in each partition's order, as ListAcceptances gives them.
+// It keeps no row in memory.
+type LedgerCheck struct {
+	anyOrder bool
+	epochs   map[epochName]*evidence
+	byLeaf   map[*leaf]*leafCheck
+	// leaves is in the certificates' order, so that the same input gives the same error.
+	leaves []*leafCheck
+	report LedgerReport
+	buffer []byte
 }
 
 type epochName struct {
@@ -74,62 +99,31 @@ type epochName struct {
 	epoch uint32
 }
 
-type ledgerCheck struct {
-	epochs map[epochName]*evidence
-	chains map[chainKey]*chain
-	// order lists the chains as the certificates do, so that the same input gives the same error.
-	order  []*chain
-	report LedgerReport
-}
-
-type chainKey struct {
-	leaf    *leafv1.Leaf
-	carrier string
-}
-
-// chain collects one carrier's rows at one partition.
-type chain struct {
-	chainKey
-	tally *leafv1.Tally
-	// open counts permits that may have been settled since the leaf was signed.
-	open  uint64
-	links []link
-}
-
-type link struct {
-	sequence      uint64
-	key           string
-	payloadDigest [32]byte
-	outcome       ident.Outcome
-}
-
-func (c *ledgerCheck) expect(ev *evidence) error {
-	name := epochName{ev.root.Name(), ev.root.Epoch()}
-	if c.epochs[name] != nil {
-		return fmt.Errorf("two certificates are about %q; pass one", ev.root)
-	}
-	c.epochs[name] = ev
-	for _, l := range ev.leaves {
-		for _, t := range l.Tallies {
-			c.chainOf(chainKey{l.Leaf, t.Carrier}).tally = t
+// NewLedgerCheck starts a check against certificates that Verify returned.
+func NewLedgerCheck(certificates ...*Certificate) (*LedgerCheck, error) {
+	c := &LedgerCheck{epochs: map[epochName]*evidence{}, byLeaf: map[*leaf]*leafCheck{}}
+	for _, certificate := range certificates {
+		if certificate == nil || certificate.evidence == nil {
+			return nil, errors.New("a ledger can be held only against a certificate that Verify returned")
 		}
-		for _, permit := range l.Open {
-			c.chainOf(chainKey{l.Leaf, permit.Carrier}).open++
+		ev := certificate.evidence
+		name := epochName{ev.root.Name(), ev.root.Epoch()}
+		if c.epochs[name] != nil {
+			return nil, fmt.Errorf("two certificates are about %q; pass one", ev.root)
+		}
+		c.epochs[name] = ev
+		for _, l := range ev.leaves {
+			check, err := newLeafCheck(ev, l)
+			if err != nil {
+				return nil, err
+			}
+			c.byLeaf[l], c.leaves = check, append(c.leaves, check)
 		}
 	}
-	return nil
+	return c, nil
 }
 
-func (c *ledgerCheck) chainOf(key chainKey) *chain {
-	ch := c.chains[key]
-	if ch == nil {
-		ch = &chain{chainKey: key}
-		c.chains[key], c.order = ch, append(c.order, ch)
-	}
-	return ch
-}
-
-func (c *ledgerCheck) read(export io.Reader) error {
+func (c *LedgerCheck) read(export io.Reader) error {
 	lines := bufio.NewScanner(export)
 	lines.Buffer(nil, MaxRowSize)
 	number := 1
@@ -142,78 +136,88 @@ func (c *ledgerCheck) read(export io.Reader) error {
 		if err := decodeJSON(line, MaxRowSize, &row); err != nil {
 			return fmt.Errorf("line %d is not a receipt in JSON (export the ledger as JSON Lines): %w", number, err)
 		}
-		if err := c.add(&row); err != nil {
+		if err := c.Add(&row); err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("line %d is longer than the limit of %d bytes; export the ledger as JSON Lines", number, MaxRowSize)
+		return fmt.Errorf("line %d is longer than the limit of %d bytes; export the ledger as JSON Lines",
+			number, MaxRowSize)
 	}
 	return lines.Err()
 }
 
-func (c *ledgerCheck) add(row *Row) error {
+// Add takes the next row. Only Finish shows that the rows are the signed ones.
+func (c *LedgerCheck) Add(row *Row) error {
 	partition, sequence, err := ident.ParseAcceptanceID(row.ID)
 	if err != nil {
 		return err
 	}
 	outcome := ident.ParseOutcome(row.Outcome)
-	if !outcome.Accepted() || row.Root == "" || row.Epoch == 0 || len(row.PayloadDigest) != sha256.Size {
-		return fmt.Errorf("row %.160q is no acceptance: it needs a root, an epoch, a payload digest, and the outcome committed, unknown or abandoned", row.ID)
+	exported := outcome.Accepted() && row.Amends == ""
+	if !exported || row.Root == "" || row.Epoch == 0 || len(row.PayloadDigest) != sha256.Size {
+		return fmt.Errorf("row %.160q is no acceptance: it needs a root, an epoch, a payload digest, "+
+			"and an outcome that is exported", row.ID)
 	}
 	ev := c.epochs[epochName{row.Root, row.Epoch}]
 	if ev == nil {
 		c.report.OtherRoots++
 		return nil
 	}
-	f := ev.byID[row.Carrier]
-	if f == nil || !slices.Contains(f.Services, row.Service) {
-		return fmt.Errorf("row %.160q is by carrier %.160q at %.160q, which the manifest of %q does not allow", row.ID, row.Carrier, row.Service, ev.root)
+	carrier, err := ident.ParseCarrier(row.Carrier)
+	f := ev.find(carrier)
+	if err != nil || f == nil || !slices.Contains(f.Services, row.Service) {
+		return fmt.Errorf("row %.160q is by carrier %.160q at %.160q, which the manifest of %q does not allow",
+			row.ID, row.Carrier, row.Service, ev.root)
 	}
-	l := ev.leafOf(row.Service, f.Carrier.Home())
+	l := ev.leafOf(row.Service, carrier.Home())
 	if l == nil {
 		c.report.Unsettled++
 		return nil
 	}
-	ch := c.chains[chainKey{l, row.Carrier}]
-	if ch == nil || partition != l.Partition || uint64(len(ch.links)) == total(ch.tally)+ch.open {
-		return fmt.Errorf("row %.160q is not among those that partition %.160q counted for carrier %q; a row was added or repeated", row.ID, l.Partition, f.id)
+	check := c.byLeaf[l]
+	if partition != l.Partition {
+		return check.errNotCounted(row.ID, f)
 	}
-	ch.links = append(ch.links, link{sequence, row.Key, [32]byte(row.PayloadDigest), outcome})
-	return nil
+	attempt, err := attemptOf(row, ev.cluster, partition)
+	if err != nil {
+		return err
+	}
+	hashed := HashedRow{
+		PayloadDigest: (*[32]byte)(row.PayloadDigest), Key: []byte(row.Key), Sequence: sequence, TimeMs: row.TimeMs,
+		Outcome: outcome, Carrier: carrier, Result: row.Result, Attempt: attempt,
+		Operation: []byte(row.Operation), ExternalRef: []byte(row.ExternalRef),
+		Declaration: []byte(row.Declaration), SettledBy: []byte(row.SettledBy), Note: []byte(row.Note),
+	}
+	c.buffer = hashed.Append(c.buffer[:0], ev.root)
+	next := exportedRow{sequence: sequence, outcome: outcome, carrier: f, ground: groundOf(row), hashed: c.buffer}
+	if c.anyOrder {
+		return check.hold(next)
+	}
+	return check.take(&next)
 }
 
-func (c *ledgerCheck) compare() error {
-	for _, ch := range c.order {
-		if err := ch.compare(); err != nil {
-			return fmt.Errorf("carrier %q at partition %.160q: %w", ch.carrier, ch.leaf.Partition, err)
+// attemptOf returns the number in a row's attempt id, or 0. It refuses text that HashedRow would leave out.
+func attemptOf(row *Row, cluster, partition string) (uint64, error) {
+	if row.AttemptID+row.Operation+row.ExternalRef+row.Declaration+row.SettledBy+row.Note == "" {
+		return 0, nil
+	}
+	issuer, attempt, err := ident.ParseAcceptanceID(row.AttemptID)
+	if err != nil || issuer != cluster+"-"+partition {
+		return 0, fmt.Errorf("row %.160q has the fields of an external effect, and no attempt id of its partition; "+
+			"it was changed", row.ID)
+	}
+	return attempt, nil
+}
+
+// Finish checks that the rows so far are all that the leaves count, and give their digests.
+func (c *LedgerCheck) Finish() (LedgerReport, error) {
+	report := c.report
+	for _, check := range c.leaves {
+		if err := check.finish(); err != nil {
+			return LedgerReport{}, err
 		}
-		c.report.Matched += total(ch.tally)
-		c.report.Unsettled += uint64(len(ch.links)) - total(ch.tally)
+		report.Add(check.report)
 	}
-	return nil
-}
-
-func (ch *chain) compare() error {
-	if ch.tally == nil {
-		return nil
-	}
-	if uint64(len(ch.links)) < total(ch.tally) {
-		return fmt.Errorf("the export has %d of its %d rows; export the whole ledger of the root", len(ch.links), total(ch.tally))
-	}
-	slices.SortStableFunc(ch.links, func(a, b link) int { return cmp.Compare(a.sequence, b.sequence) })
-	var digest [32]byte
-	var counts [ident.Abandoned + 1]uint64
-	for i := range ch.links[:total(ch.tally)] {
-		l := &ch.links[i]
-		Chain(&digest, l.sequence, l.outcome, &l.payloadDigest, []byte(l.key))
-		counts[l.outcome]++
-	}
-	if !bytes.Equal(digest[:], ch.tally.Digest) {
-		return errors.New("its rows do not give the signed digest; one was changed")
-	}
-	if counts[ident.Committed] != ch.tally.Committed || counts[ident.Unknown] != ch.tally.Unknown {
-		return errors.New("its rows' outcomes are not those that the leaf counts")
-	}
-	return nil
+	return report, nil
 }

@@ -64,6 +64,6 @@ func appendServices(b []byte, services []string) []byte {
 	return b
 }
 
-func appendField(b []byte, s string) []byte {
+func appendField[S ~string | ~[]byte](b []byte, s S) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
 }

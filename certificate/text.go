@@ -46,7 +46,37 @@ func (n Counts) String() string {
 	if len(parts) == 0 {
 		return "none"
 	}
-	return strings.Join(parts, ", ") + "; " + effects(n.Effects)
+	return strings.Join(parts, ", ") + "; " + effects(n.Effects) + otherCalls(n.Refused, n.Read, n.NotProcessed)
+}
+
+// otherCalls continues a list with the calls that reached an upstream and are not effects.
+func otherCalls(refused, read, notProcessed uint64) string {
+	return counted(refused, "refused") + counted(read, "read") + counted(notProcessed, "not processed")
+}
+
+func counted(n uint64, what string) string {
+	if n == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %d %s", n, what)
+}
+
+// String describes what the settlements stand on, safely for a terminal.
+func (g Ground) String() string {
+	text := fmt.Sprintf("%d %s at %s", g.Count, g.Outcome, g.Service)
+	if g.Declaration != "" {
+		text += ", on its owner's declaration: " + g.Declaration
+	}
+	if g.SettledBy != "" {
+		text += fmt.Sprintf(", for carrier %s, on the word of %s: %s", g.Carrier, g.SettledBy, g.Note)
+	}
+	return Printable(text)
+}
+
+// String describes the amendment, safely for a terminal.
+func (a Amendment) String() string {
+	return Printable(fmt.Sprintf("attempt %s of carrier %s at %s to %s, on the word of %s: %s",
+		a.AttemptID, a.Carrier, a.Service, a.Outcome, a.AmendedBy, a.Note))
 }
 
 // String describes what is waited for, safely for a terminal.
@@ -72,12 +102,8 @@ func (c *Carrier) finding() string {
 	if c.Accepted > 0 {
 		text += ", " + effects(c.Accepted)
 	}
-	if c.Unknown > 0 {
-		text += fmt.Sprintf(", %d unknown", c.Unknown)
-	}
-	if c.Abandoned > 0 {
-		text += fmt.Sprintf(", %d abandoned", c.Abandoned)
-	}
+	text += otherCalls(c.Refused, c.Read, c.NotProcessed)
+	text += counted(c.Unknown, "unknown") + counted(c.Abandoned, "abandoned")
 	if c.Why != "" {
 		text += " (" + c.Why + ")"
 	}

@@ -13,11 +13,11 @@ const (
 	treeCarriers = 200
 	// treeIndent is the deepest level that is indented further.
 	treeIndent = 16
-	// summaryWaits is how many waits a summary names.
-	summaryWaits = 20
+	// summaryItems is how many waits, grounds and amendments a summary names, of each.
+	summaryItems = 20
 )
 
-// WriteSummary writes the verdict, who revoked and why, the counts, and what is still waited for.
+// WriteSummary writes the verdict, who revoked and why, the counts, what they stand on, and what is waited for.
 func (c *Certificate) WriteSummary(w io.Writer) error {
 	state := "final"
 	if c.Forced {
@@ -34,14 +34,25 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 		line("reason", c.Reason)
 	}
 	line("carriers", c.Counts.String())
-	for i, wait := range c.WaitingOn {
-		if i == summaryWaits {
-			line("waits for", fmt.Sprintf("%d more", len(c.WaitingOn)-i))
-			break
-		}
-		line("waits for", wait.String())
+	writeSome(line, "stands on", c.Grounds)
+	if c.UnlistedGrounds > 0 {
+		line("stands on", fmt.Sprintf("%d more settlements by people; the audit log has them", c.UnlistedGrounds))
 	}
+	if c.Follows != "" {
+		line("follows", fmt.Sprintf("revision %d, whose SHA-256 is %s", c.Revision-1, c.Follows))
+	}
+	writeSome(line, "amends", c.Amendments)
+	writeSome(line, "waits for", c.WaitingOn)
 	return out.Flush()
+}
+
+func writeSome[T fmt.Stringer](line func(label, text string), label string, items []T) {
+	for _, item := range items[:min(len(items), summaryItems)] {
+		line(label, item.String())
+	}
+	if len(items) > summaryItems {
+		line(label, fmt.Sprintf("%d more", len(items)-summaryItems))
+	}
 }
 
 // WriteTree writes the summary, and then the carriers as a delegation tree.

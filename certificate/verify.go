@@ -9,7 +9,7 @@ import (
 )
 
 // Verify checks a certificate against a cluster's public keys. It checks the
-// authority's signature and each leaf's, derives the statement anew from the
+// authority's signature and the sinks', derives the statement anew from the
 // evidence in it, and requires that to be the statement that was signed.
 //
 // A valid certificate is not always a quiescent one: look at its Verdict.
@@ -23,11 +23,13 @@ func Verify(envelope []byte, trust *Trust) (*Certificate, error) {
 
 func verify(envelope []byte, trust *Trust) (*Certificate, error) {
 	var claimed statement
-	if err := trust.unseal(envelope, statementPayloadType, &claimed, MaxSize); err != nil {
+	if err := trust.openEnvelope(envelope, statementPayloadType, &claimed, MaxSize); err != nil {
 		return nil, err
 	}
-	if claimed.Type != statementType || claimed.PredicateType != predicateType {
-		return nil, fmt.Errorf("it is a %.160q of %.160q, and this program reads only %q", claimed.Type, claimed.PredicateType, predicateType)
+	firstFormat := claimed.PredicateType == firstPredicateType
+	if claimed.Type != statementType || claimed.PredicateType != predicateType && !firstFormat {
+		return nil, fmt.Errorf("it is a %.160q of %.160q, and this program reads only %q and the format before it",
+			claimed.Type, claimed.PredicateType, predicateType)
 	}
 	if err := trust.checkCluster(claimed.Predicate.Cluster); err != nil {
 		return nil, err
@@ -36,13 +38,19 @@ func verify(envelope []byte, trust *Trust) (*Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	in.FirstFormat = firstFormat
 	derived, err := derive(in)
 	if err != nil {
 		return nil, err
 	}
 	for _, l := range derived.Predicate.evidence.leaves {
-		if err := trust.verify(l.Service, l.signed.KeyId, leafType, l.signed.Body, l.signed.Signature); err != nil {
+		if err := trust.verifyLeaf(l); err != nil {
 			return nil, fmt.Errorf("the leaf of partition %.160q: %w", l.Partition, err)
+		}
+	}
+	for _, a := range derived.Predicate.evidence.signedAmendments {
+		if err := trust.verify(a.service, a.KeyId, preAuth(amendmentsType, a.Body), a.Signature); err != nil {
+			return nil, fmt.Errorf("the amendments of %.160q: %w", a.service, err)
 		}
 	}
 	if err := compare(&claimed, derived); err != nil {
@@ -61,7 +69,8 @@ func (c *Certificate) input() (*Input, error) {
 		Cluster: c.Cluster, Root: root, Issuer: c.Issuer, Labels: c.Labels, RevokedBy: c.RevokedBy, Reason: c.Reason,
 		RevokedAtMs: parseTime(c.RevokedAt), CertifiedAtMs: parseTime(c.CertifiedAt),
 		Shard: c.Cut.Authority.Group, CutIndex: c.Cut.Authority.Index, CutTerm: c.Cut.Authority.Term,
-		Manifest: make([]Entry, len(c.Carriers)), Releases: make([]Release, len(c.Releases)), Final: c.Final,
+		Manifest: make([]Entry, len(c.Carriers)), Releases: make([]Release, len(c.Releases)),
+		Final: c.Final, Revision: c.Revision, Follows: c.Follows,
 	}
 	for i := range c.Carriers {
 		if in.Manifest[i], err = c.Carriers[i].entry(c.Scopes); err != nil {
@@ -76,6 +85,9 @@ func (c *Certificate) input() (*Input, error) {
 	for i := range c.Leaves {
 		in.Leaves = append(in.Leaves, c.Leaves[i].signed())
 	}
+	for i := range c.SignedAmendments {
+		in.Amendments = append(in.Amendments, c.SignedAmendments[i].signed())
+	}
 	return in, nil
 }
 
@@ -84,7 +96,8 @@ func (c *Carrier) entry(scopes [][]string) (e Entry, err error) {
 		return e, fmt.Errorf("carrier %.160q has scope %d, which is not listed", c.ID, c.Scope)
 	}
 	e = Entry{Name: c.Name, Kind: c.Kind, Services: scopes[c.Scope], Shared: c.Shared}
-	if e.Carrier, err = ident.ParseCarrier(c.ID); err == nil && c.Parent != "" {
+	e.Carrier, err = ident.ParseCarrier(c.ID)
+	if err == nil && c.Parent != "" {
 		e.Parent, err = ident.ParseCarrier(c.Parent)
 	}
 	return e, err
@@ -92,7 +105,8 @@ func (c *Carrier) entry(scopes [][]string) (e Entry, err error) {
 
 func (r *ReleaseRecord) release() (release Release, err error) {
 	release.Abandoned = r.Abandoned
-	if release.Carrier, err = ident.ParseCarrier(r.Carrier); err == nil && r.HeldBy != "" {
+	release.Carrier, err = ident.ParseCarrier(r.Carrier)
+	if err == nil && r.HeldBy != "" {
 		release.HeldBy, err = parseRoot(r.HeldBy, r.HeldByEpoch)
 	}
 	return release, err
@@ -118,7 +132,8 @@ func parseTime(text string) int64 {
 func compare(claimed, derived *statement) error {
 	for i, want := range derived.Predicate.Carriers {
 		if got := claimed.Predicate.Carriers[i]; got != want {
-			return fmt.Errorf("carrier %q is listed as %s, but the evidence makes it %s", want.ID, got.finding(), want.finding())
+			return fmt.Errorf("carrier %q is listed as %s, but the evidence makes it %s",
+				want.ID, got.finding(), want.finding())
 		}
 	}
 	got, want := reflect.ValueOf(&claimed.Predicate).Elem(), reflect.ValueOf(&derived.Predicate).Elem()

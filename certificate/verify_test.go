@@ -2,6 +2,8 @@ package certificate
 
 import (
 	"bytes"
+	"encoding/base64"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +24,7 @@ func forge(t *testing.T, h *history, edit func(*statement)) []byte {
 		t.Fatal(err)
 	}
 	edit(&s)
-	return must.Get(signers[Authority].seal(statementPayloadType, &s, MaxSize))
+	return must.Get(signers[Authority].envelopeOf(&s, MaxSize))
 }
 
 // rewriteLeaf edits a leaf. It signs it again unless signer is empty.
@@ -35,7 +37,7 @@ func rewriteLeaf(r *LeafRecord, signer string, edit func(*leafv1.Leaf)) {
 	r.Body = must.Get(proto.Marshal(l))
 	if signer != "" {
 		signed := signers[signer].SignLeaf(l)
-		r.KeyID, r.Signature = signed.KeyId, signed.Signature
+		*r = recordOf(signed)
 	}
 }
 
@@ -97,8 +99,27 @@ func TestWrongButSignedByTheAuthority(t *testing.T) {
 		"a changed total": {quiescent, func(c *Certificate) { c.Counts.Effects-- }, `"counts"`},
 		"a count changed in the leaf too": {quiescent, func(c *Certificate) {
 			c.Carriers[planner].Accepted, c.Counts.Effects = 3, 7
+			rewriteLeaf(&c.Leaves[0], "", func(l *leafv1.Leaf) { l.Counts[0].Committed[0]++ })
+		}, "not in the batch"},
+		"a count changed in a leaf that was signed alone": {func() *history { return quiescent().firstFormat() }, func(c *Certificate) {
+			c.Carriers[planner].Accepted, c.Counts.Effects = 3, 7
 			rewriteLeaf(&c.Leaves[0], "", func(l *leafv1.Leaf) { l.Tallies[0].Committed++ })
 		}, "signature does not match"},
+		"a batch of the changed leaf alone": {quiescent, func(c *Certificate) {
+			alone := []*leafv1.SignedLeaf{{Body: c.Leaves[0].Body}}
+			signers[Authority].SignBatch(alone)
+			c.Leaves[0].Batch = recordOf(alone[0]).Batch
+		}, "signature does not match"},
+		"a leaf without its batch": {quiescent, func(c *Certificate) { c.Leaves[0].Batch = nil }, "signature does not match"},
+		"another place in a batch": {quiescent, func(c *Certificate) { c.Leaves[0].Batch.Index-- }, "not in the batch"},
+		"another size of batch":    {quiescent, func(c *Certificate) { c.Leaves[0].Batch.Size++ }, "signature does not match"},
+		"a short proof":            {quiescent, func(c *Certificate) { c.Leaves[0].Batch.Proof = []byte{1} }, "malformed hash"},
+		"a refusal called an effect": {mixed, func(c *Certificate) {
+			c.Carriers[planner].Accepted++
+			c.Carriers[planner].Refused--
+		}, "the evidence makes it"},
+		"a hidden declaration":  {mixed, func(c *Certificate) { c.Grounds = c.Grounds[1:] }, `"grounds`},
+		"another person's word": {mixed, func(c *Certificate) { c.Grounds[1].SettledBy = "other" }, `"grounds`},
 		"a leaf signed by the authority": {quiescent, func(c *Certificate) {
 			rewriteLeaf(&c.Leaves[0], Authority, func(*leafv1.Leaf) {})
 		}, `no key "authority-1" for "mail"`},
@@ -141,26 +162,37 @@ func TestWrongButSignedByTheService(t *testing.T) {
 		edit func(*leafv1.Leaf)
 		want string
 	}{
-		"another cluster":       {func(l *leafv1.Leaf) { l.ClusterId = "other" }, "another cluster"},
-		"no fence":              {func(l *leafv1.Leaf) { l.FenceIndex = 0 }, "no fence"},
-		"a reversed range":      {func(l *leafv1.Leaf) { l.FirstSlot, l.LastSlot = 9, 8 }, "no range"},
-		"too many slots":        {func(l *leafv1.Leaf) { l.LastSlot = 1 << 16 }, "no range"},
-		"a stranger's tally":    {func(l *leafv1.Leaf) { l.Tallies[0].Carrier = "run-42/2/99" }, "not in the manifest"},
-		"a stranger's permit":   {func(l *leafv1.Leaf) { l.Open = []*leafv1.OpenPermit{{Carrier: "x/1/1"}} }, "not in the manifest"},
-		"outside its services":  {func(l *leafv1.Leaf) { l.Tallies[0].Carrier = "run-42/2/2" }, "does not reach"},
-		"outside the range":     {func(l *leafv1.Leaf) { l.LastSlot = l.FirstSlot }, "does not reach"},
-		"two tallies":           {func(l *leafv1.Leaf) { l.Tallies = append(l.Tallies, l.Tallies[0]) }, "two tallies"},
-		"an empty tally":        {func(l *leafv1.Leaf) { l.Tallies[0].Committed = 0 }, "empty"},
-		"a count that wraps":    {func(l *leafv1.Leaf) { l.Tallies[0].Committed, l.Tallies[0].Unknown = 1<<64-1, 2 }, "too large"},
-		"a short digest":        {func(l *leafv1.Leaf) { l.Tallies[0].Digest = []byte{1} }, "without a digest"},
-		"an unknown field":      {func(l *leafv1.Leaf) { l.Tallies[0].ProtoReflect().SetUnknown([]byte{15 << 3, 1}) }, "unknown or repeated field"},
-		"final, though is open": {func(l *leafv1.Leaf) { l.Open = []*leafv1.OpenPermit{{Carrier: "run-42/2/1", AttemptId: "a"}} }, "waits for permit a"},
+		"another cluster":        {func(l *leafv1.Leaf) { l.ClusterId = "other" }, "another cluster"},
+		"no fence":               {func(l *leafv1.Leaf) { l.FenceIndex = 0 }, "no fence"},
+		"a reversed range":       {func(l *leafv1.Leaf) { l.FirstSlot, l.LastSlot = 9, 8 }, "no range"},
+		"too many slots":         {func(l *leafv1.Leaf) { l.LastSlot = 1 << 16 }, "no range"},
+		"a stranger's tally":     {func(l *leafv1.Leaf) { l.Tallies[0].Carrier = "run-42/2/99" }, "not in the manifest"},
+		"a stranger's permit":    {func(l *leafv1.Leaf) { l.Open = []*leafv1.OpenPermit{{Carrier: "x/1/1"}} }, "not in the manifest"},
+		"outside its services":   {func(l *leafv1.Leaf) { l.Tallies[0].Carrier = "run-42/2/2" }, "does not reach"},
+		"outside the range":      {func(l *leafv1.Leaf) { l.LastSlot = l.FirstSlot }, "does not reach"},
+		"two tallies":            {func(l *leafv1.Leaf) { l.Tallies = append(l.Tallies, l.Tallies[0]) }, "two tallies"},
+		"an empty tally":         {func(l *leafv1.Leaf) { l.Tallies[0].Committed = 0 }, "empty"},
+		"a count that wraps":     {func(l *leafv1.Leaf) { l.Tallies[0].Committed, l.Tallies[0].Unknown = 1<<64-1, 2 }, "too large"},
+		"a short digest":         {func(l *leafv1.Leaf) { l.Tallies[0].Digest = []byte{1} }, "without a digest"},
+		"an unknown field":       {func(l *leafv1.Leaf) { l.Tallies[0].ProtoReflect().SetUnknown([]byte{15 << 3, 1}) }, "unknown or repeated field"},
+		"a stranger's count":     {func(l *leafv1.Leaf) { l.Counts[0].FirstOrdinal = 90 }, "not in the manifest"},
+		"ordinal 0":              {func(l *leafv1.Leaf) { l.Counts[0].FirstOrdinal = 0 }, "not in the manifest"},
+		"an ordinal that wraps":  {func(l *leafv1.Leaf) { l.Counts[0].FirstOrdinal = 1<<32 - 1 }, "one number for each"},
+		"another birth":          {func(l *leafv1.Leaf) { l.Counts[0].BirthEpoch = 2 }, "names no root"},
+		"counted twice":          {func(l *leafv1.Leaf) { l.Counts = append(l.Counts, l.Counts[0]) }, "two tallies"},
+		"a short column":         {func(l *leafv1.Leaf) { l.Counts[0].Read = []uint64{1} }, "one number for each"},
+		"a carrier with no rows": {func(l *leafv1.Leaf) { l.Counts[0].Unknown = nil }, "empty"},
+		"a column that wraps":    {func(l *leafv1.Leaf) { l.Counts[0].Read[0] = 1<<64 - 1 }, "too large"},
+		"no digest of rows":      {func(l *leafv1.Leaf) { l.RowsDigest = nil }, "without a digest"},
+		"a ground of nobody":     {func(l *leafv1.Leaf) { l.Grounds[0].Declaration = "" }, "a ground lacks"},
+		"a stranger's ground":    {func(l *leafv1.Leaf) { l.Grounds[1].Carrier = "x/1/1" }, "not in the manifest"},
+		"final, though is open":  {func(l *leafv1.Leaf) { l.Open = []*leafv1.OpenPermit{{Carrier: "run-42/2/1", AttemptId: "a"}} }, "waits for permit a"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, err := Verify(forge(t, quiescent(), func(s *statement) { rewriteLeaf(&s.Predicate.Leaves[0], "mail", tc.edit) }), trust)
+			h := mixed()
+			_, err := Verify(forge(t, h, func(s *statement) { rewriteLeaf(&s.Predicate.Leaves[0], "mail", tc.edit) }), trust)
 			wantError(t, err, tc.want)
 
-			h := quiescent()
 			h.editLeaf = func(l *leafv1.Leaf) {
 				if l.Service == "mail" {
 					tc.edit(l)
@@ -189,7 +221,8 @@ func TestAmbiguousPayloads(t *testing.T) {
 		"a count as a string":    {`"accepted":2`, `"accepted":"2"`, "malformed"},
 		"invalid UTF-8":          {`oncall`, "on\xffcall", "invalid UTF-8"},
 		"two values":             {`{"_type"`, `{}{"_type"`, "after top-level value"},
-		"a newer version":        {`certificate/v1`, `certificate/v2`, "reads only"},
+		"a newer version":        {`certificate/v2`, `certificate/v3`, "reads only"},
+		"an older version":       {`certificate/v2`, `certificate/v1`, "unknown or repeated field"},
 		"another statement":      {`Statement/v1`, `Statement/v0.1`, "reads only"},
 		"another subject":        {`"name":"run-42/2"`, `"name":"run-42/3"`, "its subject"},
 	} {
@@ -213,8 +246,10 @@ func TestEnvelopes(t *testing.T) {
 		"an index":                    {indexOf(sealed), "payload's type"},
 		"a signature on another type": {bytes.Replace(signPayload(signers[Authority], leafType, payload), []byte(leafType), []byte(statementPayloadType), 1), "signature does not match"},
 		"a changed payload":           {replace(`"payload":"ey`, `"payload":"ez`), "signature does not match"},
-		"two signatures":              {replace(`"signatures":[`, `"signatures":[{"keyid":"x","sig":""},`), "one signature"},
-		"no signature":                {[]byte(`{"payloadType":"application/vnd.in-toto+json","payload":"","signatures":[]}`), "one signature"},
+		"too many signatures":         {replace(`"signatures":[`, `"signatures":[`+strings.Repeat(`{"sig":""},`, maxSignatures)), "the limit is 32"},
+		"a service's key, unnamed":    {bytes.Replace(signPayload(signers["mail"], statementPayloadType, payload), []byte("mail-1"), nil, 1), "signature does not match"},
+		"a payload in another case":   {replace(`"payload":`, `"Payload":"","payload":`), "duplicate"},
+		"no signature":                {[]byte(`{"payloadType":"application/vnd.in-toto+json","payload":"","signatures":[]}`), "no signature"},
 		"two payloads":                {replace(`"payload":`, `"payload":"","payload":`), "duplicate"},
 		"truncated":                   {sealed[:len(sealed)/2], "unexpected EOF"},
 		"empty":                       {nil, "not a DSSE envelope"},
@@ -228,6 +263,39 @@ func TestEnvelopes(t *testing.T) {
 	}
 	_, err := Verify(sealed, nil)
 	wantError(t, err, "no trust file")
+}
+
+func TestEnvelopesThatDSSEAllows(t *testing.T) {
+	issued := quiescent().issue(t)
+	payload := payloadOf(issued)
+	sig := must.Get(signers[Authority].sign(preAuth(statementPayloadType, payload)))
+	spelled := func(encoding *base64.Encoding) string {
+		return fmt.Sprintf(`{"payload":%q,"payloadType":%q,"signatures":[{"keyid":"authority-1","sig":%q}]}`,
+			encoding.EncodeToString(payload), statementPayloadType, encoding.EncodeToString(sig))
+	}
+	if !strings.ContainsAny(base64.URLEncoding.EncodeToString(sig), "-_") {
+		t.Fatal("the signature must be one that the two alphabets spell differently")
+	}
+	replace := func(old, with string) string {
+		if !bytes.Contains(issued, []byte(old)) {
+			t.Fatalf("the envelope has no %s", old)
+		}
+		return strings.Replace(string(issued), old, with, 1)
+	}
+	const countersignature = `{"keyid":"notary","sig":"c2ln","cert":"-"}`
+	for name, envelope := range map[string]string{
+		"URL-safe base64":           spelled(base64.URLEncoding),
+		"no padding":                spelled(base64.RawURLEncoding),
+		"unknown fields":            replace(`{"payloadType"`, `{"payload_type":1,"meta":{"a":[1]},"payloadType"`),
+		"no keyid":                  replace(`"keyid":"authority-1",`, ""),
+		"a keyid that is no help":   replace(`"authority-1"`, `"SHA256:abc"`),
+		"a countersignature first":  replace(`"signatures":[`, `"signatures":[`+countersignature+","),
+		"a countersignature second": replace(`"}]}`, `"},`+countersignature+"]}"),
+	} {
+		if _, err := Verify([]byte(envelope), trust); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
 
 func TestRotatedKeysStillVerify(t *testing.T) {

@@ -176,6 +176,13 @@ func (c *Client) GetCertificate(ctx context.Context, epoch *apiv1.RootEpoch) (*a
 	return c.reader(epoch.GetRoot()).GetCertificate(ctx, epoch)
 }
 
+// GetCertificateRevision returns a certificate that a later one may follow. Revision 0 has no amendments.
+func (c *Client) GetCertificateRevision(
+	ctx context.Context, request *apiv1.GetCertificateRevisionRequest,
+) (*apiv1.GetCertificateResponse, error) {
+	return c.reader(request.GetRoot()).GetCertificateRevision(ctx, request)
+}
+
 // SignIndex returns the signed list of final certificates that an evidence bundle needs.
 func (c *Client) SignIndex(ctx context.Context, request *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
 	u := c.toShardOf("")

@@ -1135,8 +1135,10 @@ func (x *AbandonPermitsResponse) GetReceipts() []*Receipt {
 type GetCertificateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The DSSE envelope, as JSON.
-	Envelope      string `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	Final         bool   `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	Envelope string `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Final    bool   `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	// How many final certificates of the epoch come before this one.
+	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,74 @@ func (x *GetCertificateResponse) GetFinal() bool {
 	return false
 }
 
+func (x *GetCertificateResponse) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type GetCertificateRevisionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// 0 is the certificate without amendments.
+	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCertificateRevisionRequest) Reset() {
+	*x = GetCertificateRevisionRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCertificateRevisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCertificateRevisionRequest) ProtoMessage() {}
+
+func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCertificateRevisionRequest.ProtoReflect.Descriptor instead.
+func (*GetCertificateRevisionRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetCertificateRevisionRequest) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *GetCertificateRevisionRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GetCertificateRevisionRequest) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type SignIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each needs its epoch, and a final certificate. PENDING names those that have none yet.
@@ -1197,7 +1267,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1279,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1292,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SignIndexRequest) GetRoots() []*RootEpoch {
@@ -1249,7 +1319,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1331,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1344,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1295,7 +1365,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1377,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1390,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1355,7 +1425,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1437,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1450,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*Receipt {
@@ -1413,7 +1483,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1495,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1508,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Root) GetRoot() string {
@@ -1509,7 +1579,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1591,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1604,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -1596,7 +1666,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1678,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1691,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -1654,7 +1724,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1736,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1749,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Carrier) GetId() string {
@@ -1733,7 +1803,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1815,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1828,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -1856,10 +1926,15 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\apermits\x18\x01 \x03(\tR\apermits\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"K\n" +
 	"\x16AbandonPermitsResponse\x121\n" +
-	"\breceipts\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\breceipts\"J\n" +
+	"\breceipts\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\breceipts\"f\n" +
 	"\x16GetCertificateResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\tR\benvelope\x12\x14\n" +
-	"\x05final\x18\x02 \x01(\bR\x05final\"]\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\"e\n" +
+	"\x1dGetCertificateRevisionRequest\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\"]\n" +
 	"\x10SignIndexRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x1a\n" +
 	"\bincident\x18\x02 \x01(\tR\bincident\"/\n" +
@@ -1911,7 +1986,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x8d\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xfa\n" +
 	"\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
@@ -1925,7 +2000,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12H\n" +
 	"\fAmendOutcome\x12!.rootfence.v1.AmendOutcomeRequest\x1a\x15.rootfence.v1.Receipt\x12B\n" +
 	"\rGetRevocation\x12\x17.rootfence.v1.RootEpoch\x1a\x18.rootfence.v1.Revocation\x12O\n" +
-	"\x0eGetCertificate\x12\x17.rootfence.v1.RootEpoch\x1a$.rootfence.v1.GetCertificateResponse\x12L\n" +
+	"\x0eGetCertificate\x12\x17.rootfence.v1.RootEpoch\x1a$.rootfence.v1.GetCertificateResponse\x12k\n" +
+	"\x16GetCertificateRevision\x12+.rootfence.v1.GetCertificateRevisionRequest\x1a$.rootfence.v1.GetCertificateResponse\x12L\n" +
 	"\tSignIndex\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.SignIndexResponse\x12^\n" +
 	"\x0fListAcceptances\x12$.rootfence.v1.ListAcceptancesRequest\x1a%.rootfence.v1.ListAcceptancesResponse\x126\n" +
 	"\aGetRoot\x12\x17.rootfence.v1.RootEpoch\x1a\x12.rootfence.v1.Root\x12L\n" +
@@ -1945,70 +2021,71 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_rootfence_v1_authority_proto_goTypes = []any{
-	(*CreateRootRequest)(nil),       // 0: rootfence.v1.CreateRootRequest
-	(*ReauthorizeRequest)(nil),      // 1: rootfence.v1.ReauthorizeRequest
-	(*RootGrant)(nil),               // 2: rootfence.v1.RootGrant
-	(*CarrierSpec)(nil),             // 3: rootfence.v1.CarrierSpec
-	(*SpawnRequest)(nil),            // 4: rootfence.v1.SpawnRequest
-	(*SpawnedCarrier)(nil),          // 5: rootfence.v1.SpawnedCarrier
-	(*SpawnResponse)(nil),           // 6: rootfence.v1.SpawnResponse
-	(*SpawnCall)(nil),               // 7: rootfence.v1.SpawnCall
-	(*SpawnBatch)(nil),              // 8: rootfence.v1.SpawnBatch
-	(*SpawnAnswer)(nil),             // 9: rootfence.v1.SpawnAnswer
-	(*SpawnAnswers)(nil),            // 10: rootfence.v1.SpawnAnswers
-	(*RebindRequest)(nil),           // 11: rootfence.v1.RebindRequest
-	(*RebindResponse)(nil),          // 12: rootfence.v1.RebindResponse
-	(*RevokeRequest)(nil),           // 13: rootfence.v1.RevokeRequest
-	(*RevokeResponse)(nil),          // 14: rootfence.v1.RevokeResponse
-	(*SettlePermitRequest)(nil),     // 15: rootfence.v1.SettlePermitRequest
-	(*AmendOutcomeRequest)(nil),     // 16: rootfence.v1.AmendOutcomeRequest
-	(*AbandonPermitsRequest)(nil),   // 17: rootfence.v1.AbandonPermitsRequest
-	(*AbandonPermitsResponse)(nil),  // 18: rootfence.v1.AbandonPermitsResponse
-	(*GetCertificateResponse)(nil),  // 19: rootfence.v1.GetCertificateResponse
-	(*SignIndexRequest)(nil),        // 20: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),       // 21: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),  // 22: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil), // 23: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                    // 24: rootfence.v1.Root
-	(*ListRootsRequest)(nil),        // 25: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),       // 26: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                 // 27: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),    // 28: rootfence.v1.ListCarriersResponse
-	nil,                             // 29: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                             // 30: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                             // 31: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                             // 32: rootfence.v1.Root.LabelsEntry
-	nil,                             // 33: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*Error)(nil),                   // 34: rootfence.v1.Error
-	(*RootEpoch)(nil),               // 35: rootfence.v1.RootEpoch
-	(*Revocation)(nil),              // 36: rootfence.v1.Revocation
-	(*Receipt)(nil),                 // 37: rootfence.v1.Receipt
-	(*ListPermitsRequest)(nil),      // 38: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil),     // 39: rootfence.v1.ListPermitsResponse
+	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
+	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
+	(*RootGrant)(nil),                     // 2: rootfence.v1.RootGrant
+	(*CarrierSpec)(nil),                   // 3: rootfence.v1.CarrierSpec
+	(*SpawnRequest)(nil),                  // 4: rootfence.v1.SpawnRequest
+	(*SpawnedCarrier)(nil),                // 5: rootfence.v1.SpawnedCarrier
+	(*SpawnResponse)(nil),                 // 6: rootfence.v1.SpawnResponse
+	(*SpawnCall)(nil),                     // 7: rootfence.v1.SpawnCall
+	(*SpawnBatch)(nil),                    // 8: rootfence.v1.SpawnBatch
+	(*SpawnAnswer)(nil),                   // 9: rootfence.v1.SpawnAnswer
+	(*SpawnAnswers)(nil),                  // 10: rootfence.v1.SpawnAnswers
+	(*RebindRequest)(nil),                 // 11: rootfence.v1.RebindRequest
+	(*RebindResponse)(nil),                // 12: rootfence.v1.RebindResponse
+	(*RevokeRequest)(nil),                 // 13: rootfence.v1.RevokeRequest
+	(*RevokeResponse)(nil),                // 14: rootfence.v1.RevokeResponse
+	(*SettlePermitRequest)(nil),           // 15: rootfence.v1.SettlePermitRequest
+	(*AmendOutcomeRequest)(nil),           // 16: rootfence.v1.AmendOutcomeRequest
+	(*AbandonPermitsRequest)(nil),         // 17: rootfence.v1.AbandonPermitsRequest
+	(*AbandonPermitsResponse)(nil),        // 18: rootfence.v1.AbandonPermitsResponse
+	(*GetCertificateResponse)(nil),        // 19: rootfence.v1.GetCertificateResponse
+	(*GetCertificateRevisionRequest)(nil), // 20: rootfence.v1.GetCertificateRevisionRequest
+	(*SignIndexRequest)(nil),              // 21: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 22: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 23: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 24: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 25: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 26: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 27: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 28: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 29: rootfence.v1.ListCarriersResponse
+	nil,                                   // 30: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 31: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 32: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 33: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 34: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*Error)(nil),                         // 35: rootfence.v1.Error
+	(*RootEpoch)(nil),                     // 36: rootfence.v1.RootEpoch
+	(*Revocation)(nil),                    // 37: rootfence.v1.Revocation
+	(*Receipt)(nil),                       // 38: rootfence.v1.Receipt
+	(*ListPermitsRequest)(nil),            // 39: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil),           // 40: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	29, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	30, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	34, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	35, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	30, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
-	35, // 9: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	31, // 10: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	36, // 11: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	37, // 12: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	35, // 13: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	37, // 14: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	32, // 15: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	36, // 16: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	33, // 17: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	24, // 18: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	27, // 19: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	31, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	36, // 9: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	32, // 10: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	37, // 11: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	38, // 12: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	36, // 13: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	38, // 14: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	33, // 15: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	37, // 16: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	34, // 17: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	25, // 18: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	28, // 19: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
 	0,  // 20: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
 	1,  // 21: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
 	4,  // 22: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
@@ -2018,33 +2095,35 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	17, // 26: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
 	15, // 27: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
 	16, // 28: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	35, // 29: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	35, // 30: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	20, // 31: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	22, // 32: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	35, // 33: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	25, // 34: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	35, // 35: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	38, // 36: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	2,  // 37: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 38: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	6,  // 39: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 40: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 41: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 42: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 43: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	37, // 44: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	37, // 45: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	36, // 46: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	19, // 47: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	21, // 48: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	23, // 49: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	24, // 50: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	26, // 51: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	28, // 52: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	39, // 53: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	37, // [37:54] is the sub-list for method output_type
-	20, // [20:37] is the sub-list for method input_type
+	36, // 29: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	36, // 30: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	20, // 31: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	21, // 32: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	23, // 33: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	36, // 34: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	26, // 35: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	36, // 36: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	39, // 37: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	2,  // 38: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 39: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	6,  // 40: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 41: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 42: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 43: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 44: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	38, // 45: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	38, // 46: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	37, // 47: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	19, // 48: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	19, // 49: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 50: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	24, // 51: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	25, // 52: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	27, // 53: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	29, // 54: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	40, // 55: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	38, // [38:56] is the sub-list for method output_type
+	20, // [20:38] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -2063,7 +2142,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

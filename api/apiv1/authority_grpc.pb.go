@@ -19,23 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Authority_CreateRoot_FullMethodName      = "/rootfence.v1.Authority/CreateRoot"
-	Authority_Reauthorize_FullMethodName     = "/rootfence.v1.Authority/Reauthorize"
-	Authority_Spawn_FullMethodName           = "/rootfence.v1.Authority/Spawn"
-	Authority_SpawnStream_FullMethodName     = "/rootfence.v1.Authority/SpawnStream"
-	Authority_Rebind_FullMethodName          = "/rootfence.v1.Authority/Rebind"
-	Authority_Revoke_FullMethodName          = "/rootfence.v1.Authority/Revoke"
-	Authority_AbandonPermits_FullMethodName  = "/rootfence.v1.Authority/AbandonPermits"
-	Authority_SettlePermit_FullMethodName    = "/rootfence.v1.Authority/SettlePermit"
-	Authority_AmendOutcome_FullMethodName    = "/rootfence.v1.Authority/AmendOutcome"
-	Authority_GetRevocation_FullMethodName   = "/rootfence.v1.Authority/GetRevocation"
-	Authority_GetCertificate_FullMethodName  = "/rootfence.v1.Authority/GetCertificate"
-	Authority_SignIndex_FullMethodName       = "/rootfence.v1.Authority/SignIndex"
-	Authority_ListAcceptances_FullMethodName = "/rootfence.v1.Authority/ListAcceptances"
-	Authority_GetRoot_FullMethodName         = "/rootfence.v1.Authority/GetRoot"
-	Authority_ListRoots_FullMethodName       = "/rootfence.v1.Authority/ListRoots"
-	Authority_ListCarriers_FullMethodName    = "/rootfence.v1.Authority/ListCarriers"
-	Authority_ListPermits_FullMethodName     = "/rootfence.v1.Authority/ListPermits"
+	Authority_CreateRoot_FullMethodName             = "/rootfence.v1.Authority/CreateRoot"
+	Authority_Reauthorize_FullMethodName            = "/rootfence.v1.Authority/Reauthorize"
+	Authority_Spawn_FullMethodName                  = "/rootfence.v1.Authority/Spawn"
+	Authority_SpawnStream_FullMethodName            = "/rootfence.v1.Authority/SpawnStream"
+	Authority_Rebind_FullMethodName                 = "/rootfence.v1.Authority/Rebind"
+	Authority_Revoke_FullMethodName                 = "/rootfence.v1.Authority/Revoke"
+	Authority_AbandonPermits_FullMethodName         = "/rootfence.v1.Authority/AbandonPermits"
+	Authority_SettlePermit_FullMethodName           = "/rootfence.v1.Authority/SettlePermit"
+	Authority_AmendOutcome_FullMethodName           = "/rootfence.v1.Authority/AmendOutcome"
+	Authority_GetRevocation_FullMethodName          = "/rootfence.v1.Authority/GetRevocation"
+	Authority_GetCertificate_FullMethodName         = "/rootfence.v1.Authority/GetCertificate"
+	Authority_GetCertificateRevision_FullMethodName = "/rootfence.v1.Authority/GetCertificateRevision"
+	Authority_SignIndex_FullMethodName              = "/rootfence.v1.Authority/SignIndex"
+	Authority_ListAcceptances_FullMethodName        = "/rootfence.v1.Authority/ListAcceptances"
+	Authority_GetRoot_FullMethodName                = "/rootfence.v1.Authority/GetRoot"
+	Authority_ListRoots_FullMethodName              = "/rootfence.v1.Authority/ListRoots"
+	Authority_ListCarriers_FullMethodName           = "/rootfence.v1.Authority/ListCarriers"
+	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
 )
 
 // AuthorityClient is the client API for Authority service.
@@ -63,7 +64,9 @@ type AuthorityClient interface {
 	AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// The calls below need the auditor or the revoker role.
 	GetRevocation(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*Revocation, error)
+	// Returns the newest certificate. Only an amendment makes one that follows a final one.
 	GetCertificate(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error)
+	GetCertificateRevision(ctx context.Context, in *GetCertificateRevisionRequest, opts ...grpc.CallOption) (*GetCertificateResponse, error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*SignIndexResponse, error)
 	ListAcceptances(ctx context.Context, in *ListAcceptancesRequest, opts ...grpc.CallOption) (*ListAcceptancesResponse, error)
@@ -194,6 +197,16 @@ func (c *authorityClient) GetCertificate(ctx context.Context, in *RootEpoch, opt
 	return out, nil
 }
 
+func (c *authorityClient) GetCertificateRevision(ctx context.Context, in *GetCertificateRevisionRequest, opts ...grpc.CallOption) (*GetCertificateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetCertificateResponse)
+	err := c.cc.Invoke(ctx, Authority_GetCertificateRevision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) SignIndex(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*SignIndexResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SignIndexResponse)
@@ -279,7 +292,9 @@ type AuthorityServer interface {
 	AmendOutcome(context.Context, *AmendOutcomeRequest) (*Receipt, error)
 	// The calls below need the auditor or the revoker role.
 	GetRevocation(context.Context, *RootEpoch) (*Revocation, error)
+	// Returns the newest certificate. Only an amendment makes one that follows a final one.
 	GetCertificate(context.Context, *RootEpoch) (*GetCertificateResponse, error)
+	GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(context.Context, *SignIndexRequest) (*SignIndexResponse, error)
 	ListAcceptances(context.Context, *ListAcceptancesRequest) (*ListAcceptancesResponse, error)
@@ -329,6 +344,9 @@ func (UnimplementedAuthorityServer) GetRevocation(context.Context, *RootEpoch) (
 }
 func (UnimplementedAuthorityServer) GetCertificate(context.Context, *RootEpoch) (*GetCertificateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCertificate not implemented")
+}
+func (UnimplementedAuthorityServer) GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCertificateRevision not implemented")
 }
 func (UnimplementedAuthorityServer) SignIndex(context.Context, *SignIndexRequest) (*SignIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SignIndex not implemented")
@@ -556,6 +574,24 @@ func _Authority_GetCertificate_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_GetCertificateRevision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCertificateRevisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).GetCertificateRevision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_GetCertificateRevision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).GetCertificateRevision(ctx, req.(*GetCertificateRevisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_SignIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SignIndexRequest)
 	if err := dec(in); err != nil {
@@ -710,6 +746,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCertificate",
 			Handler:    _Authority_GetCertificate_Handler,
+		},
+		{
+			MethodName: "GetCertificateRevision",
+			Handler:    _Authority_GetCertificateRevision_Handler,
 		},
 		{
 			MethodName: "SignIndex",

@@ -1307,8 +1307,11 @@ type GroupHealth struct {
 	LiveRoots       uint64 `protobuf:"varint,16,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
 	PendingRevokes  uint64 `protobuf:"varint,17,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
 	OldestPendingMs uint64 `protobuf:"varint,18,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The keys of final certificates whose signatures are not stored yet. The list is whole only if it is known.
+	SigningKeysNeeded []string `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
+	SigningKeysKnown  bool     `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupHealth) Reset() {
@@ -1465,6 +1468,20 @@ func (x *GroupHealth) GetOldestPendingMs() uint64 {
 		return x.OldestPendingMs
 	}
 	return 0
+}
+
+func (x *GroupHealth) GetSigningKeysNeeded() []string {
+	if x != nil {
+		return x.SigningKeysNeeded
+	}
+	return nil
+}
+
+func (x *GroupHealth) GetSigningKeysKnown() bool {
+	if x != nil {
+		return x.SigningKeysKnown
+	}
+	return false
 }
 
 type CheckRestartRequest struct {
@@ -2615,7 +2632,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xcc\x04\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xaa\x05\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2637,7 +2654,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"live_roots\x18\x10 \x01(\x04R\tliveRoots\x12'\n" +
 	"\x0fpending_revokes\x18\x11 \x01(\x04R\x0ependingRevokes\x12*\n" +
-	"\x11oldest_pending_ms\x18\x12 \x01(\x04R\x0foldestPendingMs\")\n" +
+	"\x11oldest_pending_ms\x18\x12 \x01(\x04R\x0foldestPendingMs\x12.\n" +
+	"\x13signing_keys_needed\x18\x19 \x03(\tR\x11signingKeysNeeded\x12,\n" +
+	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\")\n" +
 	"\x13CheckRestartRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
 	"\x14CheckRestartResponse\x12\x12\n" +

@@ -37,12 +37,19 @@ type Leaf struct {
 	// The fence's position in the partition's log.
 	FenceIndex uint64 `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	FenceTerm  uint64 `protobuf:"varint,10,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	// Carriers with at least one committed, unknown or abandoned effect under this epoch.
+	// The rows that version 1 recorded. They come before all others in the partition's ledger.
 	Tallies []*Tally `protobuf:"bytes,11,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	// The leaf is closed, and never changes again, when this is empty.
-	Open          []*OpenPermit `protobuf:"bytes,12,rep,name=open,proto3" json:"open,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Open []*OpenPermit `protobuf:"bytes,12,rep,name=open,proto3" json:"open,omitempty"`
+	// The rows that later versions recorded.
+	Counts []*Counts `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
+	// SHA-256 over those rows, in the ledger's order. Empty if there are none.
+	RowsDigest []byte    `protobuf:"bytes,14,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
+	Grounds    []*Ground `protobuf:"bytes,15,rep,name=grounds,proto3" json:"grounds,omitempty"`
+	// How many more settlements stand on a person's word than the grounds have room to list.
+	UnlistedGrounds uint64 `protobuf:"varint,16,opt,name=unlisted_grounds,json=unlistedGrounds,proto3" json:"unlisted_grounds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Leaf) Reset() {
@@ -159,6 +166,413 @@ func (x *Leaf) GetOpen() []*OpenPermit {
 	return nil
 }
 
+func (x *Leaf) GetCounts() []*Counts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Leaf) GetRowsDigest() []byte {
+	if x != nil {
+		return x.RowsDigest
+	}
+	return nil
+}
+
+func (x *Leaf) GetGrounds() []*Ground {
+	if x != nil {
+		return x.Grounds
+	}
+	return nil
+}
+
+func (x *Leaf) GetUnlistedGrounds() uint64 {
+	if x != nil {
+		return x.UnlistedGrounds
+	}
+	return 0
+}
+
+// The rows of some carriers that were born under one epoch, by outcome.
+type Counts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are left out for the leaf's own epoch.
+	BirthRoot  string `protobuf:"bytes,1,opt,name=birth_root,json=birthRoot,proto3" json:"birth_root,omitempty"`
+	BirthEpoch uint32 `protobuf:"varint,2,opt,name=birth_epoch,json=birthEpoch,proto3" json:"birth_epoch,omitempty"`
+	// Bit i%8 of byte i/8, from the lowest, is set if the carrier with the ordinal first_ordinal+i has rows.
+	FirstOrdinal uint32 `protobuf:"varint,3,opt,name=first_ordinal,json=firstOrdinal,proto3" json:"first_ordinal,omitempty"`
+	Carriers     []byte `protobuf:"bytes,4,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	// Each list has a number for each of those carriers, or is empty if all would be 0.
+	Committed     []uint64 `protobuf:"varint,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	Refused       []uint64 `protobuf:"varint,6,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	Read          []uint64 `protobuf:"varint,7,rep,packed,name=read,proto3" json:"read,omitempty"`
+	NotProcessed  []uint64 `protobuf:"varint,8,rep,packed,name=not_processed,json=notProcessed,proto3" json:"not_processed,omitempty"`
+	Unknown       []uint64 `protobuf:"varint,9,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
+	Abandoned     []uint64 `protobuf:"varint,10,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counts) Reset() {
+	*x = Counts{}
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counts) ProtoMessage() {}
+
+func (x *Counts) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counts.ProtoReflect.Descriptor instead.
+func (*Counts) Descriptor() ([]byte, []int) {
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Counts) GetBirthRoot() string {
+	if x != nil {
+		return x.BirthRoot
+	}
+	return ""
+}
+
+func (x *Counts) GetBirthEpoch() uint32 {
+	if x != nil {
+		return x.BirthEpoch
+	}
+	return 0
+}
+
+func (x *Counts) GetFirstOrdinal() uint32 {
+	if x != nil {
+		return x.FirstOrdinal
+	}
+	return 0
+}
+
+func (x *Counts) GetCarriers() []byte {
+	if x != nil {
+		return x.Carriers
+	}
+	return nil
+}
+
+func (x *Counts) GetCommitted() []uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *Counts) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *Counts) GetRead() []uint64 {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Counts) GetNotProcessed() []uint64 {
+	if x != nil {
+		return x.NotProcessed
+	}
+	return nil
+}
+
+func (x *Counts) GetUnknown() []uint64 {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
+func (x *Counts) GetAbandoned() []uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+// Settlements that stand on the same declaration, or on the same words of a person.
+type Ground struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a receipt. "failed" counts attempts that are in no export.
+	Outcome     string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Count       uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Declaration string `protobuf:"bytes,3,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// Set for a person's word only.
+	Carrier       string `protobuf:"bytes,4,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	SettledBy     string `protobuf:"bytes,5,opt,name=settled_by,json=settledBy,proto3" json:"settled_by,omitempty"`
+	Note          string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ground) Reset() {
+	*x = Ground{}
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ground) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ground) ProtoMessage() {}
+
+func (x *Ground) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ground.ProtoReflect.Descriptor instead.
+func (*Ground) Descriptor() ([]byte, []int) {
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ground) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *Ground) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Ground) GetDeclaration() string {
+	if x != nil {
+		return x.Declaration
+	}
+	return ""
+}
+
+func (x *Ground) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *Ground) GetSettledBy() string {
+	if x != nil {
+		return x.SettledBy
+	}
+	return ""
+}
+
+func (x *Ground) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+// What people found out later about unknown outcomes. A partition signs it apart from its leaf.
+type Amendments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Partition     string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Root          string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Amendments    []*Amendment           `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendments) Reset() {
+	*x = Amendments{}
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendments) ProtoMessage() {}
+
+func (x *Amendments) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendments.ProtoReflect.Descriptor instead.
+func (*Amendments) Descriptor() ([]byte, []int) {
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Amendments) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Amendments) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *Amendments) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Amendments) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Amendments) GetAmendments() []*Amendment {
+	if x != nil {
+		return x.Amendments
+	}
+	return nil
+}
+
+type Amendment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the row whose outcome is unknown.
+	Sequence  uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Carrier   string `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	AttemptId string `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// "committed", "refused", "read", "not_processed" or "failed".
+	Outcome       string `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	AmendedBy     string `protobuf:"bytes,5,opt,name=amended_by,json=amendedBy,proto3" json:"amended_by,omitempty"`
+	Note          string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	TimeMs        int64  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Amendment) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Amendment) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *Amendment) GetAttemptId() string {
+	if x != nil {
+		return x.AttemptId
+	}
+	return ""
+}
+
+func (x *Amendment) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *Amendment) GetAmendedBy() string {
+	if x != nil {
+		return x.AmendedBy
+	}
+	return ""
+}
+
+func (x *Amendment) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Amendment) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// One carrier's rows from version 1.
 type Tally struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Carrier   string                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
@@ -173,7 +587,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[1]
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +599,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[1]
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +612,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tally) GetCarrier() string {
@@ -246,7 +660,7 @@ type OpenPermit struct {
 
 func (x *OpenPermit) Reset() {
 	*x = OpenPermit{}
-	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[2]
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +672,7 @@ func (x *OpenPermit) String() string {
 func (*OpenPermit) ProtoMessage() {}
 
 func (x *OpenPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[2]
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +685,7 @@ func (x *OpenPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPermit.ProtoReflect.Descriptor instead.
 func (*OpenPermit) Descriptor() ([]byte, []int) {
-	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenPermit) GetCarrier() string {
@@ -290,17 +704,19 @@ func (x *OpenPermit) GetAttemptId() string {
 
 type SignedLeaf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded Leaf.
-	Body          []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
-	KeyId         string `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// An encoded Leaf, or encoded Amendments.
+	Body  []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	KeyId string `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// Of the batch if there is one, and otherwise of the body.
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Batch         *Batch `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedLeaf) Reset() {
 	*x = SignedLeaf{}
-	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[3]
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +728,7 @@ func (x *SignedLeaf) String() string {
 func (*SignedLeaf) ProtoMessage() {}
 
 func (x *SignedLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[3]
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +741,7 @@ func (x *SignedLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedLeaf.ProtoReflect.Descriptor instead.
 func (*SignedLeaf) Descriptor() ([]byte, []int) {
-	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignedLeaf) GetBody() []byte {
@@ -349,11 +765,88 @@ func (x *SignedLeaf) GetSignature() []byte {
 	return nil
 }
 
+func (x *SignedLeaf) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+// A leaf's place in a Merkle tree of leaves, as in RFC 6962.
+type Batch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Size     uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	TreeHash []byte                 `protobuf:"bytes,3,opt,name=tree_hash,json=treeHash,proto3" json:"tree_hash,omitempty"`
+	// The hashes of the inclusion proof, from the leaf upwards, joined.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_leaf_v1_leaf_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_rootfence_leaf_v1_leaf_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Batch) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Batch) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Batch) GetTreeHash() []byte {
+	if x != nil {
+		return x.TreeHash
+	}
+	return nil
+}
+
+func (x *Batch) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_rootfence_leaf_v1_leaf_proto protoreflect.FileDescriptor
 
 const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\x93\x03\n" +
+	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xc7\x04\n" +
 	"\x04Leaf\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -371,7 +864,54 @@ const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"fence_term\x18\n" +
 	" \x01(\x04R\tfenceTerm\x122\n" +
 	"\atallies\x18\v \x03(\v2\x18.rootfence.leaf.v1.TallyR\atallies\x121\n" +
-	"\x04open\x18\f \x03(\v2\x1d.rootfence.leaf.v1.OpenPermitR\x04open\"\x8f\x01\n" +
+	"\x04open\x18\f \x03(\v2\x1d.rootfence.leaf.v1.OpenPermitR\x04open\x121\n" +
+	"\x06counts\x18\r \x03(\v2\x19.rootfence.leaf.v1.CountsR\x06counts\x12\x1f\n" +
+	"\vrows_digest\x18\x0e \x01(\fR\n" +
+	"rowsDigest\x123\n" +
+	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\x12)\n" +
+	"\x10unlisted_grounds\x18\x10 \x01(\x04R\x0funlistedGrounds\"\xb2\x02\n" +
+	"\x06Counts\x12\x1d\n" +
+	"\n" +
+	"birth_root\x18\x01 \x01(\tR\tbirthRoot\x12\x1f\n" +
+	"\vbirth_epoch\x18\x02 \x01(\rR\n" +
+	"birthEpoch\x12#\n" +
+	"\rfirst_ordinal\x18\x03 \x01(\rR\ffirstOrdinal\x12\x1a\n" +
+	"\bcarriers\x18\x04 \x01(\fR\bcarriers\x12\x1c\n" +
+	"\tcommitted\x18\x05 \x03(\x04R\tcommitted\x12\x18\n" +
+	"\arefused\x18\x06 \x03(\x04R\arefused\x12\x12\n" +
+	"\x04read\x18\a \x03(\x04R\x04read\x12#\n" +
+	"\rnot_processed\x18\b \x03(\x04R\fnotProcessed\x12\x18\n" +
+	"\aunknown\x18\t \x03(\x04R\aunknown\x12\x1c\n" +
+	"\tabandoned\x18\n" +
+	" \x03(\x04R\tabandoned\"\xa7\x01\n" +
+	"\x06Ground\x12\x18\n" +
+	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12 \n" +
+	"\vdeclaration\x18\x03 \x01(\tR\vdeclaration\x12\x18\n" +
+	"\acarrier\x18\x04 \x01(\tR\acarrier\x12\x1d\n" +
+	"\n" +
+	"settled_by\x18\x05 \x01(\tR\tsettledBy\x12\x12\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\"\xb1\x01\n" +
+	"\n" +
+	"Amendments\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12<\n" +
+	"\n" +
+	"amendments\x18\x05 \x03(\v2\x1c.rootfence.leaf.v1.AmendmentR\n" +
+	"amendments\"\xc6\x01\n" +
+	"\tAmendment\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x03 \x01(\tR\tattemptId\x12\x18\n" +
+	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x1d\n" +
+	"\n" +
+	"amended_by\x18\x05 \x01(\tR\tamendedBy\x12\x12\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\x12\x17\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"\x8f\x01\n" +
 	"\x05Tally\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -382,12 +922,18 @@ const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"OpenPermit\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\tR\tattemptId\"U\n" +
+	"attempt_id\x18\x02 \x01(\tR\tattemptId\"\x85\x01\n" +
 	"\n" +
 	"SignedLeaf\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignatureB+Z)github.com/rootfence/rootfence/api/leafv1b\x06proto3"
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12.\n" +
+	"\x05batch\x18\x04 \x01(\v2\x18.rootfence.leaf.v1.BatchR\x05batch\"d\n" +
+	"\x05Batch\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1b\n" +
+	"\ttree_hash\x18\x03 \x01(\fR\btreeHash\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proofB+Z)github.com/rootfence/rootfence/api/leafv1b\x06proto3"
 
 var (
 	file_rootfence_leaf_v1_leaf_proto_rawDescOnce sync.Once
@@ -401,21 +947,30 @@ func file_rootfence_leaf_v1_leaf_proto_rawDescGZIP() []byte {
 	return file_rootfence_leaf_v1_leaf_proto_rawDescData
 }
 
-var file_rootfence_leaf_v1_leaf_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_rootfence_leaf_v1_leaf_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rootfence_leaf_v1_leaf_proto_goTypes = []any{
 	(*Leaf)(nil),       // 0: rootfence.leaf.v1.Leaf
-	(*Tally)(nil),      // 1: rootfence.leaf.v1.Tally
-	(*OpenPermit)(nil), // 2: rootfence.leaf.v1.OpenPermit
-	(*SignedLeaf)(nil), // 3: rootfence.leaf.v1.SignedLeaf
+	(*Counts)(nil),     // 1: rootfence.leaf.v1.Counts
+	(*Ground)(nil),     // 2: rootfence.leaf.v1.Ground
+	(*Amendments)(nil), // 3: rootfence.leaf.v1.Amendments
+	(*Amendment)(nil),  // 4: rootfence.leaf.v1.Amendment
+	(*Tally)(nil),      // 5: rootfence.leaf.v1.Tally
+	(*OpenPermit)(nil), // 6: rootfence.leaf.v1.OpenPermit
+	(*SignedLeaf)(nil), // 7: rootfence.leaf.v1.SignedLeaf
+	(*Batch)(nil),      // 8: rootfence.leaf.v1.Batch
 }
 var file_rootfence_leaf_v1_leaf_proto_depIdxs = []int32{
-	1, // 0: rootfence.leaf.v1.Leaf.tallies:type_name -> rootfence.leaf.v1.Tally
-	2, // 1: rootfence.leaf.v1.Leaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: rootfence.leaf.v1.Leaf.tallies:type_name -> rootfence.leaf.v1.Tally
+	6, // 1: rootfence.leaf.v1.Leaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	1, // 2: rootfence.leaf.v1.Leaf.counts:type_name -> rootfence.leaf.v1.Counts
+	2, // 3: rootfence.leaf.v1.Leaf.grounds:type_name -> rootfence.leaf.v1.Ground
+	4, // 4: rootfence.leaf.v1.Amendments.amendments:type_name -> rootfence.leaf.v1.Amendment
+	8, // 5: rootfence.leaf.v1.SignedLeaf.batch:type_name -> rootfence.leaf.v1.Batch
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_leaf_v1_leaf_proto_init() }
@@ -429,7 +984,7 @@ func file_rootfence_leaf_v1_leaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_leaf_v1_leaf_proto_rawDesc), len(file_rootfence_leaf_v1_leaf_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/api/leafv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -149,12 +150,12 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 		if err := proto.Unmarshal(signed.Signed.Body, &leaf); err != nil {
 			return acknowledged, err
 		}
-		for _, tally := range leaf.Tallies {
-			carrier, err := ident.ParseCarrier(tally.Carrier)
-			if err != nil {
-				return acknowledged, err
-			}
-			r.account[carrier.Ordinal-1] += uint32(tally.Committed)
+		tallies, err := certificate.AppendTallies(nil, r.key, leaf.Counts)
+		if err != nil {
+			return acknowledged, err
+		}
+		for _, tally := range tallies {
+			r.account[tally.Carrier.Ordinal-1] += uint32(tally.Committed)
 		}
 	}
 	return acknowledged, nil

@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
@@ -135,7 +134,7 @@ func (p *partition) applyBatch() {
 		}
 		p.index.add(e.root, &e.row)
 		if l, ok := p.index.(product); ok && e.last {
-			l.Book(e.root).Tallies()
+			l.Book(e.root).Summary()
 			l.Book(e.root).Retire()
 		}
 	}
@@ -176,12 +175,11 @@ func (p *partition) timeTallies() {
 	if !ok {
 		return
 	}
-	var tallies []ledger.Tally
 	var first, worst time.Duration
 	start := time.Now()
 	for rank := 0; rank < *roots; rank += 8 {
 		began := time.Now()
-		tallies = append(tallies[:0], l.Book(p.traffic.roots[rank]).Tallies()...)
+		l.Book(p.traffic.roots[rank]).Summary()
 		worst = max(worst, time.Since(began))
 		if rank == 0 {
 			first = worst

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
@@ -21,7 +20,8 @@ func newCertificateCommand() *cobra.Command {
 		Long: `Fetch and verify the certificates of revoked roots.
 
 With --out it writes them as ` + "`rootfence revoke`" + ` does. Without, it shows one as a delegation
-tree or, with --json, prints its signed envelope.
+tree or, with --json, prints its signed envelope. After ` + "`rootfence permit amend`" + ` it fetches the
+amended certificate, and --revision the ones that it follows.
 
 Exit status: 0 if all are quiescent; 3 if any is pending or indeterminate; 1 otherwise.`,
 		Example: `  rootfence certificate run-42
@@ -31,6 +31,9 @@ Exit status: 0 if all are quiescent; 3 if any is pending or indeterminate; 1 oth
 	cluster, output, trustFile := addClusterFlags(command), addOutputFlags(command), addTrustFlag(command)
 	selection, folder := addSelectionFlags(command, cluster), &incident.Folder{}
 	command.Flags().StringVar(&folder.Dir, "out", "", "write the certificates into this `directory`")
+	revision := command.Flags().Uint32("revision", 0, "show the final certificate with this `number`; 0 has no amendments")
+	command.Flags().Lookup("revision").DefValue = "the newest"
+	command.MarkFlagsMutuallyExclusive("out", "revision")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		c, set, err := selection.find(command, cluster, ids, incident.CutStates...)
 		if err == nil {
@@ -47,7 +50,16 @@ Exit status: 0 if all are quiescent; 3 if any is pending or indeterminate; 1 oth
 		case len(set) > 1:
 			return fmt.Errorf("that is %d certificates; give --out a directory for them", len(set))
 		}
-		return showCertificate(command, output, c, set[0], folder.Trust)
+		fetch := incident.Fetch
+		if command.Flags().Changed("revision") {
+			fetch = incident.Revision(*revision).Fetch
+		}
+		envelope, verified, err := fetch(command.Context(), c, folder.Trust, set[0])
+		if err != nil {
+			return err
+		}
+		err = output.print(command, json.RawMessage(envelope), verified.WriteTree)
+		return withVerdict(err, verified.Verdict == certificate.VerdictQuiescent)
 	}
 	return command
 }
@@ -62,15 +74,6 @@ func saveCertificates(command *cobra.Command, output *outputFlags, c *client.Cli
 		return nil
 	})
 	return withVerdict(err, !slices.ContainsFunc(saved, func(s *incident.Saved) bool { return s.Verdict != certificate.VerdictQuiescent }))
-}
-
-func showCertificate(command *cobra.Command, output *outputFlags, c *client.Client, epoch *apiv1.Revocation, trust *certificate.Trust) error {
-	envelope, verified, err := incident.Fetch(command.Context(), c, trust, epoch)
-	if err != nil {
-		return err
-	}
-	err = output.print(command, json.RawMessage(envelope), verified.WriteTree)
-	return withVerdict(err, verified.Verdict == certificate.VerdictQuiescent)
 }
 
 // withVerdict returns err or, without one, the exit status of valid evidence.

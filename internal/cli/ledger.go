@@ -17,7 +17,8 @@ func newLedgerCommand() *cobra.Command {
 	export := &cobra.Command{
 		Use:   "export [ROOT...]",
 		Short: "Export the effects that roots' carriers made, as JSON Lines or CSV",
-		Long: `Export the effects that roots' carriers made or may have made: those committed, unknown or abandoned.
+		Long: `Export the effects that roots' carriers made or may have made (committed, unknown, abandoned), and their
+other calls that reached an upstream (refused, read, not_processed). No export has an upstream's answer.
 
 JSON Lines is exact, and ` + "`rootfence verify --ledger`" + ` holds it against a certificate. In CSV, a cell
 that a spreadsheet would run as a formula gets an apostrophe in front.`,

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // rotation is one kind of key. Each of its steps has a sentence on what else the operator must do.
@@ -17,6 +19,8 @@ type rotation struct {
 	name, short, long string
 	take              func(*config.Plan, config.Step) (changed bool, err error)
 	then              map[config.Step]string
+	// checkRetire, if set, says whether the cluster can do without the older keys.
+	checkRetire func(*config.Plan, *apiv1.Health) error
 }
 
 var rotations = []rotation{{
@@ -29,9 +33,13 @@ the rotation is refused, for replays too, so retire once those carriers have end
 	},
 }, {
 	name: "signing", short: "Rotate the keys that certificates and leaves are signed with", take: (*config.Plan).RotateSigning,
-	long: "Old signing keys are never retired, so that old certificates still verify and keep their bytes.",
+	long: `Retire destroys the old private keys. Their public halves stay in trust.json, and old
+certificates keep their bytes. It is refused until the cluster has stored their signatures.`,
+	checkRetire: checkSignaturesStored,
 	then: map[config.Step]string{
-		config.StepAdd: "Give verifiers the new trust.json. Then run `rootfence rotate signing use`.",
+		config.StepAdd:    "Give verifiers the new trust.json. Then run `rootfence rotate signing use`.",
+		config.StepUse:    "To destroy the old private keys, run `rootfence rotate signing retire`.",
+		config.StepRetire: "Old private keys remain in any backup of secrets.json or of a keys.json.",
 	},
 }, {
 	name: "tls", short: "Rotate the CA, and every node's certificate", take: (*config.Plan).RotateTLS,
@@ -110,6 +118,11 @@ func (r rotation) step(
 			return nil, fmt.Errorf("not every node is known to run with revision %d of the secrets; give these their keys.json and restart them first: %s",
 				plan.Secrets.Revision, strings.Join(late, ", "))
 		}
+		if step == config.StepRetire && r.checkRetire != nil {
+			if err := r.checkRetire(plan, health); err != nil {
+				return nil, err
+			}
+		}
 		plan.Secrets.Revision++
 	}
 	if step == config.StepRetire {
@@ -124,6 +137,18 @@ func (r rotation) step(
 	}
 	// A repeated step writes too, in case the first was interrupted.
 	return result, plan.SaveKeys(dir)
+}
+
+// checkSignaturesStored refuses to destroy a key without which a final certificate could not be served.
+func checkSignaturesStored(plan *config.Plan, health *apiv1.Health) error {
+	for _, g := range health.Groups {
+		needsOld := slices.ContainsFunc(g.SigningKeysNeeded, func(id string) bool { return id != plan.ActiveAuthorityKey() })
+		if g.Kind == topology.KindAuthority && (needsOld || !g.SigningKeysKnown) {
+			return fmt.Errorf("%s is not known to have stored the signature of every certificate of the older keys; "+
+				"its leader does so by itself, so check `rootfence status` and run this again in a minute", g.Name)
+		}
+	}
+	return nil
 }
 
 // retireInCluster has every node refuse what the plan has dropped, without waiting for its restart.

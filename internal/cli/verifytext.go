@@ -36,11 +36,13 @@ func (r *verifyResult) writeText(out io.Writer, tree bool) error {
 func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	var carriers certificate.Counts
 	var rows certificate.LedgerReport
+	var onPersonsWord, onDeclarations uint64
 	var unsettled []certificate.Summary
 	quiescent := 0
 	for _, s := range bundle.Summaries {
 		carriers.Add(s.Counts)
-		rows.Matched, rows.Unsettled = rows.Matched+s.Ledger.Matched, rows.Unsettled+s.Ledger.Unsettled
+		rows.Add(s.Ledger)
+		onPersonsWord, onDeclarations = onPersonsWord+s.OnPersonsWord, onDeclarations+s.OnDeclarations
 		if s.Verdict == certificate.VerdictQuiescent {
 			quiescent++
 		}
@@ -54,6 +56,10 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	writeVerifyLine(out, "verdict", "%d of %d quiescent", quiescent, len(bundle.Summaries))
 	writeVerifyLine(out, "carriers", "%s", carriers)
 	writeVerifyLine(out, "ledger", "%s", describeLedger(rows))
+	if onPersonsWord+onDeclarations > 0 {
+		writeVerifyLine(out, "stands on", "a person's word: %d; an owner's declaration: %d; --tree names them",
+			onPersonsWord, onDeclarations)
+	}
 	for i, s := range unsettled {
 		if i == verifyListed {
 			writeVerifyLine(out, "look at", "%d more; --json lists them all", len(unsettled)-i)
@@ -69,6 +75,10 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 
 func describeLedger(report certificate.LedgerReport) string {
 	text := fmt.Sprintf("rows that match the signed digests: %d", report.Matched)
+	if report.PartlyChecked > 0 {
+		text += fmt.Sprintf("; of those, in the first format, whose %s are NOT checked: %d",
+			certificate.UncheckedFields, report.PartlyChecked)
+	}
 	if report.Unsettled > 0 {
 		text += fmt.Sprintf("; not checked, since the revoke is pending: %d", report.Unsettled)
 	}

@@ -224,14 +224,23 @@ type call struct {
 
 var receiptSeed = maphash.MakeSeed()
 
-// fingerprint covers each field of a receipt that all ways of asking return.
+// fingerprint covers each field of a receipt that all ways of asking return. Its high half leaves out the result.
 func fingerprint(r *apiv1.Receipt) uint64 {
 	type fields struct {
 		id, root, outcome, attempt, ref string
 		epoch                           uint32
 		timeMs                          int64
 	}
-	return maphash.Comparable(receiptSeed, fields{r.Id, r.Root, r.Outcome, r.AttemptId, r.ExternalRef, r.Epoch, r.TimeMs}) ^ maphash.Bytes(receiptSeed, r.Result)
+	named := fields{r.Id, r.Root, r.Outcome, r.AttemptId, r.ExternalRef, r.Epoch, r.TimeMs}
+	return maphash.Comparable(receiptSeed, named) ^ maphash.Bytes(receiptSeed, r.Result)>>32
+}
+
+// isRowOf holds an exported row against a receipt's fingerprint. An external effect's must lack the upstream's answer.
+func isRowOf(row *apiv1.Receipt, receipt uint64) bool {
+	if row.AttemptId == "" {
+		return fingerprint(row) == receipt
+	}
+	return len(row.Result) == 0 && fingerprint(row)>>32 == receipt>>32
 }
 
 func keyText(key uint32) string { return strconv.FormatUint(uint64(key), 10) }

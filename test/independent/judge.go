@@ -149,7 +149,7 @@ func (j *judgement) judgeLane(l *lane, rows []row) {
 			j.flag(oneEffectForEachKey, "%s, key %d had %d first answers, and %d effects at the upstream", l, key, k.firsts, k.acts)
 		case accepted && r.Receipt == nil:
 			j.flag(confirmedIsInLedger, "%s, key %d was confirmed at %s, and has no row", l, key, clock(k.confirmed))
-		case k.confirmed != never && r.Receipt != nil && fingerprint(r.Receipt) != k.receipt:
+		case k.confirmed != never && r.Receipt != nil && !isRowOf(r.Receipt, k.receipt):
 			j.flag(confirmedIsInLedger, "%s, key %d: its receipt was not its row, %v", l, key, r.Receipt)
 		}
 		switch happened := r.Receipt != nil || k.confirmed != never; {

@@ -3,8 +3,11 @@ package main
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
@@ -16,14 +19,11 @@ const (
 	bucketIndeterminate = "indeterminate"
 )
 
-type counts struct{ Accepted, Unknown, Abandoned uint64 }
+type counts struct{ Accepted, Refused, Read, NotProcessed, Unknown, Abandoned uint64 }
 
-// chain names the rows of one carrier in one partition.
-type chain struct{ carrier, partition string }
-
-// tally sums up a ledger as docs/certificate.md says.
-func tally(ledger []*apiv1.Receipt) (map[string]counts, map[chain][32]byte) {
-	sums, digests := map[string]counts{}, map[chain][32]byte{}
+// tally sums up a ledger as docs/certificate.md says: counts by carrier, and a digest for each partition.
+func tally(ledger []*apiv1.Receipt) (map[string]counts, map[string][32]byte) {
+	sums, hashes := map[string]counts{}, map[string]hash.Hash{}
 	var text []byte
 	for _, r := range ledger {
 		sum, code := sums[r.Carrier], byte(0)
@@ -34,15 +34,68 @@ func tally(ledger []*apiv1.Receipt) (map[string]counts, map[chain][32]byte) {
 			sum.Unknown, code = sum.Unknown+1, 4
 		case abandoned:
 			sum.Abandoned, code = sum.Abandoned+1, 5
+		case "refused":
+			sum.Refused, code = sum.Refused+1, 6
+		case "read":
+			sum.Read, code = sum.Read+1, 7
+		case "not_processed":
+			sum.NotProcessed, code = sum.NotProcessed+1, 8
 		}
-		partition, sequence := splitID(r.Id)
-		link := chain{r.Carrier, partition}
-		before := digests[link]
-		text = binary.BigEndian.AppendUint64(append(append(text[:0], before[:]...), r.PayloadDigest...), sequence)
-		text = append(append(text, code), r.Key...)
-		sums[r.Carrier], digests[link] = sum, sha256.Sum256(text)
+		partition, _ := splitID(r.Id)
+		if hashes[partition] == nil {
+			hashes[partition] = sha256.New()
+		}
+		text = appendRow(text[:0], r, code)
+		hashes[partition].Write(text)
+		sums[r.Carrier] = sum
+	}
+	digests := map[string][32]byte{}
+	for partition, h := range hashes {
+		digests[partition] = [32]byte(h.Sum(nil))
 	}
 	return sums, digests
+}
+
+func appendRow(b []byte, r *apiv1.Receipt, outcome byte) []byte {
+	field := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
+	number := func(n uint64) { b = binary.AppendUvarint(b, n) }
+	_, sequence := splitID(r.Id)
+	birth, ordinal := splitNumber(r.Carrier)
+	b = append(b, r.PayloadDigest...)
+	field(r.Key)
+	number(sequence)
+	number(uint64(r.TimeMs))
+	b = append(b, outcome)
+	number(ordinal)
+	if id, epoch := splitNumber(birth); id == r.Root && epoch == uint64(r.Epoch) {
+		field("")
+	} else {
+		slot := sha256.Sum256([]byte(id))
+		field(string(binary.BigEndian.AppendUint32(append([]byte{slot[0], slot[1], byte(len(id))}, id...), uint32(epoch))))
+	}
+	number(uint64(len(r.Result)))
+	if len(r.Result) > sha256.Size {
+		sum := sha256.Sum256(r.Result)
+		b = append(b, sum[:]...)
+	} else {
+		b = append(b, r.Result...)
+	}
+	if r.AttemptId == "" {
+		return append(b, 0)
+	}
+	_, attempt := splitID(r.AttemptId)
+	number(attempt)
+	for _, text := range []string{r.Operation, r.ExternalRef, r.Declaration, r.SettledBy, r.Note} {
+		field(text)
+	}
+	return b
+}
+
+// splitNumber splits a carrier's id, or an epoch's, at its last slash.
+func splitNumber(id string) (rest string, number uint64) {
+	at := strings.LastIndexByte(id, '/')
+	number, _ = strconv.ParseUint(id[at+1:], 10, 64)
+	return id[:max(at, 0)], number
 }
 
 func (e *epoch) final() *statement {
@@ -146,9 +199,9 @@ func (j *judgement) bucketFits(e *epoch, entry entry, sum counts) bool {
 	doubtful := sum.Unknown+sum.Abandoned > 0
 	switch entry.Bucket {
 	case bucketAccepted:
-		return !doubtful && sum.Accepted > 0 && !j.everAbandoned(entry.ID)
+		return !doubtful && sum != counts{} && !j.everAbandoned(entry.ID)
 	case bucketRejected:
-		return !doubtful && sum.Accepted == 0 && !j.everAbandoned(entry.ID)
+		return !doubtful && sum == counts{} && !j.everAbandoned(entry.ID)
 	case bucketRebound:
 		c, to := j.carrier(entry.ID), j.epoch(entry.ReboundTo, entry.ReboundToEpoch)
 		return !doubtful && c != nil && to != nil && to != e && c.mayBeUnder(to) && j.endsSomewhere(entry)

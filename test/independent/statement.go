@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,12 +36,36 @@ type statement struct {
 	Carriers                   []entry
 	Leaves                     []struct {
 		signature
-		Body []byte
+		Body  []byte
+		Batch batch
 	}
 
 	got     instant
 	bytes   [32]byte
-	digests map[chain][32]byte
+	digests map[string][32]byte
+}
+
+type batch struct {
+	Index, Size uint32
+	Proof       []byte
+}
+
+// treeHash follows an inclusion proof from a leaf to the top.
+func (b batch) treeHash(body []byte) []byte {
+	hash := sha256.Sum256(append([]byte{0}, body...))
+	at, last := b.Index, b.Size-1
+	for sibling := range slices.Chunk(b.Proof, sha256.Size) {
+		for at == last && at%2 == 0 && at != 0 {
+			at, last = at/2, last/2
+		}
+		if at%2 == 1 {
+			hash = sha256.Sum256(slices.Concat([]byte{1}, sibling, hash[:]))
+		} else {
+			hash = sha256.Sum256(slices.Concat([]byte{1}, hash[:], sibling))
+		}
+		at, last = at/2, last/2
+	}
+	return hash[:]
 }
 
 type entry struct {
@@ -73,22 +98,22 @@ func (t *trust) open(text string) (*statement, error) {
 		return nil, err
 	}
 	s := &payload.Predicate
-	s.bytes, s.digests = sha256.Sum256([]byte(text)), map[chain][32]byte{}
+	s.bytes, s.digests = sha256.Sum256([]byte(text)), map[string][32]byte{}
 	for _, signed := range s.Leaves {
 		var leaf leafv1.Leaf
 		if err := proto.Unmarshal(signed.Body, &leaf); err != nil {
 			return nil, err
 		}
-		if leaf.Root != s.Root || leaf.Epoch != s.Epoch || !t.signed(leaf.Service, "application/vnd.rootfence.leaf.v1+protobuf", signed.Body, signed.signature) {
+		tree := append(binary.BigEndian.AppendUint32(nil, signed.Batch.Size), signed.Batch.treeHash(signed.Body)...)
+		if leaf.Root != s.Root || leaf.Epoch != s.Epoch ||
+			!t.signed(leaf.Service, "application/vnd.rootfence.leaves.v2", tree, signed.signature) {
 			return nil, fmt.Errorf("%s has not signed its leaf for this epoch", leaf.Partition)
 		}
 		if s.Final && len(leaf.Open) > 0 {
 			return nil, fmt.Errorf("it is final, and %s has an open permit", leaf.Partition)
 		}
-		for _, sum := range leaf.Tallies {
-			var digest [32]byte
-			copy(digest[:], sum.Digest)
-			s.digests[chain{sum.Carrier, leaf.Partition}] = digest
+		if len(leaf.RowsDigest) == sha256.Size {
+			s.digests[leaf.Partition] = [32]byte(leaf.RowsDigest)
 		}
 	}
 	s.Leaves = nil

@@ -73,14 +73,18 @@ type world struct {
 	entries int
 }
 
-func newWorld(t *testing.T) *world {
+// newWorld can add atomic services like "pay".
+func newWorld(t *testing.T, moreServices ...string) *world {
 	p := &apiv1.ClusterMap{
 		ClusterId: cluster, LeaseMs: uint32(lease.Milliseconds()), ManifestLimit: manifestLimit,
 		Nodes: []*apiv1.Node{{Id: 1}}, Services: []*apiv1.Service{{Name: "pay"}, {Name: "mail", External: true}},
 	}
+	for _, name := range moreServices {
+		p.Services = append(p.Services, &apiv1.Service{Name: name})
+	}
 	w := &world{t: t, groups: map[topology.GroupID]*group{}, signers: map[string]certificate.Signer{}}
 	w.trust = &certificate.Trust{Version: certificate.TrustVersion, Cluster: cluster}
-	for _, owner := range []string{"authority", "pay", "mail"} {
+	for _, owner := range append([]string{"authority", "pay", "mail"}, moreServices...) {
 		seed := sha256.Sum256([]byte(owner))
 		w.signers[owner] = certificate.Signer{KeyID: owner, Key: ed25519.NewKeyFromSeed(seed[:])}
 		w.trust.Keys = append(w.trust.Keys, w.signers[owner].Trusted(owner))
@@ -118,7 +122,7 @@ func (w *world) must(err error) {
 func (w *world) start(spec *topology.Group, db store.DB, index uint64) {
 	open := authority.Open(authority.Config{SigningKeyID: "authority"})
 	if spec.Kind == topology.KindSink {
-		open = sink.Open(sink.Config{Cluster: cluster, Signers: w.signers, Atomic: map[string]service.Atomic{"pay": counter{}}, LedgerMemory: 1 << 20})
+		open = sink.Open(sink.Config{Cluster: cluster, Signers: w.signers, Atomic: map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20})
 	}
 	g := &group{w: w, spec: spec, db: db, machine: open(spec, db), index: index}
 	w.groups[spec.ID] = g

@@ -1,14 +1,18 @@
 package upgrade_test
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/test/upgrade"
 )
@@ -32,6 +36,8 @@ func takeOver(t *testing.T, fixture string) {
 		must.Get(s.Run("verify", prefix+".zip", "--trust", "trust.json"))
 		s.finishLiveRoot(prefix+"-live", round)
 		s.finishPendingRevoke(prefix+"-pending", round)
+		s.checkExport(prefix+"-live", 7, 3)
+		s.checkExport(prefix+"-pending", 4, 3)
 		s.finishRebound(prefix, round)
 		s.finishSecondEpoch(prefix+"-again", round)
 		certified = append(certified, prefix+"-done", prefix+"-moved", prefix+"-live", prefix+"-pending", prefix+"-heir")
@@ -50,11 +56,70 @@ func takeOver(t *testing.T, fixture string) {
 		envelopes[root] = s.envelope(root, 1)
 		s.checkSurvivors(root)
 	}
-	s.restart()
+	s.destroySigningKeys()
+	s.repeatCertificates()
 	for root, envelope := range envelopes {
 		if s.envelope(root, 1) != envelope {
 			t.Errorf("the certificate of %s changed with a restart", root)
 		}
+	}
+}
+
+// checkExport holds a root's rows, some of which the release recorded, against its certificate.
+func (s *site) checkExport(root string, rows, fromRelease uint64) {
+	s.t.Helper()
+	var export bytes.Buffer
+	for _, row := range s.do(upgrade.AtAuthority("ListAcceptances", upgrade.Epoch(root, 1)))["acceptances"].([]any) {
+		if upgrade.Text(row, "service") == upgrade.Jobs && upgrade.Text(row, "result") != "" {
+			s.t.Errorf("the export of %s has an upstream's answer: %v", root, row)
+		}
+		must.Do(s.t, json.NewEncoder(&export).Encode(row))
+	}
+	trust := must.Get(certificate.ReadTrust(filepath.Join(s.Dir, "trust.json")))
+	report, err := certificate.CheckLedger(&export, must.Get(certificate.Verify([]byte(s.envelope(root, 1)), trust)))
+	if want := (certificate.LedgerReport{Matched: rows, PartlyChecked: fromRelease}); report != want {
+		s.t.Errorf("the export of %s gives %+v, %v; want %+v", root, report, err, want)
+	}
+}
+
+// destroySigningKeys waits until no certificate needs a key, and restarts the nodes with other ones.
+func (s *site) destroySigningKeys() {
+	must.Do(s.t, upgrade.Eventually(func() error {
+		health := s.do(upgrade.Call{To: upgrade.Authority, Method: "Cluster/GetHealth", Request: upgrade.Object{}})
+		for _, group := range health["groups"].([]any) {
+			needed, _ := upgrade.Find(group, "signingKeysNeeded").([]any)
+			known := upgrade.Find(group, "signingKeysKnown") == true
+			if upgrade.Text(group, "kind") == "authority" && (len(needed) > 0 || !known) {
+				return fmt.Errorf("signatures are missing in %v", group)
+			}
+		}
+		return nil
+	}))
+	for _, node := range s.File.Nodes {
+		path := filepath.Join(filepath.Dir(s.SettingsPath(node.Name)), "keys.json")
+		var keys config.Keys
+		readJSON(s.t, path, &keys)
+		for owner := range keys.Signing {
+			keys.Signing[owner] = config.SecretList{Active: 9, Keys: map[uint16][]byte{9: make([]byte, 32)}}
+		}
+		must.Do(s.t, os.WriteFile(path, must.Get(json.Marshal(keys)), 0o600))
+	}
+	s.restart()
+}
+
+// repeatCertificates asks again for the certificates that the release made final.
+func (s *site) repeatCertificates() {
+	finals := 0
+	for _, exchange := range s.record.Exchanges {
+		if exchange.Call.Method == "Authority/GetCertificate" && exchange.Answer.Reply["final"] == true {
+			finals++
+			if s.do(exchange.Call)["envelope"] != exchange.Answer.Reply["envelope"] {
+				s.t.Errorf("the release's certificate for %v has changed", exchange.Call.Request)
+			}
+		}
+	}
+	if finals == 0 {
+		s.t.Error("the record has no final certificate")
 	}
 }
 

@@ -37,6 +37,27 @@ func Fetch(
 	if err != nil {
 		return nil, nil, err
 	}
+	return verifyFetched(envelope, trust, epoch)
+}
+
+// Revision is the number of one of an epoch's final certificates.
+type Revision uint32
+
+// Fetch is the package's Fetch, for that revision in place of the newest.
+func (n Revision) Fetch(
+	ctx context.Context, c *client.Client, trust *certificate.Trust, epoch *apiv1.Revocation,
+) ([]byte, *certificate.Certificate, error) {
+	request := &apiv1.GetCertificateRevisionRequest{Root: epoch.Root, Epoch: epoch.Epoch, Revision: uint32(n)}
+	response, err := Patiently(ctx, c.GetCertificateRevision, request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("fetching the certificate of %s: %w", Name(epoch), err)
+	}
+	return verifyFetched([]byte(response.Envelope), trust, epoch)
+}
+
+func verifyFetched(
+	envelope []byte, trust *certificate.Trust, epoch *apiv1.Revocation,
+) ([]byte, *certificate.Certificate, error) {
 	verified, err := certificate.Verify(envelope, trust)
 	switch {
 	case err != nil:

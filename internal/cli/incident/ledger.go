@@ -29,7 +29,10 @@ var (
 	JSONLines = LedgerFormat{encode: encodeJSONLines}
 	// CSV is for spreadsheets.
 	CSV = LedgerFormat{
-		header: []string{"id", "root", "epoch", "carrier", "service", "key", "outcome", "time", "payloadDigest", "attemptId", "operation", "externalRef", "result"},
+		header: []string{
+			"id", "root", "epoch", "carrier", "service", "key", "outcome", "time", "payloadDigest",
+			"attemptId", "operation", "externalRef", "result", "declaration", "settledBy", "note",
+		},
 		encode: encodeCSV,
 	}
 )
@@ -52,14 +55,18 @@ func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format Ledg
 }
 
 // emitLedger asks for the next page while the last is being encoded.
-func emitLedger[T any](ctx context.Context, c *client.Client, epoch *apiv1.Revocation, encode func([]*apiv1.Receipt) (T, error), emit func(piece[T]) error) error {
+func emitLedger[T any](
+	ctx context.Context, c *client.Client, epoch *apiv1.Revocation,
+	encode func([]*apiv1.Receipt) (T, error), emit func(piece[T]) error,
+) error {
 	for request := (&apiv1.ListAcceptancesRequest{Root: epoch.Root, Epoch: epoch.Epoch}); ; {
 		page, err := Patiently(ctx, c.ListAcceptances, request)
 		if err != nil {
 			return fmt.Errorf("reading the ledger of %s: %w", Name(epoch), err)
 		}
 		err = emit(making(func() (T, error) { return encode(page.Acceptances) }))
-		if request.PageToken = page.NextPageToken; err != nil || request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if err != nil || request.PageToken == "" {
 			return err
 		}
 	}
@@ -89,7 +96,11 @@ func encodeJSONLines(receipts []*apiv1.Receipt) ([]byte, error) {
 		out.optional(`,"attemptId":`, r.AttemptId)
 		out.optional(`,"operation":`, r.Operation)
 		out.optional(`,"externalRef":`, r.ExternalRef)
-		if out.text = append(out.text, "}\n"...); out.err != nil {
+		out.optional(`,"declaration":`, r.Declaration)
+		out.optional(`,"settledBy":`, r.SettledBy)
+		out.optional(`,"note":`, r.Note)
+		out.text = append(out.text, "}\n"...)
+		if out.err != nil {
 			return nil, fmt.Errorf("row %s: %w", r.Id, out.err)
 		}
 	}
@@ -103,7 +114,8 @@ type jsonLines struct {
 }
 
 func (j *jsonLines) quote(before, value string) {
-	if j.text = append(j.text, before...); isPlain(value) {
+	j.text = append(j.text, before...)
+	if isPlain(value) {
 		j.text = append(append(append(j.text, '"'), value...), '"')
 		return
 	}
@@ -131,7 +143,8 @@ func encodeCSV(receipts []*apiv1.Receipt) ([]byte, error) {
 			at = time.UnixMilli(r.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z")
 		}
 		sheet.Row(r.Id, r.Root, strconv.FormatUint(uint64(r.Epoch), 10), r.Carrier, r.Service, r.Key, r.Outcome, at,
-			hex.EncodeToString(r.PayloadDigest), r.AttemptId, r.Operation, r.ExternalRef, base64.StdEncoding.EncodeToString(r.Result))
+			hex.EncodeToString(r.PayloadDigest), r.AttemptId, r.Operation, r.ExternalRef,
+			base64.StdEncoding.EncodeToString(r.Result), r.Declaration, r.SettledBy, r.Note)
 	}
 	err := sheet.Flush()
 	return rows.Bytes(), err

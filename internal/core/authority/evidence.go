@@ -112,7 +112,7 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) []ident.Root {
 			m.releaseBorn(root, record, e)
 		}
 		if e.complete(record) {
-			e.TimeMs, e.KeyId = timeMs, p.KeyId
+			e.TimeMs, e.KeyId, e.CertificateFormat = timeMs, p.KeyId, p.CertificateFormat
 			m.finish(root, record, e)
 			final = append(final, root)
 		}
@@ -152,6 +152,9 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.pending.remove(root)
 	m.reserveRoot(root, record, -1)
 	m.manifests.retire(root)
+	if e.CertificateFormat != 0 {
+		m.addUnsigned(root, e.KeyId)
+	}
 	if !e.Forced {
 		m.unacknowledged.remove(root)
 	}

@@ -38,7 +38,8 @@ type role struct {
 	// lowUntil has the partitions that have said that they are low on disk.
 	lowUntil map[uint32]replica.Instant
 	// trimAt is when the feeds are next cut down to what is undelivered.
-	trimAt replica.Instant
+	trimAt    replica.Instant
+	watchlist watchlist
 
 	births *schedule.Scheduler[waitingBirth]
 }
@@ -79,6 +80,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Delivered:
 		r.gather(request.Leaves)
 		reply(&pb.Empty{}, nil)
+	case *pb.StoreRevisions:
+		r.takeRevisions(request, reply)
+	case *pb.ListUnsigned:
+		r.listUnsigned(request, reply)
 	case *pb.GetGauges:
 		reply(r.gauges(), nil)
 	case *pb.Pin:

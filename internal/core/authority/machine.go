@@ -69,6 +69,7 @@ type machine struct {
 	// reserve goes into reserves at each checkpoint.
 	reserve  *pb.Reserve
 	reserves *store.Table[*pb.Reserve]
+	signatures
 
 	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
 	version       topology.Version
@@ -93,6 +94,7 @@ func Open(config Config) replica.Open {
 			feeds:          store.NewTable[pb.Feed](state, 'f', cachedKeys),
 			reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 			audit:          audit.Open(state),
+			signatures:     openSignatures(state),
 		}
 		m.openReserve()
 		return m
@@ -104,8 +106,11 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [9]table {
-	return [...]table{m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds}
+func (m *machine) tables() [12]table {
+	return [...]table{
+		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
+		m.revisions, m.unsigned, m.signing,
+	}
 }
 
 func (m *machine) trim() {
@@ -152,6 +157,8 @@ func (m *machine) Apply(entry replica.Entry) any {
 		return nil
 	case *pb.ShardEntry_Progress:
 		return m.progress(c.Progress, e.TimeMs)
+	case *pb.ShardEntry_StoreRevisions:
+		return m.storeRevisions(c.StoreRevisions)
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)
 	}

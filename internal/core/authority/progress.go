@@ -1,11 +1,13 @@
 package authority
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// progressBytes is the size at which an entry of evidence is full.
+// progressBytes is the most that an entry of evidence holds, unless that is one leaf.
 const progressBytes = 1 << 20
 
 // progress packs what the leader has gathered into entries. It splits even one
@@ -24,7 +26,7 @@ func (p *progress) add(v *revoke) {
 	key := []byte(v.root)
 	p.Roots = append(p.Roots, key)
 	makeRoom := func(size int) {
-		if p.size >= progressBytes {
+		if p.size+size > progressBytes {
 			p.propose(nil)
 			p.Roots = [][]byte{key}
 		}
@@ -32,7 +34,7 @@ func (p *progress) add(v *revoke) {
 	}
 	makeRoom(len(key))
 	for _, leaf := range v.Leaves {
-		makeRoom(len(leaf.Signed.Body))
+		makeRoom(proto.Size(leaf))
 		p.Leaves = append(p.Leaves, leaf)
 	}
 	for _, release := range v.Releases {
@@ -44,11 +46,12 @@ func (p *progress) add(v *revoke) {
 // propose ends the entry. then, which may be nil, runs once it and those before it are applied.
 func (p *progress) propose(then func()) {
 	r := p.role
-	p.KeyId = r.config.SigningKeyID
+	p.KeyId, p.CertificateFormat = r.config.SigningKeyID, certificateFormat
 	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Progress{Progress: p.Progress}}, func(result any) {
 		for _, root := range result.([]ident.Root) {
 			delete(r.revokes, root)
 			r.wake(root)
+			r.watchlist.add(root, r.leader.Now())
 		}
 		if then != nil {
 			then()

@@ -151,7 +151,7 @@ func (r *role) dossier(root ident.Root, request *pb.Inspect) *pb.Dossier {
 		d.Manifest, d.Shared, d.Adopted = slices.Clip(r.manifests.get(root, record).data), sharedOrdinals(record), slices.Clone(record.Adopted)
 	}
 	if request.Evidence {
-		d.Evidence = r.evidence.Get(string(root))
+		d.Evidence, d.Revisions = r.evidence.Get(string(root)), r.revisions.Get(string(root)).GetRevisions()
 	}
 	return d
 }

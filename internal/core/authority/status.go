@@ -154,6 +154,7 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 
 func (r *role) gauges() *pb.Gauges {
 	g := &pb.Gauges{LiveRoots: r.counters.Get(liveRootsKey).GetValue(), PendingRevokes: uint64(len(r.revokes))}
+	g.SigningKeysNeeded, g.SigningKeysKnown = r.keysNeeded()
 	now := r.leader.WallTime().UnixMilli()
 	for root := range r.revokes {
 		g.OldestPendingMs = max(g.OldestPendingMs, uint64(max(now-r.root(root).Cut.TimeMs, 0)))

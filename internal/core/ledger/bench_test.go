@@ -55,8 +55,8 @@ func BenchmarkRootWithAMillionRows(b *testing.B) {
 		run  func()
 	}{
 		{"replay", func() { matches(l, bigRoot, nthRow(bigRoot, n*7919%rows)) }},
-		{"tallies", func() { l.Book(bigRoot).Tallies() }},
-		{"tallies after a restart", func() { Open(db, 256<<20, secret).Book(bigRoot).Tallies() }},
+		{"tallies", func() { l.Book(bigRoot).Summary() }},
+		{"tallies after a restart", func() { Open(db, 256<<20, secret).Book(bigRoot).Summary() }},
 		{"first lookup after a restart", func() { matches(Open(db, 256<<20, secret), bigRoot, nthRow(bigRoot, rows+n)) }},
 		{"scan", func() { l.Book(bigRoot).Scan(0, func(*Row) bool { return true }) }},
 	} {

@@ -104,6 +104,9 @@ func (b *Book) Append(row *Row) {
 	l.rows++
 	b.rows++
 	row.Sequence = l.rows
+	if l.FirstVersion {
+		l.lastChained = l.rows
+	}
 	f := l.fingerprint(row.Carrier, row.Key)
 	pending := l.active.add(b, f, row)
 	tail := &b.tail
@@ -124,13 +127,12 @@ func (b *Book) Append(row *Row) {
 	}
 }
 
-// Tallies returns the carriers that have an accepted row, ascending by carrier
-// key. Its cost follows the number of carriers, and not the number of rows.
-func (b *Book) Tallies() []Tally {
+// Summary sums the rows. Its cost follows the number of carriers, and not the number of rows.
+func (b *Book) Summary() Summary {
 	if b.running != nil {
-		return b.running.sorted()
+		return b.running.summary()
 	}
-	return b.ledger.tally(b).sorted()
+	return b.ledger.tally(b).summary()
 }
 
 // Scan visits the rows with a sequence above after, ascending, until visit returns

@@ -43,7 +43,7 @@ const (
 	stepsPerCall = 32
 	// The sizes include a share of the maps and slices that lead to each thing.
 	bookBytes       = int64(unsafe.Sizeof(Book{})) + 96
-	tallyBytes      = int64(unsafe.Sizeof(Tally{})) + 24
+	tallyBytes      = int64(unsafe.Sizeof(Chain{}))
 	runBytes        = int64(unsafe.Sizeof(run{}))
 	filterSlotBytes = int64(unsafe.Sizeof(filter{}))
 )
@@ -120,7 +120,7 @@ func (c *cache) chargeFilters(b *Book, bytes int64) {
 func (c *cache) reweigh(b *Book) {
 	weight := bookBytes + int64(len(b.root)+4*(len(b.tail.slots)+len(b.nextTail.slots))) + b.runsWeight
 	if b.running != nil {
-		weight += int64(cap(b.running.tallies))*tallyBytes + 4*int64(cap(b.running.native))
+		weight += int64(b.running.len())*tallyBytes + 4*int64(cap(b.running.native))
 	}
 	c.charge(weight - b.weight)
 	b.weight = weight

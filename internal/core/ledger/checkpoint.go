@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"slices"
-
-	"github.com/rootfence/rootfence/internal/replica/store"
-)
+import "github.com/rootfence/rootfence/internal/replica/store"
 
 // checkpoint stores one generation.
 type checkpoint struct {
@@ -15,7 +11,7 @@ type checkpoint struct {
 	before meta
 	rows   uint64
 	// tallies are the running ones of the hottest books, as they stood, which spares hashing their rows again.
-	tallies map[*Book][]Tally
+	tallies map[*Book]*tallySet
 
 	// Write leaves these for Done.
 	after meta
@@ -43,15 +39,15 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	}
 	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), nil
 	const rowsPerCopy = 8
-	tallies := map[*Book][]Tally{}
+	tallies := map[*Book]*tallySet{}
 	for _, b := range l.frozen.hot {
-		if rowsPerCopy*uint64(len(b.running.tallies)) <= l.frozen.spanOf(b).rows {
-			tallies[b] = slices.Clone(b.running.tallies)
+		if rowsPerCopy*uint64(b.running.len()) <= l.frozen.spanOf(b).rows {
+			tallies[b] = b.running.snapshot()
 		}
 	}
 	return &checkpoint{
 		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
-		history: history{state: l.state, stored: l.stored, frozen: l.frozen},
+		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
 	}
 }
 
@@ -66,7 +62,7 @@ func (c *checkpoint) Write(w store.Writer) {
 			w.Delete(pageKey(r.id, page))
 		}
 	}
-	c.after.rows, c.after.replaced = c.rows, nil
+	c.after.rows, c.after.lastChained, c.after.replaced = c.rows, c.history.lastChained, nil
 	writer := bookWriter{checkpoint: c, out: w, hasher: newHasher(c.before.hashKey, c.tuning.hashMask)}
 	writer.places = c.history.frozen.byBook()
 	for _, b := range c.history.frozen.books {
@@ -166,11 +162,8 @@ func (w *bookWriter) writeChunks(b *Book, visit func(*Row) bool) uint64 {
 func (w *bookWriter) seal(b *Book) seal {
 	s, end := seal{book: b, head: b.head}, mark{rows: w.history.frozen.spanOf(b).end}
 	after := s.head.sealed.sequence
-	var tallies *tallySet
-	known, running := w.tallies[b]
-	if running {
-		tallies = newTallySet(b.root, known)
-	} else if end.rows-s.head.folded.rows >= s.head.tallies {
+	tallies, running := w.tallies[b]
+	if !running && end.rows-s.head.folded.rows >= s.head.tallies {
 		tallies, after = w.history.storedTallies(b.root)
 		mustHold(after == s.head.folded.sequence, "a root's tallies and its head disagree")
 	}
@@ -182,15 +175,16 @@ func (w *bookWriter) seal(b *Book) seal {
 		return tallies == nil || running || tallies.add(row)
 	}
 	// A busy root was sealed by the last checkpoint too, and has no stored row to read back.
-	if stored := end.rows - w.history.frozen.spanOf(b).rows; stored > s.head.sealed.rows || after < s.head.sealed.sequence {
+	stored := end.rows - w.history.frozen.spanOf(b).rows
+	if stored > s.head.sealed.rows || after < s.head.sealed.sequence {
 		w.history.scanStored(b.root, after, visit)
 	}
 	end.sequence = w.writeChunks(b, visit)
 	mustHold(uint64(len(w.fresh)) == end.rows-s.head.sealed.rows, "rows are missing from a root's tail")
 	if tallies != nil {
-		w.value = appendTallies(w.value[:0], b.root, tallies.sorted(), end.sequence)
+		w.value = appendTallies(w.value[:0], tallies, end.sequence)
 		w.out.Set(rootKey(talliesPrefix, b.root), w.value)
-		s.head.folded, s.head.tallies = end, uint64(len(tallies.tallies))
+		s.head.folded, s.head.tallies = end, uint64(tallies.len())
 	}
 	w.index(&s, w.freshSorter.sort(w.fresh, 0, 1<<fingerprintBits))
 	s.head.sealed = end

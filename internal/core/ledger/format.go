@@ -20,7 +20,7 @@ import (
 //	X run page           page of a run
 //
 // Numbers are eight big-endian bytes in keys, and varints in values.
-const formatVersion = 1
+const formatVersion = 2
 
 const (
 	headPrefix    = 'H'
@@ -64,12 +64,14 @@ func readNumbers(r *codec.Reader, numbers ...*uint64) {
 type meta struct {
 	hashKey       [16]byte
 	rows, lastRun uint64
+	// lastChained is the last sequence of the rows from version 1. In format 1 that is all of them.
+	lastChained uint64
 	// replaced has the id and size of each run whose pages are still to be deleted.
 	replaced []run
 }
 
 func appendMeta(b []byte, m *meta) []byte {
-	b = codec.AppendNumbers(append(append(b, formatVersion), m.hashKey[:]...), m.rows, m.lastRun)
+	b = codec.AppendNumbers(append(append(b, formatVersion), m.hashKey[:]...), m.rows, m.lastRun, m.lastChained)
 	for _, r := range m.replaced {
 		b = codec.AppendNumbers(b, r.id, r.entries)
 	}
@@ -79,15 +81,21 @@ func appendMeta(b []byte, m *meta) []byte {
 func decodeMeta(value []byte) (m meta) {
 	r := codec.Reader{Rest: value}
 	// This is no ReadError, which would have the replica discard a sound store.
-	if version := r.Byte(); version > formatVersion {
-		panic(fmt.Errorf("ledger: the store has format %d, and this program reads %d; run a newer rootfence", version, formatVersion))
+	version := r.Byte()
+	if version > formatVersion {
+		panic(fmt.Errorf("ledger: the store has format %d, and this program reads %d; run a newer rootfence",
+			version, formatVersion))
 	}
 	copy(m.hashKey[:], r.Fixed(uint64(len(m.hashKey))))
 	readNumbers(&r, &m.rows, &m.lastRun)
+	m.lastChained = m.rows
+	if version > 1 {
+		m.lastChained = r.Uvarint()
+	}
 	for len(r.Rest) > 0 {
 		m.replaced = append(m.replaced, run{id: r.Uvarint(), entries: r.Uvarint()})
 	}
-	mustHold(!r.Failed && value[0] == formatVersion, "the meta record is malformed")
+	mustHold(!r.Failed && version > 0, "the meta record is malformed")
 	return m
 }
 
@@ -153,29 +161,6 @@ func readCarrier(r *codec.Reader, root ident.Root, c *ident.Carrier) {
 	} else if birth := r.Bytes(); string(birth) != string(c.Birth) {
 		c.Birth = ident.Root(birth)
 	}
-}
-
-func appendTallies(b []byte, root ident.Root, tallies []Tally, through uint64) []byte {
-	b = binary.AppendUvarint(b, through)
-	for i := range tallies {
-		t := &tallies[i]
-		b = append(codec.AppendNumbers(appendCarrier(b, root, t.Carrier), t.Committed, t.Unknown, t.Abandoned), t.Digest[:]...)
-	}
-	return b
-}
-
-func decodeTallies(value []byte, root ident.Root) (tallies []Tally, through uint64) {
-	const leastTallyBytes = 36
-	tallies = make([]Tally, 0, len(value)/leastTallyBytes)
-	r := codec.Reader{Rest: value}
-	through = r.Uvarint()
-	for t := (Tally{}); len(r.Rest) > 0; tallies = append(tallies, t) {
-		readCarrier(&r, root, &t.Carrier)
-		readNumbers(&r, &t.Committed, &t.Unknown, &t.Abandoned)
-		copy(t.Digest[:], r.Fixed(uint64(len(t.Digest))))
-	}
-	mustHold(!r.Failed, "a root's tallies are malformed")
-	return tallies, through
 }
 
 // origin is what a row's sequence and time are counted from: the row before it in its chunk.

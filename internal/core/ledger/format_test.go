@@ -16,7 +16,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the golden file, which needs a new format version")
 
-const goldenPath = "testdata/format-1.txt"
+const goldenPath = "testdata/format-2.txt"
 
 // goldenRows has every kind of row.
 func goldenRows() []Row {
@@ -33,13 +33,28 @@ func goldenRows() []Row {
 	return rows
 }
 
-// goldenStore has every kind of record: two runs, tallies and a tail.
+// laterRows follow goldenRows, and have what version 1 did not.
+func laterRows() []Row {
+	rows := goldenRows()[:7]
+	for n := range rows {
+		rows[n].Sequence, rows[n].Key, rows[n].Attempt = uint64(12+n), fmt.Append(nil, "later-", n), uint64(20+n)
+	}
+	rows[0].Outcome, rows[0].Declaration = ident.Read, []byte("reads-have-no-effects")
+	rows[1].Outcome, rows[5].Outcome = ident.Refused, ident.NotProcessed
+	rows[2].SettledBy, rows[2].Note = []byte("ann"), []byte("never sent")
+	rows[4].Outcome, rows[4].Amends, rows[4].SettledBy, rows[4].Note = ident.Committed, 4, []byte("bo"), []byte("found")
+	return rows
+}
+
+// goldenStore has every kind of record: runs, tallies and a tail.
 func goldenStore(t testing.TB) store.DB {
 	db, small := memoryDB(t), defaultTuning
 	small.sealRows, small.chunkBytes = 3, 100
 	l := open(db, 1<<20, secret, small)
-	for n, row := range goldenRows() {
-		if l.Book(bigRoot).Append(&row); n%3 == 2 || n == 10 {
+	for n, row := range append(goldenRows(), laterRows()...) {
+		l.FirstVersion = n <= 10
+		l.Book(bigRoot).Append(&row)
+		if n%3 == 2 || n == 10 || n == 17 {
 			save(t, db, l)
 		}
 	}
@@ -62,8 +77,8 @@ func TestStoredFormatIsUnchanged(t *testing.T) {
 	}
 }
 
-func TestStoredFormatIsStillRead(t *testing.T) {
-	text, err := os.ReadFile(goldenPath)
+func storeOf(t *testing.T, path string) store.DB {
+	text, err := os.ReadFile(path)
 	db := memoryDB(t)
 	if err == nil {
 		err = db.Commit(func(w store.Writer) {
@@ -77,11 +92,32 @@ func TestStoredFormatIsStillRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	x := &trial{t: t, ledger: Open(db, 1<<20, nil), model: model{bigRoot: goldenRows()}}
+	return db
+}
+
+func checkStore(t *testing.T, db store.DB, rows []Row) {
+	t.Helper()
+	x := &trial{t: t, ledger: Open(db, 1<<20, nil), model: model{bigRoot: rows}, lastChained: uint64(len(goldenRows()))}
 	x.checkScan(bigRoot, 0, math.MaxInt)
 	x.checkTallies(bigRoot)
-	for _, row := range goldenRows() {
+	for _, row := range rows {
 		x.checkFind(bigRoot, row)
+	}
+}
+
+func TestStoredFormatIsStillRead(t *testing.T) {
+	checkStore(t, storeOf(t, goldenPath), append(goldenRows(), laterRows()...))
+}
+
+func TestRowsOfFormatOneKeepTheirDigestsBesideLaterOnes(t *testing.T) {
+	db, small := storeOf(t, "testdata/format-1.txt"), defaultTuning
+	checkStore(t, db, goldenRows())
+	small.sealRows = 3
+	l := open(db, 1<<20, nil, small)
+	for n, row := range laterRows() {
+		l.Book(bigRoot).Append(&row)
+		save(t, db, l)
+		checkStore(t, db, append(goldenRows(), laterRows()[:n+1]...))
 	}
 }
 
@@ -111,8 +147,12 @@ func FuzzDecoders(f *testing.F) {
 		return true
 	})
 	type tallies struct {
-		list    []Tally
+		set     *tallySet
 		through uint64
+	}
+	decode := func(value []byte) tallies {
+		set := newTallySet(bigRoot, new(uint64))
+		return tallies{set, decodeTallies(value, set)}
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if len(value) == 0 || value[0] <= formatVersion {
@@ -120,10 +160,13 @@ func FuzzDecoders(f *testing.F) {
 		}
 		roundTrip(t, value, decodeHead, func(h head) []byte { return appendHead(nil, &h) })
 		roundTrip(t, value, func(b []byte) []entry { return decodePage([]entry{}, b, 5) }, func(p []entry) []byte { return appendPage(nil, p, 5) })
-		roundTrip(t, value, func(b []byte) (all tallies) {
-			all.list, all.through = decodeTallies(b, bigRoot)
-			return all
-		}, func(all tallies) []byte { return appendTallies(nil, bigRoot, all.list, all.through) })
+		var first tallies
+		if !panicsWithReadError(func() { first = decode(value) }) {
+			second := decode(appendTallies(nil, first.set, first.through))
+			if first.through != second.through || !reflect.DeepEqual(first.set.summary(), second.set.summary()) {
+				t.Fatalf("the tallies %x come back changed", value)
+			}
+		}
 		roundTrip(t, value, func(b []byte) (rows []Row) {
 			scanChunk(b, bigRoot, 0, new(Row), collect(&rows, math.MaxInt))
 			return rows

@@ -13,6 +13,8 @@ type history struct {
 	state store.Reader
 	// stored is the last sequence of the last checkpoint that is done.
 	stored uint64
+	// lastChained is the last sequence of the rows from version 1, which keep that version's digests.
+	lastChained uint64
 	// frozen is being written by a checkpoint, and active takes new rows.
 	frozen, active *generation
 }
@@ -53,9 +55,9 @@ func (h *history) tally(b *Book) *tallySet {
 }
 
 func (h *history) storedTallies(root ident.Root) (set *tallySet, through uint64) {
-	var tallies []Tally
+	set = newTallySet(root, &h.lastChained)
 	if value, found := h.state.Get(rootKey(talliesPrefix, root)); found {
-		tallies, through = decodeTallies(value, root)
+		through = decodeTallies(value, set)
 	}
-	return newTallySet(root, tallies), through
+	return set, through
 }

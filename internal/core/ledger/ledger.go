@@ -45,6 +45,10 @@ var defaultTuning = tuning{
 
 // Ledger is one partition's rows. It is not safe for concurrent use.
 type Ledger struct {
+	// FirstVersion is the owner's to set, while it appends the rows of version 1's entries.
+	// They come before all others.
+	FirstVersion bool
+
 	history
 	tuning tuning
 	hasher hasher
@@ -82,7 +86,7 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 	}
 	l.rows = l.meta.rows
 	l.hasher = newHasher(l.meta.hashKey, t.hashMask)
-	l.history = history{state: state, stored: l.rows, active: newGeneration(1, l.spare)}
+	l.history = history{state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, l.spare)}
 	return l
 }
 

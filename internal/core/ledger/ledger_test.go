@@ -112,7 +112,7 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 			t.Error("the oldest key was not found")
 		}
 		var sum uint64
-		for _, tally := range l.Book(bigRoot).Tallies() {
+		for _, tally := range l.Book(bigRoot).Summary().Tallies {
 			sum += tally.Committed
 		}
 		if sum != rows {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math"
@@ -28,26 +29,82 @@ func (m model) where(root ident.Root, keep func(*Row) bool) (rows []Row) {
 	return rows
 }
 
-func (m model) tallies(root ident.Root) []Tally {
-	byKey := map[string]Tally{}
-	for _, row := range m.where(root, func(row *Row) bool { return row.Outcome.Accepted() }) {
-		t := byKey[string(row.Carrier.Key())]
-		t.Carrier = row.Carrier
-		*map[ident.Outcome]*uint64{ident.Committed: &t.Committed, ident.Unknown: &t.Unknown, ident.Abandoned: &t.Abandoned}[row.Outcome]++
-		certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.AgentKey())
-		byKey[string(row.Carrier.Key())] = t
+// summary sums a root's rows the slow way. Those up to lastChained are from version 1.
+func (m model) summary(root ident.Root, lastChained uint64) (s Summary) {
+	chains, tallies, people := map[string]Chain{}, map[string]certificate.Tally{}, 0
+	var hashed []byte
+	for _, row := range m[root] {
+		key := string(row.Carrier.Key())
+		switch {
+		case row.Sequence <= lastChained && row.Outcome.Accepted():
+			c := chains[key]
+			c.Carrier = row.Carrier
+			*c.Of(row.Outcome)++
+			certificate.Chain(&c.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.Key)
+			chains[key] = c
+		case row.Sequence <= lastChained:
+		case row.Amends != 0:
+			s.Amendments = append(s.Amendments, Amendment{
+				row.Amends, row.Attempt, row.Carrier, row.Outcome, string(row.SettledBy), string(row.Note), row.TimeMs,
+			})
+		case row.Outcome.Accepted():
+			t := tallies[key]
+			t.Carrier = row.Carrier
+			*t.Of(row.Outcome)++
+			tallies[key] = t
+			h := certificate.HashedRow{
+				PayloadDigest: &row.PayloadDigest, Key: row.AgentKey(), Sequence: row.Sequence, TimeMs: row.TimeMs,
+				Outcome: row.Outcome, Carrier: row.Carrier, Attempt: row.Attempt, Operation: row.Operation,
+				ExternalRef: row.ExternalRef, Declaration: row.Declaration, SettledBy: row.SettledBy, Note: row.Note,
+			}
+			if row.Attempt == 0 {
+				h.Result = row.Result
+			}
+			hashed = h.Append(hashed, root)
+		}
+		if row.Sequence > lastChained && row.Amends == 0 && len(row.Declaration)+len(row.SettledBy) > 0 {
+			people += addGroundTo(&s, &row, people < maxPersonalGrounds)
+		}
 	}
-	var tallies []Tally
-	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		tallies = append(tallies, byKey[key])
+	for _, key := range slices.Sorted(maps.Keys(chains)) {
+		s.Chains = append(s.Chains, chains[key])
 	}
-	return tallies
+	for _, key := range slices.Sorted(maps.Keys(tallies)) {
+		digest := sha256.Sum256(hashed)
+		s.Tallies, s.Digest = append(s.Tallies, tallies[key]), digest[:]
+	}
+	return s
+}
+
+// addGroundTo returns how many grounds with a person's note it has added.
+func addGroundTo(s *Summary, row *Row, roomForPerson bool) int {
+	g, people := Ground{Outcome: row.Outcome, Declaration: string(row.Declaration)}, 0
+	if len(row.SettledBy) > 0 {
+		g.Carrier, g.SettledBy, g.Note, people = row.Carrier, string(row.SettledBy), string(row.Note), 1
+	}
+	for i := range s.Grounds {
+		g.Count = s.Grounds[i].Count
+		if g == s.Grounds[i] {
+			s.Grounds[i].Count++
+			return 0
+		}
+	}
+	if people == 1 && !roomForPerson {
+		s.UnlistedGrounds++
+		return 0
+	}
+	g.Count = 1
+	s.Grounds = append(s.Grounds, g)
+	return people
 }
 
 func cloneRow(row *Row) Row {
 	c := *row
 	c.Carrier.Birth = ident.Root([]byte(c.Carrier.Birth))
-	for _, field := range []*[]byte{&c.Key, &c.Result, &c.Holder, &c.Operation, &c.ExternalRef} {
+	for _, field := range []*[]byte{
+		&c.Key, &c.Result, &c.Holder, &c.Operation, &c.ExternalRef,
+		&c.Declaration, &c.SettledBy, &c.Note,
+	} {
 		*field = append([]byte(nil), *field...)
 	}
 	return c
@@ -87,6 +144,8 @@ type trial struct {
 	ledger *Ledger
 	roots  []ident.Root
 	mask   uint64
+	// lastChained is the last sequence that version 1 appends.
+	lastChained uint64
 	// A busy trial has few roots and few checkpoints, so that a book gathers many pending rows.
 	busy bool
 	// saved is the model as the store has it, and saving as the checkpoint in flight does.
@@ -106,6 +165,7 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 			if x.busy = seed >= 40; x.busy {
 				x.roots = x.roots[:min(2, len(x.roots))]
 			}
+			x.lastChained = pick[uint64](x, 0, 30, 600)
 			x.reopen()
 			for range 2500 {
 				x.step()
@@ -234,10 +294,17 @@ func (x *trial) someRow(root ident.Root) Row {
 // append lends the ledger buffers that it then wipes, as a log entry's would be reused.
 func (x *trial) append(root ident.Root) {
 	row := x.someRow(root)
+	x.ledger.FirstVersion = x.ledger.Rows() < x.lastChained
+	if !x.ledger.FirstVersion && row.Attempt != 0 {
+		x.addNewFields(&row)
+	}
 	lent, name, birth := cloneRow(&row), []byte(root), []byte(row.Carrier.Birth)
 	lent.Carrier.Birth = ident.Root(unsafe.String(&birth[0], len(birth)))
 	x.ledger.Book(ident.Root(unsafe.String(&name[0], len(name)))).Append(&lent)
 	for _, buffer := range [][]byte{name, birth, lent.Key, lent.Result, lent.Holder, lent.Operation, lent.ExternalRef} {
+		clear(buffer)
+	}
+	for _, buffer := range [][]byte{lent.Declaration, lent.SettledBy, lent.Note} {
 		clear(buffer)
 	}
 	row.Sequence = 1
@@ -248,6 +315,16 @@ func (x *trial) append(root ident.Root) {
 		x.t.Fatalf("sequence %d of %d rows, want %d", lent.Sequence, x.ledger.Rows(), row.Sequence)
 	}
 	x.model[root] = append(x.model[root], row)
+}
+
+// addNewFields gives an external effect's row what version 1 did not have.
+func (x *trial) addNewFields(row *Row) {
+	row.Outcome = pick(x, row.Outcome, row.Outcome, ident.Refused, ident.Read, ident.NotProcessed)
+	row.Declaration = pick(x, nil, nil, []byte("final-status=500"), []byte("finished-within=30s"))
+	if x.random.IntN(2) == 0 {
+		row.SettledBy, row.Note = []byte(pick(x, "ann", "bo")), fmt.Append(nil, x.random.IntN(pick(x, 2, 1000)))
+		row.Amends = pick[uint64](x, 0, 0, 0, 7)
+	}
 }
 
 func (x *trial) checkFind(root ident.Root, like Row) {
@@ -271,11 +348,14 @@ func (x *trial) checkScan(root ident.Root, after uint64, limit int) {
 }
 
 func (x *trial) checkTallies(root ident.Root) {
-	got := x.ledger.Book(root).Tallies()
-	if want := x.model.tallies(root); !slices.Equal(got, want) {
-		x.t.Fatalf("Tallies of %s gave\n%v, want\n%v", root, got, want)
+	got := x.ledger.Book(root).Summary()
+	if want := x.model.summary(root, x.lastChained); !reflect.DeepEqual(got, want) {
+		x.t.Fatalf("the summary of %s is\n%v, want\n%v", root, got, want)
 	}
-	clear(got)
+	clear(got.Chains)
+	clear(got.Tallies)
+	clear(got.Grounds)
+	clear(got.Amendments)
 }
 
 // checkAccounts holds the cache's running totals against its books.

@@ -38,10 +38,13 @@ func (r *Row) AgentKey() []byte {
 	return key
 }
 
-// Tally sums one carrier's acceptances under one root.
-type Tally struct {
-	Carrier                       ident.Carrier
-	Committed, Unknown, Abandoned uint64
-	// Digest is certificate.Chain over those rows in order, from all zeros.
-	Digest [32]byte
+// Exported reports whether exports and digests have the row.
+func (r *Row) Exported() bool { return r.Outcome.Accepted() && r.Amends == 0 }
+
+// ExportedResult is an atomic service's result. An upstream's answer may hold secrets, and is only for replays.
+func (r *Row) ExportedResult() []byte {
+	if r.Attempt != 0 {
+		return nil
+	}
+	return r.Result
 }

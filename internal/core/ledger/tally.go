@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"hash"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,90 +15,193 @@ import (
 // maxNative bounds the table by ordinal, which a root with few tallies must pay for too.
 const maxNative = 1 << 14
 
-// tallySet adds rows up by carrier.
+// tallySet adds up one root's rows, which must come in order.
 type tallySet struct {
-	root    ident.Root
-	tallies []Tally
+	root ident.Root
+	// lastChained is the last sequence of the partition's rows from version 1.
+	lastChained *uint64
+	chains      map[ident.Carrier]Chain
+
+	tallies []certificate.Tally
 	// Positions in tallies, from 1. Nearly every carrier is born under the root
 	// that it uses, and is found by its ordinal alone.
 	native []int32
 	others map[ident.Carrier]int32
+	// digest runs over all the rows in tallies, so a row costs only the blocks that it fills.
+	digest hash.Hash
+	buffer []byte
+
+	grounds         []Ground
+	unlistedGrounds uint64
+	amendments      []Amendment
 }
 
-func newTallySet(root ident.Root, tallies []Tally) *tallySet {
-	s := &tallySet{root: root, tallies: tallies}
-	for i := range tallies {
-		s.place(&tallies[i].Carrier, int32(i+1))
-	}
-	return s
+func newTallySet(root ident.Root, lastChained *uint64) *tallySet {
+	return &tallySet{root: root, lastChained: lastChained, digest: sha256.New()}
 }
 
-// place records a carrier's position, and cuts it loose from any buffer.
-func (s *tallySet) place(c *ident.Carrier, position int32) {
-	if s.isNative(*c) {
-		c.Birth = s.root
-		s.native = append(s.native, make([]int32, max(0, int(c.Ordinal)+1-len(s.native)))...)
-		s.native[c.Ordinal] = position
-		return
-	}
-	if s.others == nil {
-		s.others = map[ident.Carrier]int32{}
-	}
-	c.Birth = ident.Root(strings.Clone(string(c.Birth)))
-	s.others[*c] = position
+// len is the number of items that the set stores.
+func (s *tallySet) len() int {
+	return len(s.chains) + len(s.tallies) + len(s.grounds) + len(s.amendments)
 }
 
-func (s *tallySet) isNative(c ident.Carrier) bool { return c.Ordinal < maxNative && c.Birth == s.root }
+// snapshot returns a copy that later rows do not change, and that takes none itself.
+func (s *tallySet) snapshot() *tallySet {
+	digest, err := s.digest.(hash.Cloner).Clone()
+	if err != nil {
+		panic(err) // SHA-256 can always be cloned.
+	}
+	return &tallySet{
+		root: s.root, chains: maps.Clone(s.chains),
+		tallies: slices.Clone(s.tallies), native: slices.Clone(s.native), others: maps.Clone(s.others), digest: digest,
+		grounds: slices.Clone(s.grounds), unlistedGrounds: s.unlistedGrounds, amendments: slices.Clip(s.amendments),
+	}
+}
 
-func (s *tallySet) of(c ident.Carrier) *Tally {
+// detach cuts a carrier loose from any buffer.
+func (s *tallySet) detach(c ident.Carrier) ident.Carrier {
+	if c.Birth == s.root {
+		return ident.Carrier{Birth: s.root, Ordinal: c.Ordinal}
+	}
+	return ident.Carrier{Birth: ident.Root(strings.Clone(string(c.Birth))), Ordinal: c.Ordinal}
+}
+
+// of returns a carrier's tally, which it adds if there is none.
+func (s *tallySet) of(c ident.Carrier) *certificate.Tally {
+	native := c.Ordinal < maxNative && c.Birth == s.root
 	var position int32
-	if !s.isNative(c) {
+	if !native {
 		position = s.others[c]
 	} else if int(c.Ordinal) < len(s.native) {
 		position = s.native[c.Ordinal]
 	}
-	if position == 0 {
-		position = int32(len(s.tallies) + 1)
-		s.place(&c, position)
-		s.tallies = append(s.tallies, Tally{Carrier: c})
+	if position != 0 {
+		return &s.tallies[position-1]
+	}
+	c = s.detach(c)
+	s.tallies = append(s.tallies, certificate.Tally{Carrier: c})
+	position = int32(len(s.tallies))
+	switch {
+	case native:
+		s.native = append(s.native, make([]int32, max(0, int(c.Ordinal)+1-len(s.native)))...)
+		s.native[c.Ordinal] = position
+	case s.others == nil:
+		s.others = map[ident.Carrier]int32{c: position}
+	default:
+		s.others[c] = position
 	}
 	return &s.tallies[position-1]
 }
 
 // add always returns true, so that it can be a scan's visitor.
 func (s *tallySet) add(row *Row) bool {
-	if !row.Outcome.Accepted() || row.Amends != 0 {
-		return true
+	switch {
+	case row.Sequence <= *s.lastChained:
+		s.addChained(row)
+	case row.Amends != 0:
+		s.amendments = append(s.amendments, Amendment{
+			Sequence: row.Amends, Attempt: row.Attempt, Carrier: s.detach(row.Carrier), Outcome: row.Outcome,
+			AmendedBy: string(row.SettledBy), Note: string(row.Note), TimeMs: row.TimeMs,
+		})
+	default:
+		s.addCounted(row)
+		s.addGround(row)
 	}
-	t := s.of(row.Carrier)
-	switch row.Outcome {
-	case ident.Committed:
-		t.Committed++
-	case ident.Unknown:
-		t.Unknown++
-	case ident.Abandoned:
-		t.Abandoned++
-	}
-	certificate.Chain(&t.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.AgentKey())
 	return true
 }
 
-// sorted returns a copy, ascending by carrier key.
-func (s *tallySet) sorted() []Tally {
-	// Numbers sort several times faster than whole tallies.
-	order := make([]uint64, len(s.tallies))
-	for i := range s.tallies {
-		order[i] = uint64(s.tallies[i].Carrier.Ordinal)<<32 | uint64(i)
+func (s *tallySet) addChained(row *Row) {
+	if !row.Outcome.Accepted() {
+		return
 	}
-	slices.Sort(order)
-	if len(s.others) > 0 {
-		slices.SortStableFunc(order, func(a, b uint64) int {
-			return cmp.Compare(s.tallies[uint32(a)].Carrier.Birth, s.tallies[uint32(b)].Carrier.Birth)
+	chain, known := s.chains[row.Carrier]
+	if !known {
+		chain.Carrier = s.detach(row.Carrier)
+	}
+	*chain.Of(row.Outcome)++
+	certificate.Chain(&chain.Digest, row.Sequence, row.Outcome, &row.PayloadDigest, row.Key)
+	s.putChain(chain)
+}
+
+func (s *tallySet) putChain(chain Chain) {
+	if s.chains == nil {
+		s.chains = map[ident.Carrier]Chain{}
+	}
+	s.chains[chain.Carrier] = chain
+}
+
+func (s *tallySet) addCounted(row *Row) {
+	if !row.Exported() {
+		return
+	}
+	*s.of(row.Carrier).Of(row.Outcome)++
+	hashed := certificate.HashedRow{
+		PayloadDigest: &row.PayloadDigest, Key: row.AgentKey(), Sequence: row.Sequence, TimeMs: row.TimeMs,
+		Outcome: row.Outcome, Carrier: row.Carrier, Result: row.ExportedResult(), Attempt: row.Attempt,
+		Operation: row.Operation, ExternalRef: row.ExternalRef,
+		Declaration: row.Declaration, SettledBy: row.SettledBy, Note: row.Note,
+	}
+	s.buffer = hashed.Append(s.buffer[:0], s.root)
+	s.digest.Write(s.buffer)
+}
+
+func (s *tallySet) addGround(row *Row) {
+	personal := len(row.SettledBy) > 0
+	if !personal && len(row.Declaration) == 0 {
+		return
+	}
+	people := 0
+	for i := range s.grounds {
+		g := &s.grounds[i]
+		same := g.Outcome == row.Outcome && g.Declaration == string(row.Declaration) &&
+			g.SettledBy == string(row.SettledBy)
+		if same && (!personal || g.Carrier == row.Carrier && g.Note == string(row.Note)) {
+			g.Count++
+			return
+		}
+		if g.SettledBy != "" {
+			people++
+		}
+	}
+	if personal && people == maxPersonalGrounds {
+		s.unlistedGrounds++
+		return
+	}
+	g := Ground{Outcome: row.Outcome, Declaration: string(row.Declaration), Count: 1}
+	if personal {
+		g.Carrier, g.SettledBy, g.Note = s.detach(row.Carrier), string(row.SettledBy), string(row.Note)
+	}
+	s.grounds = append(s.grounds, g)
+}
+
+// summary shares nothing that later rows change.
+func (s *tallySet) summary() Summary {
+	out := Summary{
+		Grounds: slices.Clone(s.grounds), UnlistedGrounds: s.unlistedGrounds, Amendments: slices.Clone(s.amendments),
+	}
+	if len(s.chains) > 0 {
+		out.Chains = slices.SortedFunc(maps.Values(s.chains), func(a, b Chain) int {
+			return byCarrier(a.Tally, b.Tally)
 		})
 	}
-	sorted := make([]Tally, len(order))
-	for i, position := range order {
-		sorted[i] = s.tallies[uint32(position)]
+	if len(s.tallies) == 0 {
+		return out
 	}
-	return sorted
+	out.Digest, out.Tallies = s.digest.Sum(nil), make([]certificate.Tally, 0, len(s.tallies))
+	for _, position := range s.native {
+		if position != 0 {
+			out.Tallies = append(out.Tallies, s.tallies[position-1])
+		}
+	}
+	if len(s.others) > 0 {
+		for _, position := range s.others {
+			out.Tallies = append(out.Tallies, s.tallies[position-1])
+		}
+		slices.SortFunc(out.Tallies, byCarrier)
+	}
+	return out
+}
+
+func byCarrier(a, b certificate.Tally) int {
+	return cmp.Or(cmp.Compare(a.Carrier.Birth, b.Carrier.Birth), cmp.Compare(a.Carrier.Ordinal, b.Carrier.Ordinal))
 }

@@ -36,7 +36,7 @@ func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
 	page, count := &pb.AcceptancePage{}, 0
 	packed := make([]byte, countBytes, 4<<10)
 	m.ledger.Book(root).Scan(request.After, func(row *ledger.Row) bool {
-		if row.Outcome.Accepted() && row.Amends == 0 {
+		if row.Exported() {
 			birth := row.Carrier.Birth
 			if birth == root {
 				birth = ""
@@ -44,12 +44,15 @@ func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
 			if count == sampleRows {
 				packed = slices.Grow(packed, min(pageBytes, len(packed)*(int(limit)/sampleRows+1)*9/8))
 			}
-			packed = (&Result{Status: Recorded, Row: *row}).append(packed)
+			exported := Result{Status: Recorded, Row: *row}
+			exported.Row.Result = row.ExportedResult()
+			packed = exported.append(packed)
 			packed = binary.AppendUvarint(codec.AppendBytes(packed, birth), uint64(row.Carrier.Ordinal))
 			packed = codec.AppendBytes(packed, row.AgentKey())
 			count++
 		}
-		if limit--; limit == 0 || len(packed)+count*spelling >= pageBytes {
+		limit--
+		if limit == 0 || len(packed)+count*spelling >= pageBytes {
 			page.Next = row.Sequence
 		}
 		return page.Next == 0
@@ -77,12 +80,14 @@ func (n Names) Unpack(root ident.Root, page *pb.AcceptancePage) ([]*apiv1.Receip
 		}
 		out, start := &slab[i], len(ids)
 		ids, digests[i] = carrier.AppendID(ids), result.Row.PayloadDigest
-		out.Carrier, out.Service, out.Key, out.PayloadDigest = codec.View(ids[start:]), n.Group.Service, codec.View(in.Bytes()), digests[i][:]
+		out.Carrier, out.Service = codec.View(ids[start:]), n.Group.Service
+		out.Key, out.PayloadDigest = codec.View(in.Bytes()), digests[i][:]
 		n.FillReceipt(out, root, &result.Row)
 		receipts[i] = out
 	}
 	if in.Failed || len(in.Rest) > 0 {
-		return nil, reason.Unavailable.Errorf("a page of the ledger of %s cannot be read; check that all nodes run the same version", n.Group.Name)
+		return nil, reason.Unavailable.Errorf(
+			"a page of the ledger of %s cannot be read; check that all nodes run the same version", n.Group.Name)
 	}
 	return receipts, nil
 }

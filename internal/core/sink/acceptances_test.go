@@ -31,7 +31,14 @@ func filled(root ident.Root, rows, resultBytes int) (m *machine, want []*apiv1.R
 		if i%2 == 1 {
 			row.Result, row.Attempt, row.Holder, row.Operation, row.ExternalRef = nil, uint64(i), []byte("holder"), []byte("send"), fmt.Append(nil, i)
 		}
-		if m.ledger.Book(root).Append(row); row.Outcome.Accepted() {
+		if row.Attempt != 0 {
+			row.Result = []byte("the upstream's answer, which no export may have")
+		}
+		m.ledger.Book(root).Append(row)
+		if row.Attempt != 0 {
+			row.Result = nil
+		}
+		if row.Outcome.Accepted() {
 			want = append(want, m.names.Receipt(root, row))
 		}
 	}
@@ -49,9 +56,8 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 	for name, tc := range map[string]struct {
 		root              string
 		rows, resultBytes int
-		// asked is 0 for receipts in place of packed rows.
-		asked uint64
-		pages int
+		asked             uint64
+		pages             int
 	}{
 		"no rows":            {root: "a", asked: 10, pages: 1},
 		"one row at a time":  {root: "a", rows: 20, resultBytes: 3, asked: 1, pages: 21},

@@ -37,7 +37,8 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 	}
 	applied := func(any) {
 		r.view.catchUp()
-		r.deliveries = append(r.deliveries, &delivery{wanted: d.Wanted, out: &pb.Delivered{Applied: r.record.Applied[d.Shard]}, reply: reply})
+		out := &pb.Delivered{Applied: r.record.Applied[d.Shard]}
+		r.deliveries = append(r.deliveries, &delivery{wanted: d.Wanted, out: out, reply: reply})
 	}
 	if d.Offset+uint64(len(d.Items)) <= r.record.Applied[d.Shard] {
 		applied(nil)
@@ -66,6 +67,7 @@ func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 		switch d := r.deliveries[0]; {
 		case len(d.wanted) == 0 || d.size >= maxLeafBytes:
 			r.deliveries = slices.Delete(r.deliveries, 0, 1)
+			r.sign(d.out.Leaves)
 			d.reply(d.out, nil)
 		case budget == 0:
 			return now
@@ -84,5 +86,6 @@ func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 func (r *role) report(root ident.Root) {
 	options := replica.CallOptions{Timeout: reportTimeout, Urgent: true}
 	report := &pb.Delivered{Leaves: []*pb.PartitionLeaf{r.leaf(root)}}
+	r.sign(report.Leaves)
 	r.leader.Call(r.leader.Map().Shard(root.Slot()).ID, report, options, func(proto.Message, error) {})
 }

@@ -44,6 +44,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeList(request, reply)
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, reply)
+	case *pb.GetAmendments:
+		r.leader.Read(func() { reply(r.amendments(request), nil) })
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
 	case *pb.GetGauges:

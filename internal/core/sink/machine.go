@@ -109,6 +109,7 @@ func (m *machine) Checkpoint() store.Checkpoint {
 func (m *machine) Apply(entry replica.Entry) any {
 	m.roots.Trim()
 	m.state.table.Trim()
+	m.ledger.FirstVersion = entry.Version == topology.FirstVersion
 	switch entry.Data[0] {
 	case entryOps:
 		return m.applyOps(entry)

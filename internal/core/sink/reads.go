@@ -3,8 +3,6 @@ package sink
 import (
 	"time"
 
-	"github.com/rootfence/rootfence/api/leafv1"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -15,33 +13,6 @@ const (
 	// contestedAfter is the silence after which resolvers take a permit whose key is being retried.
 	contestedAfter = time.Second
 )
-
-// leaf signs what the partition knows about a fenced root.
-func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
-	group, fence := m.names.Group, m.roots.Get(string(root))
-	leaf := &leafv1.Leaf{
-		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name, FirstSlot: uint32(group.First), LastSlot: uint32(group.Last),
-		Root: root.Name(), Epoch: root.Epoch(), ManifestDigest: fence.ManifestDigest, FenceIndex: fence.FenceIndex, FenceTerm: fence.FenceTerm,
-	}
-	out := &pb.PartitionLeaf{Root: []byte(root), Partition: uint32(group.ID), Unknown: &pb.UnknownOutcomes{}}
-	tallies := m.ledger.Book(root).Tallies()
-	for i := range tallies {
-		t := &tallies[i]
-		id := t.Carrier.String()
-		leaf.Tallies = append(leaf.Tallies, &leafv1.Tally{Carrier: id, Committed: t.Committed, Unknown: t.Unknown, Abandoned: t.Abandoned, Digest: t.Digest[:]})
-		if t.Unknown > 0 {
-			out.Unknown.Carriers = append(out.Unknown.Carriers, id)
-		}
-		if t.Abandoned > 0 {
-			out.Abandoned = append(out.Abandoned, id)
-		}
-	}
-	for _, p := range m.permits.ofRoot(root) {
-		leaf.Open = append(leaf.Open, &leafv1.OpenPermit{Carrier: p.admit.Carrier.String(), AttemptId: m.names.AttemptID(p.attempt)})
-	}
-	out.Open, out.Signed = leaf.Open, m.signer.SignLeaf(leaf)
-	return out
-}
 
 // age is by the wall clock, since the permit may be from another leader. It
 // only ever decides when to raise an alarm or ask a resolver.

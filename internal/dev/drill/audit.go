@@ -7,12 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/check"
 	"github.com/rootfence/rootfence/internal/dev/drill/load"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
@@ -122,45 +118,26 @@ func (p product) Verify(envelope string) (check.Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	chains := chains{}
-	for _, signed := range verified.Leaves {
-		var leaf leafv1.Leaf
-		if err := proto.Unmarshal(signed.Body, &leaf); err != nil {
-			return nil, err
-		}
-		for _, tally := range leaf.Tallies {
-			chains[chainOf{leaf.Service, tally.Carrier}] = &chain{attested: string(tally.Digest)}
-		}
-	}
-	return chains, nil
+	rows, err := certificate.NewLedgerCheck(verified)
+	return export{rows}, err
 }
 
-// chains holds rows against the leaves' digests as they stream past. The
-// verifier's own check takes them in any order, and so must keep them all.
-type chains map[chainOf]*chain
+// export holds rows against the leaves' digests as they stream past.
+type export struct{ rows *certificate.LedgerCheck }
 
-type chainOf struct{ service, carrier string }
-
-type chain struct {
-	attested string
-	digest   [32]byte
+func (e export) Add(r *apiv1.Receipt) error {
+	return e.rows.Add(&certificate.Row{
+		ID: r.Id, Root: r.Root, Epoch: r.Epoch, Outcome: r.Outcome, Carrier: r.Carrier, Service: r.Service,
+		Key: r.Key, PayloadDigest: r.PayloadDigest, TimeMs: r.TimeMs, Result: r.Result,
+		AttemptID: r.AttemptId, Operation: r.Operation, ExternalRef: r.ExternalRef,
+		Declaration: r.Declaration, SettledBy: r.SettledBy, Note: r.Note,
+	})
 }
 
-func (c chains) Add(row *apiv1.Receipt) error {
-	link := c[chainOf{row.Service, row.Carrier}]
-	_, sequence, err := ident.ParseAcceptanceID(row.Id)
-	if err != nil || link == nil || len(row.PayloadDigest) != sha256.Size {
-		return fmt.Errorf("no leaf covers the acceptance %s of %s", row.Id, row.Carrier)
+func (e export) Finish() error {
+	report, err := e.rows.Finish()
+	if uncovered := report.Unsettled + report.OtherRoots; err == nil && uncovered > 0 {
+		return fmt.Errorf("no leaf covers %d of its acceptances", uncovered)
 	}
-	certificate.Chain(&link.digest, sequence, ident.ParseOutcome(row.Outcome), (*[32]byte)(row.PayloadDigest), []byte(row.Key))
-	return nil
-}
-
-func (c chains) Finish() error {
-	for of, link := range c {
-		if string(link.digest[:]) != link.attested {
-			return fmt.Errorf("the acceptances of %s at %s are not those that its leaf attests", of.carrier, of.service)
-		}
-	}
-	return nil
+	return err
 }

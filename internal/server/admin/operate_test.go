@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func colocated(services ...local.Service) local.Spec {
@@ -143,12 +144,24 @@ func TestRotatingSigningKeys(t *testing.T) {
 	finish := r.traffic("tickets")
 	r.carrier("before", "tickets")
 	before := r.certify("before")
-	for _, step := range []string{"add", "use"} {
-		r.run("rotate signing " + step)
+	r.carrier("unasked", "tickets")
+	_, err := r.client.RevokeAndWait(r.ctx(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "unasked", Epoch: 1}}})
+	r.must(err)
+	oldKeys := must.Get(config.ReadPlan(r.dir)).Secrets.Signing
+	for _, step := range []string{"add", "use", "retire"} {
+		r.await("rotate signing "+step, "The secrets are")
 		r.rollingRestart()
 	}
-	r.refused("rotate signing retire", "never retired")
 	finish()
+
+	for owner, keys := range must.Get(config.ReadPlan(r.dir)).Secrets.Signing {
+		if len(oldKeys[owner].Keys) != 1 || len(keys.Keys) != 1 || keys.Keys[1] != nil {
+			t.Errorf("the first private key of %s is not destroyed", owner)
+		}
+	}
+	if unasked := r.certify("unasked"); !strings.Contains(unasked, `"authority-1"`) {
+		t.Errorf("a certificate that was final under the old key is not signed with it:\n%s", unasked)
+	}
 
 	if again := r.certify("before"); again != before {
 		t.Errorf("the old certificate changed from\n%s\nto\n%s", before, again)

@@ -1,13 +1,13 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/replica/peer"
 )
 
@@ -31,11 +31,9 @@ func (p *Plan) RotateTokens(step Step) (changed bool, err error) {
 }
 
 // RotateSigning takes a step for the signing keys of the authority and of every service.
+// Of a retired key it keeps the public half.
 func (p *Plan) RotateSigning(step Step) (changed bool, err error) {
-	if step == StepRetire {
-		return false, errors.New("signing keys are never retired, because a final certificate is always served as the same bytes; " +
-			"to distrust a leaked one, remove it from the verifiers' copies of trust.json")
-	}
+	before := p.Secrets.trust(p.Map.ClusterId).Keys
 	for owner, list := range p.Secrets.Signing {
 		stepped, err := list.take(step, newSecret)
 		if err != nil {
@@ -43,7 +41,19 @@ func (p *Plan) RotateSigning(step Step) (changed bool, err error) {
 		}
 		p.Secrets.Signing[owner], changed = list, changed || stepped
 	}
+	kept := p.Secrets.trust(p.Map.ClusterId).Keys
+	for _, key := range before {
+		if !slices.ContainsFunc(kept, func(k certificate.TrustedKey) bool { return k.PublicKey.Equal(key.PublicKey) }) {
+			p.Secrets.RetiredSigning = append(p.Secrets.RetiredSigning, key)
+		}
+	}
 	return changed, nil
+}
+
+// ActiveAuthorityKey returns the id of the key that signs new certificates.
+func (p *Plan) ActiveAuthorityKey() string {
+	list := p.Secrets.Signing[certificate.Authority]
+	return newSigner(certificate.Authority, list.Active, list.Keys[list.Active]).KeyID
 }
 
 // RotateTLS takes a step for the CA. Nodes get new certificates from the active one whenever their keys are written.

@@ -21,6 +21,8 @@ type Secrets struct {
 	Tokens SecretList `json:"tokens"`
 	// Signing has the keys of "authority" and of each service.
 	Signing map[string]SecretList `json:"signing"`
+	// RetiredSigning has the public halves of the signing keys that were destroyed.
+	RetiredSigning []certificate.TrustedKey `json:"retiredSigning,omitempty"`
 	// Authorities has the CAs. The active one issues the nodes' certificates.
 	Authorities KeyList[KeyPair] `json:"authorities"`
 }
@@ -88,6 +90,7 @@ func (s *Secrets) authorityCertificates() string {
 // trust lists every signing key, active or not, so that old certificates still verify.
 func (s *Secrets) trust(clusterID string) *certificate.Trust {
 	trust := &certificate.Trust{Version: certificate.TrustVersion, Cluster: clusterID}
+	trust.Keys = slices.Clone(s.RetiredSigning)
 	for _, owner := range slices.Sorted(maps.Keys(s.Signing)) {
 		seeds := s.Signing[owner].Keys
 		for _, id := range slices.Sorted(maps.Keys(seeds)) {

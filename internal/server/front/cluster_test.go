@@ -129,6 +129,7 @@ func TestOnRealProcesses(t *testing.T) {
 		{"an embedded upstream", embeddedUpstream},
 		{"a revoke waits for a permit", revokeWaitsForPermit},
 		{"abandoning", abandoning},
+		{"what a certificate stands on", groundsAndAmendments},
 		{"request ids", requestIDs},
 		{"bulk revokes", bulkRevokes},
 		{"rebinding", rebinding},

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -26,20 +25,10 @@ func (a *authorityServer) GetRevocation(ctx context.Context, r *apiv1.RootEpoch)
 	return a.explainWaits(ctx, states[0])[0], nil
 }
 
-func (a *authorityServer) GetCertificate(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.GetCertificateResponse, error) {
-	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true, Evidence: true})
-	if err != nil {
-		return nil, err
-	}
-	return a.certify(dossier)
-}
-
-func (a *authorityServer) certify(dossier *pb.Dossier) (*apiv1.GetCertificateResponse, error) {
-	return authority.Certify(a.cluster, dossier, a.config.Signers, a.config.ActiveSigner)
-}
-
 // ListAcceptances fails when a partition does not answer, since a list with a hole would look complete.
-func (a *authorityServer) ListAcceptances(ctx context.Context, r *apiv1.ListAcceptancesRequest) (*apiv1.ListAcceptancesResponse, error) {
+func (a *authorityServer) ListAcceptances(
+	ctx context.Context, r *apiv1.ListAcceptancesRequest,
+) (*apiv1.ListAcceptancesResponse, error) {
 	dossier, err := a.inspect(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}})
 	if err != nil {
 		return nil, err
@@ -57,7 +46,7 @@ func (a *authorityServer) ListAcceptances(ctx context.Context, r *apiv1.ListAcce
 	for len(partitions) > 0 && len(out.Acceptances) < fullPage && proto.Size(out) < fullPageBytes {
 		// Pages double, so that a glance costs a partition little, and a long list few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.number, Rows: max(fullPage, at.listed)}
-		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, &question{to: partitions[0], request: request, background: true})
+		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, inBackground(partitions[0], request))
 		if err != nil {
 			return nil, err
 		}

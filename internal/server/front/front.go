@@ -62,7 +62,8 @@ type Front struct {
 	cluster string
 	hosted  map[string]*hosted
 	// lanes has a *lane for each laneKey that has been used.
-	lanes sync.Map
+	lanes    sync.Map
+	unstored unstoredSignatures
 
 	// life ends when the node stops. Work that must outlast its caller runs under it.
 	life context.Context

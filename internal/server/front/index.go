@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -67,11 +66,11 @@ func (a *authorityServer) indexEntries(ctx context.Context, roots []ident.Root) 
 			if failed.Err() != nil {
 				return reason.Unavailable.Errorf("the call ended before every certificate was read; try again")
 			}
-			dossier, err := a.read(failed, &pb.Inspect{Root: epochOf(root), Manifest: true, Evidence: true})
+			dossier, err := a.read(failed, wholeDossier(epochOf(root)))
 			if err != nil {
 				return err
 			}
-			final, err := a.certify(dossier)
+			final, err := a.newestCertificate(failed, dossier)
 			entries[i] = certificate.NewIndexEntry(root, []byte(final.GetEnvelope()))
 			return err
 		})

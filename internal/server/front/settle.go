@@ -71,6 +71,9 @@ func (a *authorityServer) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcom
 		return nil, reason.Invalid.Errorf("%s has amended this outcome to %s already (%s); an amendment is for good",
 			amendment.SettledBy, amendment.Outcome, amendment.Note)
 	}
+	if err == nil {
+		a.reviseCertificate(ctx, &apiv1.RootEpoch{Root: amendment.Root, Epoch: amendment.Epoch})
+	}
 	return amendment, err
 }
 

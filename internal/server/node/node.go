@@ -194,7 +194,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(func(ctx context.Context) { ports.clients.serve(ctx, n.routes(), n.front.GRPCServer()) })()
-	defer start(n.front.Run)()
+	defer start(n.front.Run, n.front.KeepSignatures)()
 	var ownPorts []func(context.Context)
 	for name, port := range ports.services {
 		ownPorts = append(ownPorts, func(ctx context.Context) { n.serveService(ctx, port, name, services) })

@@ -479,11 +479,13 @@ type Gauges struct {
 	OldestPermitMs uint64 `protobuf:"varint,5,opt,name=oldest_permit_ms,json=oldestPermitMs,proto3" json:"oldest_permit_ms,omitempty"`
 	LedgerRows     uint64 `protobuf:"varint,6,opt,name=ledger_rows,json=ledgerRows,proto3" json:"ledger_rows,omitempty"`
 	// Of a shard.
-	LiveRoots       uint64 `protobuf:"varint,7,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
-	PendingRevokes  uint64 `protobuf:"varint,8,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
-	OldestPendingMs uint64 `protobuf:"varint,9,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	LiveRoots         uint64   `protobuf:"varint,7,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
+	PendingRevokes    uint64   `protobuf:"varint,8,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
+	OldestPendingMs   uint64   `protobuf:"varint,9,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
+	SigningKeysNeeded []string `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
+	SigningKeysKnown  bool     `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Gauges) Reset() {
@@ -579,6 +581,20 @@ func (x *Gauges) GetOldestPendingMs() uint64 {
 	return 0
 }
 
+func (x *Gauges) GetSigningKeysNeeded() []string {
+	if x != nil {
+		return x.SigningKeysNeeded
+	}
+	return nil
+}
+
+func (x *Gauges) GetSigningKeysKnown() bool {
+	if x != nil {
+		return x.SigningKeysKnown
+	}
+	return false
+}
+
 var File_rootfence_internal_v1_partition_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
@@ -611,7 +627,7 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\v\n" +
-	"\tGetGauges\"\xd6\x02\n" +
+	"\tGetGauges\"\xb4\x03\n" +
 	"\x06Gauges\x12!\n" +
 	"\fview_current\x18\x01 \x01(\bR\vviewCurrent\x12\x1e\n" +
 	"\vview_age_ms\x18\x02 \x01(\x04R\tviewAgeMs\x12!\n" +
@@ -623,7 +639,9 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\n" +
 	"live_roots\x18\a \x01(\x04R\tliveRoots\x12'\n" +
 	"\x0fpending_revokes\x18\b \x01(\x04R\x0ependingRevokes\x12*\n" +
-	"\x11oldest_pending_ms\x18\t \x01(\x04R\x0foldestPendingMsB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x11oldest_pending_ms\x18\t \x01(\x04R\x0foldestPendingMs\x12.\n" +
+	"\x13signing_keys_needed\x18\x19 \x03(\tR\x11signingKeysNeeded\x12,\n" +
+	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnownB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_partition_proto_rawDescOnce sync.Once

@@ -41,6 +41,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Releases
 	//	*ShardEntry_Progress
 	//	*ShardEntry_Pin
+	//	*ShardEntry_StoreRevisions
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +186,15 @@ func (x *ShardEntry) GetPin() *Pin {
 	return nil
 }
 
+func (x *ShardEntry) GetStoreRevisions() *StoreRevisions {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_StoreRevisions); ok {
+			return x.StoreRevisions
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -225,6 +235,10 @@ type ShardEntry_Pin struct {
 	Pin *Pin `protobuf:"bytes,11,opt,name=pin,proto3,oneof"`
 }
 
+type ShardEntry_StoreRevisions struct {
+	StoreRevisions *StoreRevisions `protobuf:"bytes,25,opt,name=store_revisions,json=storeRevisions,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -242,6 +256,8 @@ func (*ShardEntry_Releases) isShardEntry_Command() {}
 func (*ShardEntry_Progress) isShardEntry_Command() {}
 
 func (*ShardEntry_Pin) isShardEntry_Command() {}
+
+func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
 // A service's partitions, ascending by slot. They never change.
 type Route struct {
@@ -645,6 +661,8 @@ type Progress struct {
 	// The revoked roots to bring up to date, and make final if they can be.
 	Roots [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	KeyId string   `protobuf:"bytes,4,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// That of the certificates that this makes final. Version 1 set none.
+	CertificateFormat uint32 `protobuf:"varint,15,opt,name=certificate_format,json=certificateFormat,proto3" json:"certificate_format,omitempty"`
 	// For each partition, how many items of its feed it has applied.
 	Applied       map[uint32]uint64 `protobuf:"bytes,5,rep,name=applied,proto3" json:"applied,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -707,6 +725,13 @@ func (x *Progress) GetKeyId() string {
 		return x.KeyId
 	}
 	return ""
+}
+
+func (x *Progress) GetCertificateFormat() uint32 {
+	if x != nil {
+		return x.CertificateFormat
+	}
+	return 0
 }
 
 func (x *Progress) GetApplied() map[uint32]uint64 {
@@ -1459,7 +1484,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x88\x05\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xda\x05\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1474,7 +1499,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\breleases\x18\t \x01(\v2\x1f.rootfence.internal.v1.ReleasesH\x00R\breleases\x12=\n" +
 	"\bprogress\x18\n" +
 	" \x01(\v2\x1f.rootfence.internal.v1.ProgressH\x00R\bprogress\x12.\n" +
-	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pinB\t\n" +
+	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12P\n" +
+	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisionsB\t\n" +
 	"\acommand\"h\n" +
 	"\x05Route\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12E\n" +
@@ -1502,12 +1528,13 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\tR\x05actor\"\xb9\x02\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\"\xe8\x02\n" +
 	"\bProgress\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12>\n" +
 	"\breleases\x18\x02 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x14\n" +
 	"\x05roots\x18\x03 \x03(\fR\x05roots\x12\x15\n" +
-	"\x06key_id\x18\x04 \x01(\tR\x05keyId\x12F\n" +
+	"\x06key_id\x18\x04 \x01(\tR\x05keyId\x12-\n" +
+	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12F\n" +
 	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1635,13 +1662,14 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Cut)(nil),               // 27: rootfence.internal.v1.Cut
 	(*Releases)(nil),          // 28: rootfence.internal.v1.Releases
 	(*Pin)(nil),               // 29: rootfence.internal.v1.Pin
-	(*apiv1.CarrierSpec)(nil), // 30: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 31: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 32: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 33: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 34: rootfence.internal.v1.CutRecord
-	(*apiv1.Survivor)(nil),    // 35: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 36: rootfence.internal.v1.FeedItem
+	(*StoreRevisions)(nil),    // 30: rootfence.internal.v1.StoreRevisions
+	(*apiv1.CarrierSpec)(nil), // 31: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 32: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 33: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 34: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 35: rootfence.internal.v1.CutRecord
+	(*apiv1.Survivor)(nil),    // 36: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 37: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -1654,32 +1682,33 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	28, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	8,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
 	29, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	2,  // 10: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	4,  // 11: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	6,  // 12: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	30, // 13: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	31, // 14: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	32, // 15: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	19, // 16: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	20, // 17: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	33, // 18: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	11, // 19: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	34, // 20: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	10, // 21: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	35, // 22: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	32, // 23: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	36, // 24: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	21, // 25: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	22, // 26: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	23, // 27: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	18, // 28: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	24, // 29: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	16, // 30: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	2,  // 11: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	4,  // 12: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	6,  // 13: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	31, // 14: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	32, // 15: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	33, // 16: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	19, // 17: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	20, // 18: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	34, // 19: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	11, // 20: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	35, // 21: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	10, // 22: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	36, // 23: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	33, // 24: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	37, // 25: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	21, // 26: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	22, // 27: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	23, // 28: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	18, // 29: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	24, // 30: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	16, // 31: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1689,6 +1718,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	}
 	file_rootfence_internal_v1_feed_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
+	file_rootfence_internal_v1_signatures_proto_init()
 	file_rootfence_internal_v1_records_proto_msgTypes[0].OneofWrappers = []any{
 		(*ShardEntry_Authorize)(nil),
 		(*ShardEntry_Births)(nil),
@@ -1699,6 +1729,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Releases)(nil),
 		(*ShardEntry_Progress)(nil),
 		(*ShardEntry_Pin)(nil),
+		(*ShardEntry_StoreRevisions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

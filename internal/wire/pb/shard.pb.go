@@ -1066,13 +1066,15 @@ type Dossier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  *apiv1.Root            `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The sink partitions that the manifest reaches, ascending.
-	Partitions    []uint32    `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
-	Manifest      []byte      `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Shared        []uint32    `protobuf:"varint,4,rep,packed,name=shared,proto3" json:"shared,omitempty"`
-	Adopted       []*Adoption `protobuf:"bytes,5,rep,name=adopted,proto3" json:"adopted,omitempty"`
-	Cut           *CutRecord  `protobuf:"bytes,6,opt,name=cut,proto3" json:"cut,omitempty"`
-	Evidence      *Evidence   `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	Shard         string      `protobuf:"bytes,8,opt,name=shard,proto3" json:"shard,omitempty"`
+	Partitions []uint32    `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Manifest   []byte      `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Shared     []uint32    `protobuf:"varint,4,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Adopted    []*Adoption `protobuf:"bytes,5,rep,name=adopted,proto3" json:"adopted,omitempty"`
+	Cut        *CutRecord  `protobuf:"bytes,6,opt,name=cut,proto3" json:"cut,omitempty"`
+	Evidence   *Evidence   `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Shard      string      `protobuf:"bytes,8,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Set with the evidence: the final certificates whose signatures are stored, oldest first.
+	Revisions     []*Revision `protobuf:"bytes,15,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,13 @@ func (x *Dossier) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *Dossier) GetRevisions() []*Revision {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
 }
 
 // A carrier in the manifest of a root that it was not born under.
@@ -1316,10 +1325,12 @@ type Evidence struct {
 	Final    bool             `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
 	Forced   bool             `protobuf:"varint,4,opt,name=forced,proto3" json:"forced,omitempty"`
 	// When it became final, and the key that signs the final certificate.
-	TimeMs        int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	KeyId         string `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	KeyId  string `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// That of the final certificate, or 0 for the first format.
+	CertificateFormat uint32 `protobuf:"varint,15,opt,name=certificate_format,json=certificateFormat,proto3" json:"certificate_format,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -1392,6 +1403,13 @@ func (x *Evidence) GetKeyId() string {
 		return x.KeyId
 	}
 	return ""
+}
+
+func (x *Evidence) GetCertificateFormat() uint32 {
+	if x != nil {
+		return x.CertificateFormat
+	}
+	return 0
 }
 
 // A signed leaf, and what the shard needs of it without decoding its tallies.
@@ -1481,51 +1499,6 @@ func (x *PartitionLeaf) GetUnknown() *UnknownOutcomes {
 	return nil
 }
 
-type UnknownOutcomes struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ids of carriers with an effect whose outcome is unknown.
-	Carriers      []string `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UnknownOutcomes) Reset() {
-	*x = UnknownOutcomes{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnknownOutcomes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnknownOutcomes) ProtoMessage() {}
-
-func (x *UnknownOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnknownOutcomes.ProtoReflect.Descriptor instead.
-func (*UnknownOutcomes) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *UnknownOutcomes) GetCarriers() []string {
-	if x != nil {
-		return x.Carriers
-	}
-	return nil
-}
-
 // A home shard's answer, given once and for good, when a root lets a shared carrier go.
 type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1540,7 +1513,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1525,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1538,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1602,7 +1575,7 @@ type ListAudit struct {
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1587,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1600,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1657,7 +1630,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1642,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1655,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -1710,7 +1683,7 @@ var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
+	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
 	"\x05Empty\"\xaa\x02\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
@@ -1779,7 +1752,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xc7\x02\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x86\x03\n" +
 	"\aDossier\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
 	"\n" +
@@ -1790,7 +1763,8 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aadopted\x18\x05 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\aadopted\x122\n" +
 	"\x03cut\x18\x06 \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12;\n" +
 	"\bevidence\x18\a \x01(\v2\x1f.rootfence.internal.v1.EvidenceR\bevidence\x12\x14\n" +
-	"\x05shard\x18\b \x01(\tR\x05shard\"k\n" +
+	"\x05shard\x18\b \x01(\tR\x05shard\x12=\n" +
+	"\trevisions\x18\x0f \x03(\v2\x1f.rootfence.internal.v1.RevisionR\trevisions\"k\n" +
 	"\bAdoption\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12-\n" +
@@ -1801,23 +1775,22 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12'\n" +
-	"\x0fmanifest_digest\x18\x06 \x01(\fR\x0emanifestDigest\"\xe2\x01\n" +
+	"\x0fmanifest_digest\x18\x06 \x01(\fR\x0emanifestDigest\"\x91\x02\n" +
 	"\bEvidence\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12:\n" +
 	"\breleases\x18\x02 \x03(\v2\x1e.rootfence.internal.v1.ReleaseR\breleases\x12\x14\n" +
 	"\x05final\x18\x03 \x01(\bR\x05final\x12\x16\n" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x15\n" +
-	"\x06key_id\x18\x06 \x01(\tR\x05keyId\"\x8b\x02\n" +
+	"\x06key_id\x18\x06 \x01(\tR\x05keyId\x12-\n" +
+	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\"\x8b\x02\n" +
 	"\rPartitionLeaf\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x125\n" +
 	"\x06signed\x18\x03 \x01(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06signed\x121\n" +
 	"\x04open\x18\x04 \x03(\v2\x1d.rootfence.leaf.v1.OpenPermitR\x04open\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x03(\tR\tabandoned\x12@\n" +
-	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\"-\n" +
-	"\x0fUnknownOutcomes\x12\x1a\n" +
-	"\bcarriers\x18\x01 \x03(\tR\bcarriers\"Z\n" +
+	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\"Z\n" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +
@@ -1842,7 +1815,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
@@ -1868,53 +1841,55 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*CutRecord)(nil),              // 21: rootfence.internal.v1.CutRecord
 	(*Evidence)(nil),               // 22: rootfence.internal.v1.Evidence
 	(*PartitionLeaf)(nil),          // 23: rootfence.internal.v1.PartitionLeaf
-	(*UnknownOutcomes)(nil),        // 24: rootfence.internal.v1.UnknownOutcomes
-	(*Release)(nil),                // 25: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 26: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 27: rootfence.internal.v1.AuditPage
-	nil,                            // 28: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 29: rootfence.internal.v1.SelectRoots.LabelsEntry
-	(*apiv1.CarrierSpec)(nil),      // 30: rootfence.v1.CarrierSpec
-	(*apiv1.Error)(nil),            // 31: rootfence.v1.Error
-	(*apiv1.RootEpoch)(nil),        // 32: rootfence.v1.RootEpoch
-	(*apiv1.Revocation)(nil),       // 33: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 34: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 35: rootfence.v1.Root
+	(*Release)(nil),                // 24: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 25: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 26: rootfence.internal.v1.AuditPage
+	nil,                            // 27: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 28: rootfence.internal.v1.SelectRoots.LabelsEntry
+	(*apiv1.CarrierSpec)(nil),      // 29: rootfence.v1.CarrierSpec
+	(*apiv1.Error)(nil),            // 30: rootfence.v1.Error
+	(*apiv1.RootEpoch)(nil),        // 31: rootfence.v1.RootEpoch
+	(*apiv1.Revocation)(nil),       // 32: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 33: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 34: rootfence.v1.Root
+	(*Revision)(nil),               // 35: rootfence.internal.v1.Revision
 	(*leafv1.SignedLeaf)(nil),      // 36: rootfence.leaf.v1.SignedLeaf
 	(*leafv1.OpenPermit)(nil),      // 37: rootfence.leaf.v1.OpenPermit
-	(*apiv1.AuditEvent)(nil),       // 38: rootfence.v1.AuditEvent
+	(*UnknownOutcomes)(nil),        // 38: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 39: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	28, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	27, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
 	4,  // 2: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	30, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	29, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
 	6,  // 4: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	31, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	30, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
 	2,  // 6: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
-	31, // 7: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	32, // 8: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	33, // 9: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	29, // 10: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	34, // 11: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	35, // 12: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	32, // 13: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	35, // 14: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
+	30, // 7: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	31, // 8: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	32, // 9: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	28, // 10: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	33, // 11: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	34, // 12: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	31, // 13: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	34, // 14: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
 	20, // 15: rootfence.internal.v1.Dossier.adopted:type_name -> rootfence.internal.v1.Adoption
 	21, // 16: rootfence.internal.v1.Dossier.cut:type_name -> rootfence.internal.v1.CutRecord
 	22, // 17: rootfence.internal.v1.Dossier.evidence:type_name -> rootfence.internal.v1.Evidence
-	30, // 18: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 19: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	25, // 20: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	36, // 21: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	37, // 22: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	24, // 23: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	38, // 24: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	35, // 18: rootfence.internal.v1.Dossier.revisions:type_name -> rootfence.internal.v1.Revision
+	29, // 19: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 20: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	24, // 21: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	36, // 22: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	37, // 23: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	38, // 24: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	39, // 25: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -1922,13 +1897,14 @@ func file_rootfence_internal_v1_shard_proto_init() {
 	if File_rootfence_internal_v1_shard_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_signatures_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

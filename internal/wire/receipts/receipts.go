@@ -1,4 +1,5 @@
-// Package receipts decodes a page of the ledger in a few allocations, where the general decoder makes eight for each row.
+// Package receipts decodes a page of the ledger in a few allocations, where the general decoder makes
+// eight for each row.
 package receipts
 
 import (
@@ -58,7 +59,7 @@ func decodeUsual(encoded []byte) *apiv1.ListAcceptancesResponse {
 func decodeReceipt(encoded []byte, r *apiv1.Receipt) bool {
 	in := reader{codec.Reader{Rest: encoded}}
 	for len(in.Rest) > 0 {
-		switch in.Byte() {
+		switch in.Uvarint() {
 		case 1<<3 | delimited:
 			r.Id = in.text()
 		case 2<<3 | delimited:
@@ -85,6 +86,14 @@ func decodeReceipt(encoded []byte, r *apiv1.Receipt) bool {
 			r.Operation = in.text()
 		case 13<<3 | delimited:
 			r.ExternalRef = in.text()
+		case 14<<3 | delimited:
+			r.Declaration = in.text()
+		case 15<<3 | delimited:
+			r.SettledBy = in.text()
+		case 16<<3 | delimited:
+			r.Note = in.text()
+		case 17<<3 | delimited:
+			r.Amends = in.text()
 		default:
 			return false
 		}

@@ -98,7 +98,8 @@ func (h *History) Judge(ledger []*apiv1.Receipt) {
 		line, _ := protojson.Marshal(row) // A row that fails is missing below.
 		export.Write(append(line, '\n'))
 	}
-	if report, err := certificate.CheckLedger(&export, finals...); err != nil || report.Matched != uint64(len(ledger)) {
+	report, err := certificate.CheckLedger(&export, finals...)
+	if err != nil || report != (certificate.LedgerReport{Matched: uint64(len(ledger))}) {
 		Violate(P4, "the certificates cover %d of %d rows: %v", report.Matched, len(ledger), err)
 	}
 }
@@ -141,7 +142,13 @@ func (h *History) checkRow(e *Effect, row *apiv1.Receipt) {
 	_, attempt, _ := ident.ParseAcceptanceID(row.AttemptId)
 	receipt := Receipt{root, sequence, attempt, outcome, [32]byte(row.PayloadDigest), row.TimeMs, string(row.Result)}
 	holder, d := h.permits[permitID{e.Carrier, e.Service, attempt}], e.deed
+	if attempt != 0 && e.Receipt != nil {
+		// Replays, which are checked as they come, have the upstream's answer. The export must not.
+		receipt.Result = e.Receipt.Result
+	}
 	switch {
+	case attempt != 0 && len(row.Result) > 0:
+		Violate(P3, "the ledger exports the upstream's answer to %s", e)
 	case e.Receipt != nil && *e.Receipt != receipt:
 		Violate(P3, "%s was confirmed as %+v, and the ledger has %+v", e, e.Receipt, receipt)
 	case e.revoked:

@@ -17,7 +17,7 @@ var mutants = []mutant{
 
 	// The rules of model/fence.pml, under the names that it gives their removal.
 	{"NO_DRAIN", []edit{
-		{sink + "reads.go", "range m.permits.ofRoot(root) {", "range m.permits.ofRoot(root)[:0] {"},
+		{sink + "leaf.go", "range m.permits.ofRoot(root) {", "range m.permits.ofRoot(root)[:0] {"},
 	}},
 	{"RELEASE_AT_CUT", []edit{
 		{shard + "evidence.go", "			return false, false\n", "			continue\n"},

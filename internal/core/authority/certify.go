@@ -1,0 +1,151 @@
+package authority
+
+import (
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// certificateFormat is what this version's leaders make final. Evidence that names none is of the first format.
+const certificateFormat = 2
+
+// Certifier renders certificates from dossiers that have their manifests and evidence. It runs outside the shard.
+type Certifier struct {
+	Cluster string
+	// Signers has the authority's keys, by id. Active names the one that signs what is new.
+	Signers map[string]certificate.Signer
+	Active  string
+}
+
+// Certify returns the dossier's newest certificate.
+func Certify(
+	cluster string, d *pb.Dossier, signers map[string]certificate.Signer, active string,
+) (*apiv1.GetCertificateResponse, error) {
+	response, _, err := Certifier{cluster, signers, active}.Render(d, NewestRevision(d))
+	return response, err
+}
+
+// NewestRevision returns the number of the dossier's last certificate.
+func NewestRevision(d *pb.Dossier) uint32 { return uint32(max(len(d.Revisions)-1, 0)) }
+
+// Render returns one revision of the certificate. If that is final and its signature is not yet stored,
+// it also returns what the shard should store. It then signs with the key that the evidence names, so
+// that the bytes are the same on every node.
+func (c Certifier) Render(d *pb.Dossier, number uint32) (*apiv1.GetCertificateResponse, *pb.RootRevision, error) {
+	switch {
+	case d.Cut == nil:
+		return nil, nil, reason.Invalid.Errorf("epoch %d of root %q is live, so it has no certificate; revoke it first",
+			d.Root.Epoch, d.Root.Root)
+	case number > NewestRevision(d):
+		return nil, nil, reason.NotFound.Errorf("the certificate of %s has no revision %d; ask for 0 to %d",
+			dossierRoot(d), number, NewestRevision(d))
+	}
+	var envelope []byte
+	var unstored *pb.RootRevision
+	var err error
+	switch {
+	case len(d.Revisions) > 0:
+		stored := d.Revisions[number]
+		envelope, err = certificate.Reissue(c.input(d, d.Revisions[:number+1]), stored.KeyId, stored.Signature)
+	case d.Evidence.GetFinal():
+		unstored = &pb.RootRevision{Root: []byte(dossierRoot(d)), Revision: &pb.Revision{KeyId: d.Evidence.KeyId}}
+		envelope, unstored.Revision.Signature, err = c.sign(c.input(d, nil), d.Evidence.KeyId)
+	default:
+		envelope, _, err = c.sign(c.input(d, nil), c.Active)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	response := &apiv1.GetCertificateResponse{
+		Envelope: codec.View(envelope), Final: d.Evidence.GetFinal(), Revision: number,
+	}
+	return response, unstored, nil
+}
+
+func (c Certifier) sign(in *certificate.Input, keyID string) (envelope, signature []byte, err error) {
+	signer, ok := c.Signers[keyID]
+	if !ok {
+		return nil, nil, reason.Unavailable.Errorf(
+			"this node lacks the signing key %q; ask another node, or give this one the key", keyID)
+	}
+	return certificate.IssueWithSignature(in, signer)
+}
+
+// AmendmentRequest asks one partition for the amendments that a dossier lacks.
+type AmendmentRequest struct {
+	Partition uint32
+	Request   *pb.GetAmendments
+}
+
+// AmendmentRequests returns one for each partition at which a final certificate still has an unknown outcome.
+func AmendmentRequests(d *pb.Dossier) []AmendmentRequest {
+	if !d.Evidence.GetFinal() || d.Root.Revocation.GetIndeterminate() == 0 {
+		return nil
+	}
+	var requests []AmendmentRequest
+	for _, leaf := range amendedLeaves(d.Evidence.Leaves, d.Revisions) {
+		if len(unknownCarriers(leaf)) > 0 {
+			after := lastAmendments(d.Revisions, leaf.Partition).GetThrough()
+			request := &pb.GetAmendments{Root: []byte(dossierRoot(d)), After: after}
+			requests = append(requests, AmendmentRequest{leaf.Partition, request})
+		}
+	}
+	return requests
+}
+
+// Amend signs the certificate that follows the dossier's newest, and returns what the shard must store.
+// Another node's may be stored in its place, so only a later dossier gives a certificate to hand out.
+func (c Certifier) Amend(d *pb.Dossier, news []*pb.PartitionAmendments, timeMs int64) (*pb.StoreRevisions, error) {
+	newest, unstored, err := c.Render(d, NewestRevision(d))
+	if err != nil {
+		return nil, err
+	}
+	command, revisions := &pb.StoreRevisions{}, append([]*pb.Revision(nil), d.Revisions...)
+	if unstored != nil {
+		command.Revisions, revisions = append(command.Revisions, unstored), append(revisions, unstored.Revision)
+	}
+	next := &pb.Revision{
+		KeyId: c.Active, TimeMs: timeMs, Amendments: news,
+		Follows: certificate.EnvelopeDigest(codec.BytesOf(newest.Envelope)),
+	}
+	_, next.Signature, err = c.sign(c.input(d, append(revisions, next)), c.Active)
+	if err != nil {
+		return nil, err
+	}
+	stored := &pb.RootRevision{Root: []byte(dossierRoot(d)), Number: newest.Revision + 1, Revision: next}
+	command.Revisions = append(command.Revisions, stored)
+	return command, nil
+}
+
+// input returns what the last of the revisions is made from, or with none what the first is.
+func (c Certifier) input(d *pb.Dossier, revisions []*pb.Revision) *certificate.Input {
+	e := d.Evidence
+	in := &certificate.Input{
+		Cluster: c.Cluster, Root: dossierRoot(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
+		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
+		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
+		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
+		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
+	}
+	for entry := range dossierEntries(d) {
+		in.Manifest = append(in.Manifest, *entry)
+	}
+	for _, leaf := range e.GetLeaves() {
+		in.Leaves = append(in.Leaves, leaf.Signed)
+	}
+	for _, r := range e.GetReleases() {
+		in.Releases = append(in.Releases, certificate.Release{
+			Carrier: ident.CarrierFromKey(r.Carrier), HeldBy: ident.Root(r.HeldBy), Abandoned: r.Abandoned,
+		})
+	}
+	for number, revision := range revisions {
+		for _, a := range revision.Amendments {
+			in.Amendments = append(in.Amendments, a.Signed)
+			in.Revision, in.Follows, in.CertifiedAtMs, in.FirstFormat = number, revision.Follows, revision.TimeMs, false
+		}
+	}
+	return in
+}

@@ -1,0 +1,108 @@
+package sink
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/api/leafv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// amendmentsPerReply keeps the amendments of all a root's partitions within one entry of its shard's log.
+const amendmentsPerReply = 256
+
+// leaf returns what the partition knows about a fenced root. It is no evidence until sign has signed it.
+func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
+	group, fence, rows := m.names.Group, m.roots.Get(string(root)), m.ledger.Book(root).Summary()
+	leaf := &leafv1.Leaf{
+		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name,
+		FirstSlot: uint32(group.First), LastSlot: uint32(group.Last), Root: root.Name(), Epoch: root.Epoch(),
+		ManifestDigest: fence.ManifestDigest, FenceIndex: fence.FenceIndex, FenceTerm: fence.FenceTerm,
+		Counts: certificate.PackCounts(root, rows.Tallies), RowsDigest: rows.Digest,
+		UnlistedGrounds: rows.UnlistedGrounds,
+	}
+	for i := range rows.Chains {
+		c := &rows.Chains[i]
+		leaf.Tallies = append(leaf.Tallies, &leafv1.Tally{
+			Carrier: c.Carrier.String(), Digest: c.Digest[:],
+			Committed: c.Committed, Unknown: c.Unknown, Abandoned: c.Abandoned,
+		})
+	}
+	for _, g := range rows.Grounds {
+		ground := &leafv1.Ground{Outcome: g.Outcome.String(), Count: g.Count, Declaration: g.Declaration}
+		if g.SettledBy != "" {
+			ground.Carrier, ground.SettledBy, ground.Note = g.Carrier.String(), g.SettledBy, g.Note
+		}
+		leaf.Grounds = append(leaf.Grounds, ground)
+	}
+	for _, p := range m.permits.ofRoot(root) {
+		permit := &leafv1.OpenPermit{Carrier: p.admit.Carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
+		leaf.Open = append(leaf.Open, permit)
+	}
+	return &pb.PartitionLeaf{
+		Root: []byte(root), Partition: uint32(group.ID), Signed: &leafv1.SignedLeaf{Body: certificate.EncodeLeaf(leaf)},
+		Open: leaf.Open, Abandoned: carriersWith(ident.Abandoned, &rows, nil),
+		Unknown: &pb.UnknownOutcomes{Carriers: carriersWith(ident.Unknown, &rows, nil)},
+	}
+}
+
+// sign signs any number of leaves with one signature.
+func (m *machine) sign(leaves []*pb.PartitionLeaf) {
+	batch := make([]*leafv1.SignedLeaf, len(leaves))
+	for i, leaf := range leaves {
+		batch[i] = leaf.Signed
+	}
+	m.signer.SignBatch(batch)
+}
+
+// carriersWith returns the ids of the carriers that have more rows with the outcome than they have amendments.
+func carriersWith(outcome ident.Outcome, rows *ledger.Summary, amendments []ledger.Amendment) []string {
+	counts := map[ident.Carrier]uint64{}
+	add := func(t *certificate.Tally) {
+		if n := *t.Of(outcome); n > 0 {
+			counts[t.Carrier] += n
+		}
+	}
+	for i := range rows.Chains {
+		add(&rows.Chains[i].Tally)
+	}
+	for i := range rows.Tallies {
+		add(&rows.Tallies[i])
+	}
+	for _, a := range amendments {
+		counts[a.Carrier]--
+	}
+	var ids []string
+	for carrier, n := range counts {
+		if n > 0 {
+			ids = append(ids, carrier.String())
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// amendments signs the next amendments under a root. The reply has none if the asker has them all.
+func (m *machine) amendments(request *pb.GetAmendments) *pb.PartitionAmendments {
+	root, group := ident.Root(request.Root), m.names.Group
+	rows := m.ledger.Book(root).Summary()
+	out := &pb.PartitionAmendments{Partition: uint32(group.ID), Through: request.After}
+	if request.After >= uint64(len(rows.Amendments)) {
+		return out
+	}
+	out.Through = min(request.After+amendmentsPerReply, uint64(len(rows.Amendments)))
+	body := &leafv1.Amendments{
+		ClusterId: m.names.Cluster, Partition: group.Name, Root: root.Name(), Epoch: root.Epoch(),
+	}
+	for _, a := range rows.Amendments[request.After:out.Through] {
+		body.Amendments = append(body.Amendments, &leafv1.Amendment{
+			Sequence: a.Sequence, Carrier: a.Carrier.String(), AttemptId: m.names.AttemptID(a.Attempt),
+			Outcome: a.Outcome.String(), AmendedBy: a.AmendedBy, Note: a.Note, TimeMs: a.TimeMs,
+		})
+	}
+	out.Signed = m.signer.SignAmendments(body)
+	out.Unknown = &pb.UnknownOutcomes{Carriers: carriersWith(ident.Unknown, &rows, rows.Amendments[:out.Through])}
+	return out
+}

@@ -1,0 +1,126 @@
+package front
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+const (
+	// amendmentPatience is how long a certificate waits for a partition that may have amendments. Without
+	// them it is still true: it calls unknown what a person has since found out.
+	amendmentPatience = 500 * time.Millisecond
+	// amendmentBytes bounds the amendments in one entry of a shard's log.
+	amendmentBytes = 1 << 20
+)
+
+func wholeDossier(epoch *apiv1.RootEpoch) *pb.Inspect {
+	return &pb.Inspect{Root: epoch, Manifest: true, Evidence: true}
+}
+
+func (a *authorityServer) GetCertificate(
+	ctx context.Context, r *apiv1.RootEpoch,
+) (*apiv1.GetCertificateResponse, error) {
+	dossier, err := a.inspect(ctx, wholeDossier(r))
+	if err != nil {
+		return nil, err
+	}
+	return a.newestCertificate(ctx, dossier)
+}
+
+func (a *authorityServer) GetCertificateRevision(
+	ctx context.Context, r *apiv1.GetCertificateRevisionRequest,
+) (*apiv1.GetCertificateResponse, error) {
+	dossier, err := a.inspect(ctx, wholeDossier(&apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}))
+	if err != nil {
+		return nil, err
+	}
+	return a.render(dossier, r.Revision)
+}
+
+func (f *Front) certifier() authority.Certifier {
+	return authority.Certifier{Cluster: f.cluster, Signers: f.config.Signers, Active: f.config.ActiveSigner}
+}
+
+func (a *authorityServer) render(dossier *pb.Dossier, revision uint32) (*apiv1.GetCertificateResponse, error) {
+	response, unstored, err := a.certifier().Render(dossier, revision)
+	if unstored != nil {
+		a.unstored.add(unstored)
+	}
+	return response, err
+}
+
+func (a *authorityServer) newestCertificate(
+	ctx context.Context, dossier *pb.Dossier,
+) (*apiv1.GetCertificateResponse, error) {
+	dossier, err := a.withAmendments(ctx, dossier)
+	if err != nil {
+		return nil, err
+	}
+	return a.render(dossier, authority.NewestRevision(dossier))
+}
+
+// reviseCertificate makes an amendment show in the epoch's status at once. If that fails, or the epoch
+// has no final certificate yet, the next request for its certificate does so.
+func (a *authorityServer) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
+	dossier, err := a.read(ctx, wholeDossier(epoch))
+	if err == nil {
+		_, err = a.withAmendments(ctx, dossier)
+	}
+	if err != nil {
+		a.config.Log.Warn("an amendment is not in its certificate yet", "root", epoch.Root, "error", err)
+	}
+}
+
+// withAmendments has the shard store a revision for the amendments that the dossier lacks, and reads it again.
+func (a *authorityServer) withAmendments(ctx context.Context, dossier *pb.Dossier) (*pb.Dossier, error) {
+	for {
+		news := a.newAmendments(ctx, dossier)
+		if len(news) == 0 {
+			return dossier, nil
+		}
+		command, err := a.certifier().Amend(dossier, news, time.Now().UnixMilli())
+		if err != nil {
+			return nil, err
+		}
+		epoch := &apiv1.RootEpoch{Root: dossier.Root.Root, Epoch: dossier.Root.Epoch}
+		_, err = ask[*pb.Empty](ctx, a.config.Caller, &question{to: a.shardOf(epoch.Root), request: command})
+		if err == nil {
+			dossier, err = a.read(ctx, wholeDossier(epoch))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (a *authorityServer) newAmendments(ctx context.Context, dossier *pb.Dossier) []*pb.PartitionAmendments {
+	requests := authority.AmendmentRequests(dossier)
+	if len(requests) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, amendmentPatience)
+	defer cancel()
+	replies := make([]*pb.PartitionAmendments, len(requests))
+	concurrently(len(requests), func(i int) error {
+		partitions, err := a.groups([]uint32{requests[i].Partition})
+		if err == nil {
+			q := &question{to: partitions[0], request: requests[i].Request}
+			replies[i], err = ask[*pb.PartitionAmendments](ctx, a.config.Caller, q)
+		}
+		return err
+	})
+	replies = slices.DeleteFunc(replies, func(r *pb.PartitionAmendments) bool { return r.GetSigned() == nil })
+	size := 0
+	for i, reply := range replies {
+		if size >= amendmentBytes {
+			return replies[:i]
+		}
+		size += len(reply.Signed.Body)
+	}
+	return replies
+}
