@@ -52,7 +52,12 @@ give it replicas with "rootfence node replace" or "rootfence node move".`,
 				if err != nil {
 					return err
 				}
-				change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddNode, &apiv1.AddNodeRequest{Node: node.Entry})
+				change, err := callCluster(
+					command.Context(),
+					cluster,
+					apiv1.ClusterClient.AddNode,
+					&apiv1.AddNodeRequest{Node: node.Entry},
+				)
 				if err != nil {
 					return err
 				}
@@ -61,7 +66,8 @@ give it replicas with "rootfence node replace" or "rootfence node move".`,
 				}
 				added := describeNewcomer(dir, node)
 				return output.print(command, added, func(w io.Writer) error {
-					say(w, "Added %s at %s. Copy its directory to %s, and start it there:", added.Name, added.URL, added.Host)
+					say(w, "Added %s at %s. Copy its directory to %s, and start it there:",
+						added.Name, added.URL, added.Host)
 					say(w, "  rootfence serve --config %s", added.Config)
 					return nil
 				})
@@ -84,10 +90,16 @@ func newSafeToRestartCommand(cluster *clusterFlags, output *outputFlags) *cobra.
 starts takes no part until it has heard from every other member, so all must be up.
 
 It exits 0 if it is safe, 3 if it is not, and 1 if it could not ask.`,
-		Example: `  until rootfence node safe-to-restart mail-1; do sleep 1; done; ssh mail-1 systemctl restart rootfence`,
-		Args:    cobra.ExactArgs(1),
+		Example: `  until rootfence node safe-to-restart mail-1; do sleep 1; done
+  ssh mail-1 systemctl restart rootfence`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			check, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.CheckRestart, &apiv1.CheckRestartRequest{Node: args[0]})
+			check, err := callCluster(
+				command.Context(),
+				cluster,
+				apiv1.ClusterClient.CheckRestart,
+				&apiv1.CheckRestartRequest{Node: args[0]},
+			)
 			if err != nil {
 				return err
 			}
@@ -120,7 +132,13 @@ It holds for this start only, and goes into the audit log.`,
 		Example: `  rootfence node vouch mail-1 --note "clean reboot; mail-2 is lost with its rack"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			reply, err := callNode(command.Context(), cluster, args[0], apiv1.ClusterClient.Vouch, &apiv1.VouchRequest{Node: args[0], Note: note})
+			reply, err := callNode(
+				command.Context(),
+				cluster,
+				args[0],
+				apiv1.ClusterClient.Vouch,
+				&apiv1.VouchRequest{Node: args[0], Note: note},
+			)
 			if err != nil {
 				return err
 			}
@@ -128,10 +146,12 @@ It holds for this start only, and goes into the audit log.`,
 			if len(reply.Groups) == 0 {
 				summary = "is unchanged, with no replica that vouching can start"
 			}
-			if err := output.printLine(command, reply, "%s %s.", args[0], summary); err != nil || len(reply.Incomplete) == 0 {
+			if err := output.printLine(command, reply, "%s %s.", args[0], summary); err != nil ||
+				len(reply.Incomplete) == 0 {
 				return err
 			}
-			return fmt.Errorf("nobody can vouch for %s on %s, which is empty or has lost entries; bring back the members that it waits for",
+			return fmt.Errorf("nobody can vouch for %s on %s, which is empty or has lost entries; "+
+				"bring back the members that it waits for",
 				strings.Join(reply.Incomplete, ", "), args[0])
 		},
 	}

@@ -37,7 +37,12 @@ the same commands again without --offline.`,
 			var change *apiv1.MapChange
 			if !offline {
 				request := &apiv1.SetAddressRequest{Node: relocation.Entry}
-				if change, err = callCluster(command.Context(), cluster, apiv1.ClusterClient.SetAddress, request); err != nil {
+				if change, err = callCluster(
+					command.Context(),
+					cluster,
+					apiv1.ClusterClient.SetAddress,
+					request,
+				); err != nil {
 					return err
 				}
 			}
@@ -59,10 +64,12 @@ the same commands again without --offline.`,
 }
 
 func writeRelocation(w io.Writer, moved addedNode, offline bool) error {
-	say(w, "%s is now at %s. Copy its node.json and keys.json to %s, and start it there:", moved.Name, moved.URL, moved.Host)
+	say(w, "%s is now at %s. Copy its node.json and keys.json to %s, and start it there:",
+		moved.Name, moved.URL, moved.Host)
 	say(w, "  rootfence serve --config %s", moved.Config)
 	if offline {
-		say(w, "The map is unchanged. Give every node its node.json and restart it, then run this again without --offline.")
+		say(w, "The map is unchanged. Give every node its node.json and restart it, "+
+			"then run this again without --offline.")
 	}
 	return nil
 }

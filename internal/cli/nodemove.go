@@ -33,7 +33,14 @@ If you interrupt the wait the move goes on, and the same command waits again.`,
 			if err := awaitMoves(command, cluster, change.Map, request.To); err != nil {
 				return err
 			}
-			return output.printLine(command, change, "%s has moved from %s to %s.", request.Group, request.From, request.To)
+			return output.printLine(
+				command,
+				change,
+				"%s has moved from %s to %s.",
+				request.Group,
+				request.From,
+				request.To,
+			)
 		},
 	}
 	command.Flags().StringVar(&request.From, "from", "", "the node that holds the replica")
@@ -65,7 +72,8 @@ If you interrupt it, run it again.`,
 			return removeNode(command, cluster, output, request.From)
 		},
 	}
-	command.Flags().BoolVar(&request.Dead, "dead", false, "the old node is gone for good, so remove it at once and do not wait for it")
+	command.Flags().BoolVar(&request.Dead, "dead", false, "the old node is gone for good, "+
+		"so remove it at once and do not wait for it")
 	return command
 }
 
@@ -82,19 +90,28 @@ func newNodeRemoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 }
 
 func removeNode(command *cobra.Command, cluster *clusterFlags, output *outputFlags, node string) error {
-	change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.RemoveNode, &apiv1.RemoveNodeRequest{Node: node})
+	change, err := callCluster(
+		command.Context(),
+		cluster,
+		apiv1.ClusterClient.RemoveNode,
+		&apiv1.RemoveNodeRequest{Node: node},
+	)
 	if err != nil {
 		return err
 	}
 	// A plan that is elsewhere forgets the node at its next change.
-	err = cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error { return plan.Follow(dir, change.Map) })
+	err = cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
+		return plan.Follow(dir, change.Map)
+	})
 	if err != nil && !errors.Is(err, errNoPlan) {
 		return fmt.Errorf("%s is removed, but the cluster's directory still lists it: %w", node, err)
 	}
-	return output.printLine(command, change, "%s is removed for good. Stop its process, and erase its data and keys.", node)
+	return output.printLine(command, change, "%s is removed for good. Stop its process, and erase its data and keys.",
+		node)
 }
 
-// awaitMoves waits until every group that the map puts on the node has it as a voter, caught up, and has let the old member go.
+// awaitMoves waits until every group that the map puts on the node has it as a voter, caught up,
+// and has let the old member go.
 func awaitMoves(command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterMap, node string) error {
 	var reported []string
 	for {
@@ -104,7 +121,9 @@ func awaitMoves(command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterM
 		}
 		var moving []string
 		for _, g := range groupsOn(health, node) {
-			arrived := slices.ContainsFunc(g.Replicas, func(r *apiv1.ReplicaStatus) bool { return r.Node == node && r.Ready })
+			arrived := slices.ContainsFunc(g.Replicas, func(r *apiv1.ReplicaStatus) bool {
+				return r.Node == node && r.Ready
+			})
 			if g.Leader == "" || g.Moving || !arrived {
 				moving = append(moving, g.Name)
 			}

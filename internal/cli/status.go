@@ -97,7 +97,9 @@ func writeList(w io.Writer, items []string) {
 }
 
 func groupsOn(health *apiv1.Health, node string) []*apiv1.GroupHealth {
-	return slices.DeleteFunc(slices.Clone(health.Groups), func(g *apiv1.GroupHealth) bool { return !slices.Contains(g.Members, node) })
+	return slices.DeleteFunc(slices.Clone(health.Groups), func(g *apiv1.GroupHealth) bool {
+		return !slices.Contains(g.Members, node)
+	})
 }
 
 func gaugesText(g *apiv1.GroupHealth) string {
@@ -116,7 +118,15 @@ func gaugesText(g *apiv1.GroupHealth) string {
 		parts[0] = "view STALE"
 	}
 	if g.OpenPermits > 0 {
-		parts = append(parts, fmt.Sprintf("%d open permits, %d overdue, oldest %s", g.OpenPermits, g.OverduePermits, ageText(g.OldestPermitMs)))
+		parts = append(
+			parts,
+			fmt.Sprintf(
+				"%d open permits, %d overdue, oldest %s",
+				g.OpenPermits,
+				g.OverduePermits,
+				ageText(g.OldestPermitMs),
+			),
+		)
 	}
 	return strings.Join(parts, ", ")
 }

@@ -33,7 +33,11 @@ type location struct {
 }
 
 func (n *Node) tellLocation(to topology.NodeID, group topology.GroupID, l location) {
-	n.send(to, LaneUrgent, codec.AppendNumbers(newFrame(frameLocation, group, 0), l.term, uint64(l.leader), number(l.serving)))
+	n.send(
+		to,
+		LaneUrgent,
+		codec.AppendNumbers(newFrame(frameLocation, group, 0), l.term, uint64(l.leader), number(l.serving)),
+	)
 }
 
 func readLocation(r *codec.Reader) location {
@@ -51,7 +55,8 @@ func callLane(priority Priority) Lane {
 func messageFrame(kind frameKind, group topology.GroupID, message proto.Message, fields ...uint64) ([]byte, error) {
 	name, size := proto.MessageName(message), proto.Size(message)
 	if size > MaxFrame-headerRoom-len(name) {
-		return nil, reason.TooLarge.Errorf("a message of %d bytes is too large to pass between nodes; ask for less at once", size)
+		return nil, reason.TooLarge.Errorf("a message of %d bytes is too large to pass between nodes; "+
+			"ask for less at once", size)
 	}
 	frame := codec.AppendBytes(codec.AppendNumbers(newFrame(kind, group, len(name)+size), fields...), string(name))
 	frame, err := proto.MarshalOptions{UseCachedSize: true, Deterministic: true}.MarshalAppend(frame, message)
@@ -85,7 +90,16 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 		})
 		return
 	}
-	frame, err := messageFrame(frameRequest, group, call.request, c.run, a.sequence, term, uint64(call.priority), uint64(max(0, call.deadline-now)))
+	frame, err := messageFrame(
+		frameRequest,
+		group,
+		call.request,
+		c.run,
+		a.sequence,
+		term,
+		uint64(call.priority),
+		uint64(max(0, call.deadline-now)),
+	)
 	if err != nil {
 		c.answer(a, nil, err)
 		return
@@ -96,7 +110,8 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 // offer takes a request for a term that this process won.
 func (n *Node) offer(group topology.GroupID, q *request) {
 	if r := n.replica(group); !r.post(q.priority, func() { r.onRequest(q) }) {
-		q.reply(nil, reason.Overloaded.Errorf("the leader of group %d has too many requests waiting; try again later", group))
+		q.reply(nil, reason.Overloaded.Errorf("the leader of group %d has too many requests waiting; try again later",
+			group))
 	}
 }
 
@@ -132,9 +147,11 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 	case !n.wonSinceStart(group, q.term):
 		// An earlier process may have taken another copy, so this one can be neither taken nor refused.
 		n.tellLocation(from, group, location{})
-		q.reply(nil, reason.OutcomeUnknown.Errorf("the leader of group %d has restarted; try again with the same key", group))
+		q.reply(nil, reason.OutcomeUnknown.Errorf("the leader of group %d has restarted; try again with the same key",
+			group))
 	case err != nil || message == nil:
-		q.reply(nil, reason.Unavailable.Errorf("the leader of group %d cannot read the request (%v); upgrade its node", group, err))
+		q.reply(nil, reason.Unavailable.Errorf("the leader of group %d cannot read the request (%v); upgrade its node",
+			group, err))
 	default:
 		n.offerIfAllowed(from, group, q)
 	}
@@ -173,7 +190,8 @@ func (c *calls) receiveReply(from topology.NodeID, group topology.GroupID, body 
 	case holds == replyError && failure.GetReason() != "":
 		c.answer(a, nil, reason.FromProto(failure))
 	default:
-		c.answer(a, nil, reason.OutcomeUnknown.Errorf("this node cannot read the leader's answer (%v); upgrade it", err))
+		c.answer(a, nil, reason.OutcomeUnknown.Errorf("this node cannot read the leader's answer (%v); upgrade it",
+			err))
 	}
 }
 

@@ -104,7 +104,8 @@ func TestACallToADeadLeaderEndsPromptlyAsUnknown(t *testing.T) {
 	poll := w.call(D, replicatest.Wait(time.Minute), time.Minute)
 	w.run(time.Second, w.everyone()...)
 	w.crash(A)
-	if took := w.await("the answer", func() bool { return poll.done }); took > time.Second || !errors.Is(poll.err, reason.OutcomeUnknown) {
+	if took := w.await("the answer", func() bool { return poll.done }); took > time.Second ||
+		!errors.Is(poll.err, reason.OutcomeUnknown) {
 		t.Fatalf("after %v: %v", took, poll.err)
 	}
 }

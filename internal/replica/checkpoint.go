@@ -50,7 +50,8 @@ func readCheckpoint(state store.Reader) (checkpoint, error) {
 	case checkpointFormat:
 		c.version = topology.Version(r.Uvarint())
 	default:
-		return checkpoint{}, fmt.Errorf("it has format %d and this program reads up to %d; run the program that wrote it",
+		return checkpoint{}, fmt.Errorf("it has format %d and this program reads up to %d; "+
+			"run the program that wrote it",
 			format, checkpointFormat)
 	}
 	c.position = readPosition(r)
@@ -62,7 +63,9 @@ func readCheckpoint(state store.Reader) (checkpoint, error) {
 }
 
 func (c checkpoint) describe() *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(c.index), Term: new(c.term), ConfState: c.members.confState()}}
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Index: new(c.index), Term: new(c.term), ConfState: c.members.confState()},
+	}
 }
 
 // checkpointing is the state of a replica's checkpoints.

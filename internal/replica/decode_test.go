@@ -11,7 +11,10 @@ import (
 
 func entriesAfter(previous uint64, terms ...uint64) (entries []*raftpb.Entry) {
 	for i, term := range terms {
-		entries = append(entries, &raftpb.Entry{Term: new(term), Index: new(previous + 1 + uint64(i)), Data: []byte("data")})
+		entries = append(
+			entries,
+			&raftpb.Entry{Term: new(term), Index: new(previous + 1 + uint64(i)), Data: []byte("data")},
+		)
 	}
 	return entries
 }
@@ -25,22 +28,42 @@ func TestReplay(t *testing.T) {
 		last    position
 		commit  uint64
 	}{
-		"entries before the checkpoint are passed over":  {[]record{follows(position{1, 3}, 2, 2, 2)}, position{2, 6}, 5},
-		"a later record overwrites":                      {[]record{follows(position{2, 5}, 2, 2, 2), follows(position{2, 6}, 3)}, position{3, 7}, 5},
-		"a gap ends the log":                             {[]record{follows(position{2, 5}, 2), follows(position{2, 7}, 2), {committed: position{2, 8}}}, position{2, 6}, 5},
-		"a lost overwrite of the same length is a gap":   {[]record{follows(position{2, 5}, 2), follows(position{3, 6}, 3), {committed: position{3, 6}}}, position{2, 6}, 5},
-		"entries that a snapshot replaced stay replaced": {[]record{follows(position{1, 3}, 1, 1, 1)}, position{2, 5}, 5},
-		"a repair follows the gap":                       {[]record{follows(position{2, 7}, 2), follows(position{2, 5}, 2, 2), {committed: position{2, 7}}}, position{2, 7}, 7},
+		"entries before the checkpoint are " +
+			"passed over": {[]record{follows(position{1, 3}, 2, 2, 2)}, position{2, 6}, 5},
+		"a later record overwrites": {
+			[]record{follows(position{2, 5}, 2, 2, 2), follows(position{2, 6}, 3)}, position{3, 7}, 5,
+		},
+		"a gap ends the log": {
+			[]record{follows(position{2, 5}, 2), follows(position{2, 7}, 2), {committed: position{2, 8}}},
+			position{2, 6}, 5,
+		},
+		"a lost overwrite of the same length is a gap": {
+			[]record{follows(position{2, 5}, 2), follows(position{3, 6}, 3), {committed: position{3, 6}}},
+			position{2, 6}, 5,
+		},
+		"entries that a snapshot replaced " +
+			"stay replaced": {[]record{follows(position{1, 3}, 1, 1, 1)}, position{2, 5}, 5},
+		"a repair follows the gap": {
+			[]record{follows(position{2, 7}, 2), follows(position{2, 5}, 2, 2), {committed: position{2, 7}}},
+			position{2, 7}, 7,
+		},
 	} {
 		p := replayRecords(position{2, 5}, c.records)
-		if last := newRaftLog(checkpoint{position: p.base}, p.entries, nil).last(); last != c.last || p.commit != c.commit {
+		if last := newRaftLog(checkpoint{position: p.base}, p.entries, nil).last(); last != c.last ||
+			p.commit != c.commit {
 			t.Errorf("%s: the log ends at %v, committed to %d", name, last, p.commit)
 		}
 	}
 }
 
 func FuzzRecords(f *testing.F) {
-	rec := record{group: 2, term: 3, committed: position{2, 6}, previous: position{2, 5}, entries: entriesAfter(5, 2, 3)}
+	rec := record{
+		group:     2,
+		term:      3,
+		committed: position{2, 6},
+		previous:  position{2, 5},
+		entries:   entriesAfter(5, 2, 3),
+	}
 	f.Add(rec.appendTo(rec.appendTo(nil)))
 	f.Add([]byte{recordFormat, 2, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	encode := func(records []record) (b []byte) {
@@ -70,11 +93,22 @@ func FuzzRecords(f *testing.F) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(appendMessage(nil, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(5)), Context: []byte("c"), Entries: entriesAfter(5, 2, 3)}))
+	f.Add(
+		appendMessage(
+			nil,
+			&raftpb.Message{
+				Type:    raftpb.MsgApp.Enum(),
+				Index:   new(uint64(5)),
+				Context: []byte("c"),
+				Entries: entriesAfter(5, 2, 3),
+			},
+		),
+	)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r := &codec.Reader{Rest: body}
 		once := appendMessage(nil, readMessage(r, 1, 2))
-		if twice := appendMessage(nil, readMessage(&codec.Reader{Rest: once}, 1, 2)); !r.Failed && !bytes.Equal(once, twice) {
+		if twice := appendMessage(nil, readMessage(&codec.Reader{Rest: once}, 1, 2)); !r.Failed &&
+			!bytes.Equal(once, twice) {
 			t.Fatal("the message changes when it is written again")
 		}
 	})
@@ -87,7 +121,8 @@ func TestEachRequestIsSeenOnce(t *testing.T) {
 		first         bool
 	}{
 		{1, 5, true}, {1, 3, true}, {1, 5, false}, {2, 5, true}, {1, 3, false},
-		{1, seenWindow + 3, true}, {1, 5, false}, {1, 4, true}, {1, 2, false}, {1, 9 * seenWindow, true}, {1, 8*seenWindow + 5, true},
+		{1, seenWindow + 3, true}, {1, 5, false}, {1, 4, true}, {1, 2, false}, {1, 9 * seenWindow, true},
+		{1, 8*seenWindow + 5, true},
 	} {
 		if seen.first(1, c.run, c.sequence) != c.first {
 			t.Errorf("step %d: %+v", i, c)

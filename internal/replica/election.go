@@ -123,7 +123,13 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 // panic. It can only be one that the poll passed over: a removed node, or after a vouch.
 func (r *replica) outbid(term uint64) {
 	r.logger.Error("a leader that was not polled counts on entries that this disk lacks; forcing an election")
-	r.feed(&raftpb.Message{Type: raftpb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term + 1)})
+	r.feed(
+		&raftpb.Message{
+			Type: raftpb.MsgStorageAppendResp.Enum(),
+			From: new(raft.LocalAppendThread),
+			Term: new(term + 1),
+		},
+	)
 }
 
 func (r *replica) changeLeader(state raft.StateType, leader topology.NodeID) {

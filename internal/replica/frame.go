@@ -64,7 +64,16 @@ func messageSize(m *raftpb.Message) int {
 }
 
 func appendMessage(b []byte, m *raftpb.Message) []byte {
-	b = codec.AppendNumbers(b, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), number(m.GetReject()))
+	b = codec.AppendNumbers(
+		b,
+		uint64(m.GetType()),
+		m.GetTerm(),
+		m.GetLogTerm(),
+		m.GetIndex(),
+		m.GetCommit(),
+		m.GetRejectHint(),
+		number(m.GetReject()),
+	)
 	return appendEntries(codec.AppendBytes(b, m.Context), m.Entries)
 }
 
@@ -77,7 +86,8 @@ func readMessage(r *codec.Reader, from, to topology.NodeID) *raftpb.Message {
 		reject                                       bool
 	}{
 		from: uint64(from), to: uint64(to), kind: raftpb.MessageType(r.Uvarint()),
-		term: r.Uvarint(), logTerm: r.Uvarint(), index: r.Uvarint(), commit: r.Uvarint(), hint: r.Uvarint(), reject: readBool(r),
+		term: r.Uvarint(), logTerm: r.Uvarint(), index: r.Uvarint(), commit: r.Uvarint(), hint: r.Uvarint(),
+		reject: readBool(r),
 	}
 	m := &f.message
 	m.Type, m.From, m.To, m.Term, m.LogTerm = &f.kind, &f.from, &f.to, &f.term, &f.logTerm

@@ -51,7 +51,8 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 	group := r.group()
 	open := r.node.config.Open[group.Kind]
 	if open == nil {
-		r.logger.Error("this node is not configured for the group's kind; configure it, or move the group", "kind", group.Kind)
+		r.logger.Error("this node is not configured for the group's kind; configure it, or move the group",
+			"kind", group.Kind)
 		return false
 	}
 	if err := r.checkVersion(saved.version); err != nil {
@@ -79,7 +80,8 @@ func (r *replica) beginRun(change func() error) {
 	r.reopen(change, func() {
 		r.nextTick = 0
 		if r.log.last().less(r.committed) {
-			r.logger.Error("committed entries are missing here; waiting for them from the other members", "has", r.log.last().index, "committed", r.committed.index)
+			r.logger.Error("committed entries are missing here; waiting for them from the other members",
+				"has", r.log.last().index, "committed", r.committed.index)
 			r.write(r.record(nil), nil, nil)
 		}
 	})
@@ -101,7 +103,8 @@ func (r *replica) mayLeave() bool {
 	safe := true
 	for _, id := range r.group().Members {
 		p := r.peer(id)
-		if a := p.report; a == nil || a.saved < max(r.commit, 1) || a.last.less(r.log.last()) || slices.Contains(a.savedMembers, r.node.self) {
+		if a := p.report; a == nil || a.saved < max(r.commit, 1) || a.last.less(r.log.last()) ||
+			slices.Contains(a.savedMembers, r.node.self) {
 			safe = false
 			r.poll(p)
 		}
@@ -112,10 +115,13 @@ func (r *replica) mayLeave() bool {
 func (r *replica) leave() {
 	r.logger.Info("the group has moved to other nodes; deleting this replica")
 	r.log, r.restart = nil, restart{}
-	r.replaceStores(func() error { return r.stores.remove(storeIncoming, storeDamaged, storeArrived, storeMain) }, func() {
-		r.absent = true
-		r.node.writer.forget(r.id)
-		r.publish()
-		r.followMap()
-	})
+	r.replaceStores(
+		func() error { return r.stores.remove(storeIncoming, storeDamaged, storeArrived, storeMain) },
+		func() {
+			r.absent = true
+			r.node.writer.forget(r.id)
+			r.publish()
+			r.followMap()
+		},
+	)
 }

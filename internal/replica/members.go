@@ -60,7 +60,11 @@ func decodeChange(e *raftpb.Entry) *raftpb.ConfChange {
 func (r *replica) applyChange(e *raftpb.Entry) {
 	change := decodeChange(e)
 	state := r.raft.ApplyConfChange(change)
-	r.members = membership{convert[topology.NodeID](state.Voters), convert[topology.NodeID](state.Learners), change.GetId()}
+	r.members = membership{
+		convert[topology.NodeID](state.Voters),
+		convert[topology.NodeID](state.Learners),
+		change.GetId(),
+	}
 	r.membersChanged = true
 	if l := r.leadership; l != nil {
 		// Raft never confirms a read that was under way when the group shrank to one voter.
@@ -103,7 +107,8 @@ func (r *replica) votes() bool {
 	return voter
 }
 
-// health measures a backlog by its age: a new leader serves nobody until it has applied it, and entries differ a thousandfold in size.
+// health measures a backlog by its age: a new leader serves nobody until it has applied it,
+// and entries differ a thousandfold in size.
 func (r *replica) health() (h health) {
 	if r.node.writer.lowOnDisk.Load() {
 		h |= healthLowOnDisk
@@ -144,20 +149,24 @@ func (r *replica) tendLeadership() {
 }
 
 func (r *replica) keepsUp(p *peer, progress tracker.Progress) bool {
-	return r.now-p.heard <= fitWindow && progress.State == tracker.StateReplicate && progress.Match >= r.leadership.recentCommit
+	return r.now-p.heard <= fitWindow && progress.State == tracker.StateReplicate &&
+		progress.Match >= r.leadership.recentCommit
 }
 
 func (r *replica) mapIsCurrent() bool { return r.node.Map().Proto.GetVersion() >= r.members.mapVersion }
 
 // allVote reports that every member in the map is a voter.
 func (r *replica) allVote() bool {
-	return !slices.ContainsFunc(r.group().Members, func(id topology.NodeID) bool { return !slices.Contains(r.members.voters, id) })
+	return !slices.ContainsFunc(r.group().Members, func(id topology.NodeID) bool {
+		return !slices.Contains(r.members.voters, id)
+	})
 }
 
 // chooseSuccessor returns the voter that should lead instead of this one, or 0.
 func (r *replica) chooseSuccessor() topology.NodeID {
 	wanted := r.group().Members
-	mustGo := r.node.resigned.Load() || r.node.writer.delay(r.now) > stalledDisk || !r.assigned() && r.mapIsCurrent() && r.allVote()
+	mustGo := r.node.resigned.Load() || r.node.writer.delay(r.now) > stalledDisk || !r.assigned() && r.mapIsCurrent() &&
+		r.allVote()
 	for rank, id := range wanted {
 		if id == r.node.self || !slices.Contains(r.members.voters, id) {
 			continue
@@ -193,7 +202,8 @@ func (r *replica) nextChange() *raftpb.ConfChange {
 	// A voter goes only if those that stay can carry on without it.
 	spareVoters := r.allVote() && keepingUp > len(wanted)/2
 	for _, id := range present {
-		if id != r.node.self && !slices.Contains(wanted, id) && (spareVoters || slices.Contains(r.members.learners, id)) {
+		if id != r.node.self && !slices.Contains(wanted, id) &&
+			(spareVoters || slices.Contains(r.members.learners, id)) {
 			return change(raftpb.ConfChangeRemoveNode, id)
 		}
 	}

@@ -41,7 +41,8 @@ func TestANodeOutsideAGroupCannotClaimToLeadIt(t *testing.T) {
 		w.pump(B, D)
 		followed, routed := w.node(B).status().Term >= term, w.node(B).LeaderOf(group) == D
 		if followed == enforced || routed == enforced {
-			t.Errorf("with the rules enforced: %t, B took the term: %t, and sends calls to D: %t", enforced, followed, routed)
+			t.Errorf("with the rules enforced: %t, B took the term: %t, and sends calls to D: %t",
+				enforced, followed, routed)
 		}
 	}
 }

@@ -22,7 +22,12 @@ type chaos struct {
 }
 
 func runChaos(t *testing.T, seed uint64) *world {
-	c := &chaos{world: newWorld(t, seed, 5, A, B, C), members: []nodeID{A, B, C}, version: 1, backups: map[nodeID]disks{}}
+	c := &chaos{
+		world:   newWorld(t, seed, 5, A, B, C),
+		members: []nodeID{A, B, C},
+		version: 1,
+		backups: map[nodeID]disks{},
+	}
 	c.running, c.carry = c.everyone(), c.mishandle
 	for range 3000 {
 		if c.random.IntN(25) == 0 {
@@ -43,7 +48,9 @@ func runChaos(t *testing.T, seed uint64) *world {
 	c.setMap(newMap(c.version, len(c.nodes), c.members...), A)
 	c.heal(c.members...)
 	c.await("the old members to leave", func() bool {
-		return !slices.ContainsFunc(c.everyone(), func(id nodeID) bool { return !slices.Contains(c.members, id) && len(c.stores(id)) > 0 })
+		return !slices.ContainsFunc(c.everyone(), func(id nodeID) bool {
+			return !slices.Contains(c.members, id) && len(c.stores(id)) > 0
+		})
 	})
 	return c.world
 }

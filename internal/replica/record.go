@@ -26,17 +26,32 @@ type record struct {
 }
 
 func (rec *record) appendTo(b []byte) []byte {
-	b = codec.AppendNumbers(b, recordFormat, uint64(rec.group), rec.term, rec.committed.term, rec.committed.index, rec.previous.term, rec.previous.index)
+	b = codec.AppendNumbers(
+		b,
+		recordFormat,
+		uint64(rec.group),
+		rec.term,
+		rec.committed.term,
+		rec.committed.index,
+		rec.previous.term,
+		rec.previous.index,
+	)
 	return appendEntries(b, rec.entries)
 }
 
 func decodeRecords(batch []byte) (records []record, err error) {
 	for r := (&codec.Reader{Rest: batch}); len(r.Rest) > 0; {
 		format := r.Uvarint()
-		rec := record{group: topology.GroupID(r.Uvarint()), term: r.Uvarint(), committed: readPosition(r), previous: readPosition(r)}
+		rec := record{
+			group:     topology.GroupID(r.Uvarint()),
+			term:      r.Uvarint(),
+			committed: readPosition(r),
+			previous:  readPosition(r),
+		}
 		rec.entries = readEntries(r, rec.previous.index)
 		if format < 1 || format > recordFormat || r.Failed {
-			return nil, errors.New("a record has a format that this program does not read; run the version that wrote it")
+			return nil, errors.New("a record has a format that this program does not read; " +
+				"run the version that wrote it")
 		}
 		records = append(records, rec)
 	}

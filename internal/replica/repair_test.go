@@ -141,7 +141,10 @@ func TestAGroupThatCannotCommitDoesNotHoldTheSharedLog(t *testing.T) {
 	const stuck = group + 1
 	w := newWorld(t, 1, 4, A, B, C)
 	p := newMap(2, 4, A, B, C).Proto
-	p.Groups = append(p.Groups, &apiv1.Group{Id: uint32(stuck), Kind: topology.KindControl, Members: []uint64{uint64(A), uint64(D)}})
+	p.Groups = append(
+		p.Groups,
+		&apiv1.Group{Id: uint32(stuck), Kind: topology.KindControl, Members: []uint64{uint64(A), uint64(D)}},
+	)
 	both, err := topology.New(p)
 	if err != nil {
 		t.Fatal(err)
@@ -161,7 +164,9 @@ func TestAGroupThatCannotCommitDoesNotHoldTheSharedLog(t *testing.T) {
 	w.restore(A, w.node(A).disks)
 	w.run(5*time.Second, w.everyone()...)
 	var values []string
-	w.node(D).Call(stuck, replicatest.Read(), replica.CallOptions{}, func(reply proto.Message, _ error) { values = replicatest.Values(reply) })
+	w.node(D).Call(stuck, replicatest.Read(), replica.CallOptions{}, func(reply proto.Message, _ error) {
+		values = replicatest.Values(reply)
+	})
 	if w.run(time.Second, w.everyone()...); !slices.Equal(values, []string{"held"}) {
 		t.Fatalf("the second group has %q", values)
 	}

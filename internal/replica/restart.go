@@ -78,7 +78,14 @@ func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
 func readGreeting(r *codec.Reader) greeting {
 	g := greeting{run: r.Uvarint(), nonce: r.Uvarint(), echo: r.Uvarint()}
 	if readBool(r) {
-		g.report = &report{term: r.Uvarint(), last: readPosition(r), matched: r.Uvarint(), saved: r.Uvarint(), members: readNodes(r), savedMembers: readNodes(r)}
+		g.report = &report{
+			term:         r.Uvarint(),
+			last:         readPosition(r),
+			matched:      r.Uvarint(),
+			saved:        r.Uvarint(),
+			members:      readNodes(r),
+			savedMembers: readNodes(r),
+		}
 	}
 	return g
 }
@@ -87,7 +94,9 @@ func readGreeting(r *codec.Reader) greeting {
 func (n *Node) nonce() uint64 { return n.shell.Random() | 1 }
 
 func (r *replica) peer(id topology.NodeID) *peer {
-	at, found := slices.BinarySearchFunc(r.peers, id, func(p *peer, id topology.NodeID) int { return cmp.Compare(p.id, id) })
+	at, found := slices.BinarySearchFunc(r.peers, id, func(p *peer, id topology.NodeID) int {
+		return cmp.Compare(p.id, id)
+	})
 	if !found {
 		r.peers = slices.Insert(r.peers, at, &peer{id: id, nonce: r.node.nonce()})
 	}
@@ -151,7 +160,13 @@ func (r *replica) onPoll(from topology.NodeID, g greeting) {
 // reportTo counts what is not yet synced too: raft may already have acted on it.
 func (r *replica) reportTo(poller topology.NodeID) *report {
 	r.advance()
-	a := &report{term: r.term, last: later(r.log.last(), r.committed), members: r.namedMembers(), saved: r.saved.index, savedMembers: r.saved.members.all()}
+	a := &report{
+		term:         r.term,
+		last:         later(r.log.last(), r.committed),
+		members:      r.namedMembers(),
+		saved:        r.saved.index,
+		savedMembers: r.saved.members.all(),
+	}
 	if !r.votes() {
 		// Its acknowledgements did not count, and it cannot lead: as a floor, its tail could bar everyone.
 		a.last = later(r.log.at(r.commit), r.committed)

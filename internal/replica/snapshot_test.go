@@ -24,9 +24,16 @@ func TestASnapshotCarriesValuesLargerThanAFrame(t *testing.T) {
 			for size += w.random.IntN(256); value.Len() < size; {
 				fmt.Fprint(&value, w.random.Uint32())
 			}
-			w.node(A).Call(group, replicatest.Append(value.String()), replica.CallOptions{Timeout: time.Second}, func(_ proto.Message, err error) {
-				w.outcomes[value.String()] = err
-			})
+			w.node(
+				A,
+			).Call(
+				group,
+				replicatest.Append(value.String()),
+				replica.CallOptions{Timeout: time.Second},
+				func(_ proto.Message, err error) {
+					w.outcomes[value.String()] = err
+				},
+			)
 			if w.pump(A, B, C); !w.confirmed(value.String()) {
 				t.Fatalf("seed %d: a value of %d bytes was not appended", seed, value.Len())
 			}

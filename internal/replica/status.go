@@ -63,7 +63,8 @@ func (r *replica) publish() {
 	s := &Status{
 		Group: r.id, Role: r.role(), Leader: r.liveLeader(), Term: r.term, Applied: r.applied.index, Commit: r.commit,
 		Version:    r.version,
-		Checkpoint: r.saved.index, LowOnDisk: r.node.writer.lowOnDisk.Load(), Voters: r.members.voters, Learners: r.members.learners,
+		Checkpoint: r.saved.index, LowOnDisk: r.node.writer.lowOnDisk.Load(), Voters: r.members.voters,
+		Learners: r.members.learners,
 	}
 	if r.log != nil {
 		s.Incomplete, s.WaitingFor = r.incomplete(), r.awaited()
@@ -74,7 +75,15 @@ func (r *replica) publish() {
 	if r.leadership != nil {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			node := topology.NodeID(id)
-			s.Progress = append(s.Progress, Progress{node, p.Match, node == r.node.self || r.keepsUp(r.peer(node), p), p.State == tracker.StateSnapshot})
+			s.Progress = append(
+				s.Progress,
+				Progress{
+					node,
+					p.Match,
+					node == r.node.self || r.keepsUp(r.peer(node), p),
+					p.State == tracker.StateSnapshot,
+				},
+			)
 		})
 	}
 	r.status.Store(s)

@@ -49,9 +49,14 @@ func Bootstrap(volume store.Volume, group *topology.Group) error {
 		return err
 	}
 	if slices.Contains(stored, group.ID) {
-		return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node", group.Name)
+		return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node",
+			group.Name)
 	}
-	first := checkpoint{position{1, 1}, membership{voters: sortedSet(slices.Clone(group.Members))}, topology.FirstVersion}
+	first := checkpoint{
+		position{1, 1},
+		membership{voters: sortedSet(slices.Clone(group.Members))},
+		topology.FirstVersion,
+	}
 	s := stores{volume: volume, group: group.ID}
 	if err := s.receive(true, first.writeTo); err != nil {
 		return errors.Join(err, s.close())

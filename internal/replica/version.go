@@ -34,7 +34,9 @@ func (r *replica) wantedVersion() topology.Version {
 // its whole life, and every entry that it proposes is applied at that version.
 func (r *replica) proposeVersion() {
 	entry := &raftpb.Entry{Type: entryVersion.Enum(), Data: codec.AppendNumbers(nil, uint64(r.wantedVersion()))}
-	r.feed(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.node.self)), Entries: []*raftpb.Entry{entry}})
+	r.feed(
+		&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.node.self)), Entries: []*raftpb.Entry{entry}},
+	)
 }
 
 func (r *replica) applyVersion(e *raftpb.Entry) error {
@@ -59,7 +61,8 @@ func (r *replica) checkVersion(version topology.Version) error {
 }
 
 func (r *replica) unknownEntry(e *raftpb.Entry) error {
-	return fmt.Errorf("entry %d of group %s is of a kind that this program does not know; run the program that wrote it",
+	return fmt.Errorf("entry %d of group %s is of a kind that this program does not know; "+
+		"run the program that wrote it",
 		e.GetIndex(), r.group().Name)
 }
 

@@ -120,7 +120,8 @@ func (n *node) Spawn(name string, step func() replica.Instant) replica.Mailbox {
 // work runs each actor that is due, and one job.
 func (n *node) work() (worked bool) {
 	for _, a := range n.actors {
-		if a.wake > n.now || n.stalled && a.name == "log" || n.failed != nil || n.now < n.busyUntil && strings.HasPrefix(a.name, "group") {
+		if a.wake > n.now || n.stalled && a.name == "log" || n.failed != nil || n.now < n.busyUntil &&
+			strings.HasPrefix(a.name, "group") {
 			continue
 		}
 		events := a.events
@@ -168,7 +169,12 @@ func (m witness) Apply(e replica.Entry) any {
 
 // newWorld starts size nodes, of which members found the group, and lets the first member win.
 func newWorld(t *testing.T, seed uint64, size int, members ...nodeID) *world {
-	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), applied: map[uint64]string{}, outcomes: map[string]error{}}
+	w := &world{
+		t:        t,
+		random:   rand.New(rand.NewPCG(seed, 0)),
+		applied:  map[uint64]string{},
+		outcomes: map[string]error{},
+	}
 	m := newMap(1, size, members...)
 	for id := range nodeID(size) {
 		n := &node{w: w, id: id + 1, now: time.Hour, disks: disks{clusterMap: m}.emptied()}
@@ -208,9 +214,18 @@ func (w *world) start(id nodeID) {
 	}
 	var err error
 	n.Node, err = replica.Start(replica.Config{
-		Self: id, Map: n.clusterMap, Shell: n, Disk: n.log, Volume: n.volume, Log: slog.New(slog.DiscardHandler),
-		Peers: cmp.Or[replica.Peers](n.peers, replica.TrustAll{}), HighestVersion: n.highest,
-		Open: map[string]replica.Open{topology.KindAuthority: open, topology.KindControl: replicatest.Open[topology.KindControl]},
+		Self:           id,
+		Map:            n.clusterMap,
+		Shell:          n,
+		Disk:           n.log,
+		Volume:         n.volume,
+		Log:            slog.New(slog.DiscardHandler),
+		Peers:          cmp.Or[replica.Peers](n.peers, replica.TrustAll{}),
+		HighestVersion: n.highest,
+		Open: map[string]replica.Open{
+			topology.KindAuthority: open,
+			topology.KindControl:   replicatest.Open[topology.KindControl],
+		},
 		Tuning: replica.Tuning{
 			SegmentBytes: 1024, CheckpointBytes: 4096, CheckpointAge: 3 * time.Second,
 			TailBytes: 512, CatchUpBytes: max(4096, w.catchUpBytes), ChunkBytes: 256, ReserveBytes: 1 << 20,
@@ -343,7 +358,14 @@ func (w *world) submit(via nodeID) (value string) {
 func (w *world) submitPadded(via nodeID, padding int) (value string) {
 	w.appends++
 	value = fmt.Sprint("value-", w.appends, strings.Repeat(".", padding))
-	w.node(via).Call(group, replicatest.Append(value), replica.CallOptions{Timeout: time.Second}, func(_ proto.Message, err error) { w.outcomes[value] = err })
+	w.node(
+		via,
+	).Call(
+		group,
+		replicatest.Append(value),
+		replica.CallOptions{Timeout: time.Second},
+		func(_ proto.Message, err error) { w.outcomes[value] = err },
+	)
 	return value
 }
 
@@ -397,12 +419,15 @@ func (w *world) heal(members ...nodeID) {
 	w.setMap(newest, w.everyone()...)
 	w.resumes(members[0])
 	w.await("the members", func() bool {
-		return w.ready(members...) && slices.Equal(w.node(members[0]).status().Voters, slices.Sorted(slices.Values(members)))
+		return w.ready(members...) &&
+			slices.Equal(w.node(members[0]).status().Voters, slices.Sorted(slices.Values(members)))
 	})
 	w.run(2*time.Second, w.everyone()...)
 	// Each member leads in turn, so that the list is read from its own state.
 	for i, id := range members {
-		w.setMap(newMap(newest.Proto.Version+1+uint64(i), len(w.nodes), slices.Concat(members[i:], members[:i])...), w.everyone()...)
+		w.setMap(
+			newMap(newest.Proto.Version+1+uint64(i), len(w.nodes), slices.Concat(members[i:], members[:i])...),
+			w.everyone()...)
 		w.await("a member to lead", func() bool { return len(w.node(id).status().Progress) > 0 })
 		read := w.call(id, replicatest.Read(), time.Second)
 		if w.pump(w.everyone()...); !read.done || read.err != nil {

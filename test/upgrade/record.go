@@ -59,7 +59,13 @@ func Pay(token, key string, cents int) Call {
 // Admit asks for a permit.
 func Admit(token, key, holder string) Call {
 	digest := sha256.Sum256([]byte(key))
-	request := Object{"token": token, "key": key, "payloadDigest": digest[:], "holder": holder, "operation": "run " + key}
+	request := Object{
+		"token":         token,
+		"key":           key,
+		"payloadDigest": digest[:],
+		"holder":        holder,
+		"operation":     "run " + key,
+	}
 	return Call{To: Jobs, Method: "Sink/Admit", Request: request}
 }
 

@@ -47,7 +47,8 @@ func (p Peers) CheckRequest(from topology.NodeID, to topology.GroupID, request p
 		return nil
 	}
 	return reason.Unavailable.Errorf("neither its certificate nor the cluster map lets node %d send a %s to group %d; "+
-		"use another node, or renew this one's keys with `rootfence rotate tls`", from, proto.MessageName(request).Name(), to)
+		"use another node, or renew this one's keys with `rootfence rotate tls`",
+		from, proto.MessageName(request).Name(), to)
 }
 
 func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Message) bool {

@@ -37,8 +37,15 @@ func peers() access.Peers {
 		Nodes:    []*apiv1.Node{{Id: 1}, {Id: 2, Name: "mail-0"}, {Id: 3, Name: "pay-0"}, {Id: 4}, {Id: 5}},
 		Services: []*apiv1.Service{{Name: "mail"}, {Name: "pay"}},
 		Groups: []*apiv1.Group{
-			group(control, topology.KindControl, "", authorityNode), group(shard, topology.KindAuthority, "", authorityNode),
-			group(mail, topology.KindSink, "mail", mailNode), group(pay, topology.KindSink, "pay", payNode),
+			group(
+				control,
+				topology.KindControl,
+				"",
+				authorityNode,
+			),
+			group(shard, topology.KindAuthority, "", authorityNode),
+			group(mail, topology.KindSink, "mail", mailNode),
+			group(pay, topology.KindSink, "pay", payNode),
 		},
 	}
 	p.Groups[2].FormerMembers = []uint64{uint64(formerMailNode)}

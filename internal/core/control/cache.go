@@ -63,7 +63,8 @@ func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
 		return nil, err
 	}
 	if state.GetFormat() != format {
-		return nil, fmt.Errorf("the control state has format %d, and this program reads format %d; upgrade it", state.GetFormat(), format)
+		return nil, fmt.Errorf("the control state has format %d, and this program reads format %d; upgrade it",
+			state.GetFormat(), format)
 	}
 	m, err := topology.New(state.Map)
 	if err != nil {
@@ -136,7 +137,8 @@ func (c *Cache) Adopt(state *pb.ControlState) error {
 	defer c.adopting.Unlock()
 	old := c.State()
 	if ours, theirs := old.Map.ClusterId, state.GetMap().GetClusterId(); theirs != ours {
-		return fmt.Errorf("it is from cluster %s, and this node belongs to %s; give the node its own data directory", theirs, ours)
+		return fmt.Errorf("it is from cluster %s, and this node belongs to %s; give the node its own data directory",
+			theirs, ours)
 	}
 	if state.Version <= old.Version || state.Map.Version < old.Map.Version {
 		return nil
@@ -157,7 +159,8 @@ func (c *Cache) Adopt(state *pb.ControlState) error {
 func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err error) {
 	// The lease is read first: the keys that it covers were stored before it.
 	if key != "" && !c.Current() && !c.awaitLease() {
-		return "", reason.StaleView.Errorf("this node has not heard from the control group lately, so it cannot tell whether the API key was revoked; try again, or try another node")
+		return "", reason.StaleView.Errorf("this node has not heard from the control group lately, " +
+			"so it cannot tell whether the API key was revoked; try again, or try another node")
 	}
 	return c.AuthorizeLastKnown(key, anyOf...)
 }

@@ -189,7 +189,8 @@ func TestAMapIsSavedBeforeItIsAnnounced(t *testing.T) {
 		announced := <-maps
 
 		restarted := newCache(t, dir)
-		if err := restarted.Adopt(older); err != nil || !proto.Equal(restarted.Map().Proto, announced.Proto) || announced.Proto.Version != 2 {
+		if err := restarted.Adopt(older); err != nil || !proto.Equal(restarted.Map().Proto, announced.Proto) ||
+			announced.Proto.Version != 2 {
 			t.Fatalf("after a restart and older news the map is %v, and the error %v", restarted.Map().Proto, err)
 		}
 		foreign := testState()

@@ -22,7 +22,11 @@ type draft struct {
 
 // Decide returns the state after a change, and the event that records it. If the
 // change has been made already, it returns the same state and no event.
-func Decide(state *pb.ControlState, change *pb.ChangeControl, now time.Time) (*pb.ControlState, *apiv1.AuditEvent, error) {
+func Decide(
+	state *pb.ControlState,
+	change *pb.ChangeControl,
+	now time.Time,
+) (*pb.ControlState, *apiv1.AuditEvent, error) {
 	actor, err := access.Index(state.Keys).Authorize(change.Secret, access.Operator)
 	if err != nil {
 		if RevokedItself(state, change.Secret, change.GetRevokeKey().GetName()) {
@@ -40,7 +44,8 @@ func Decide(state *pb.ControlState, change *pb.ChangeControl, now time.Time) (*p
 	}
 	if !proto.Equal(d.Map, state.Map) {
 		if change.MapVersion != 0 && change.MapVersion != state.Map.Version {
-			return nil, nil, reason.Unavailable.Errorf("the cluster map changed while this change was being checked; try again")
+			return nil, nil, reason.Unavailable.Errorf("the cluster map changed while this change was being " +
+				"checked; try again")
 		}
 		if _, err := topology.New(d.Map); err != nil {
 			return nil, nil, reason.Invalid.Errorf("the change would break the cluster map: %v", err)
@@ -75,5 +80,6 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 	case *pb.ChangeControl_RevokeKey:
 		return d.revokeKey(c.RevokeKey.GetName())
 	}
-	return nil, reason.Invalid.Errorf("the control group's leader does not know this change; upgrade the authority nodes first")
+	return nil, reason.Invalid.Errorf("the control group's leader does not know this change; " +
+		"upgrade the authority nodes first")
 }

@@ -36,23 +36,39 @@ func testState() *pb.ControlState {
 }
 
 func newNode(name string, port int) *apiv1.Node {
-	return &apiv1.Node{Name: name, Url: fmt.Sprintf("http://127.0.0.1:%d", 7000+port), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 8000+port)}
+	return &apiv1.Node{
+		Name:        name,
+		Url:         fmt.Sprintf("http://127.0.0.1:%d", 7000+port),
+		PeerAddress: fmt.Sprintf("127.0.0.1:%d", 8000+port),
+	}
 }
 
 func addNode(n *apiv1.Node) *pb.ChangeControl {
-	return &pb.ChangeControl{Secret: operatorKey, Change: &pb.ChangeControl_AddNode{AddNode: &apiv1.AddNodeRequest{Node: n}}}
+	return &pb.ChangeControl{
+		Secret: operatorKey,
+		Change: &pb.ChangeControl_AddNode{AddNode: &apiv1.AddNodeRequest{Node: n}},
+	}
 }
 
 func move(group, from, to string) *pb.ChangeControl {
-	return &pb.ChangeControl{Secret: operatorKey, Change: &pb.ChangeControl_MoveReplica{MoveReplica: &apiv1.MoveReplicaRequest{Group: group, From: from, To: to}}}
+	return &pb.ChangeControl{
+		Secret: operatorKey,
+		Change: &pb.ChangeControl_MoveReplica{MoveReplica: &apiv1.MoveReplicaRequest{Group: group, From: from, To: to}},
+	}
 }
 
 func replace(from, to string, dead bool) *pb.ChangeControl {
-	return &pb.ChangeControl{Secret: operatorKey, Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: &apiv1.ReplaceNodeRequest{From: from, To: to, Dead: dead}}}
+	return &pb.ChangeControl{
+		Secret: operatorKey,
+		Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: &apiv1.ReplaceNodeRequest{From: from, To: to, Dead: dead}},
+	}
 }
 
 func remove(node string) *pb.ChangeControl {
-	return &pb.ChangeControl{Secret: operatorKey, Change: &pb.ChangeControl_RemoveNode{RemoveNode: &apiv1.RemoveNodeRequest{Node: node}}}
+	return &pb.ChangeControl{
+		Secret: operatorKey,
+		Change: &pb.ChangeControl_RemoveNode{RemoveNode: &apiv1.RemoveNodeRequest{Node: node}},
+	}
 }
 
 func addService(name string, partitions uint32, nodes ...string) *pb.ChangeControl {
@@ -62,11 +78,19 @@ func addService(name string, partitions uint32, nodes ...string) *pb.ChangeContr
 
 func createKey(name, secret string, roles ...string) *pb.ChangeControl {
 	hash := access.Hash(secret)
-	return &pb.ChangeControl{Secret: operatorKey, Change: &pb.ChangeControl_CreateKey{CreateKey: &pb.StoredKey{Key: &apiv1.Key{Name: name, Roles: roles}, Hash: hash[:]}}}
+	return &pb.ChangeControl{
+		Secret: operatorKey,
+		Change: &pb.ChangeControl_CreateKey{
+			CreateKey: &pb.StoredKey{Key: &apiv1.Key{Name: name, Roles: roles}, Hash: hash[:]},
+		},
+	}
 }
 
 func revokeKey(name string) *pb.ChangeControl {
-	return &pb.ChangeControl{Secret: operatorKey, Change: &pb.ChangeControl_RevokeKey{RevokeKey: &apiv1.RevokeKeyRequest{Name: name}}}
+	return &pb.ChangeControl{
+		Secret: operatorKey,
+		Change: &pb.ChangeControl_RevokeKey{RevokeKey: &apiv1.RevokeKeyRequest{Name: name}},
+	}
 }
 
 func by(secret string, change *pb.ChangeControl) *pb.ChangeControl {
@@ -104,7 +128,8 @@ func TestEveryChangeIsRecordedOnceAndSafeToRetry(t *testing.T) {
 	} {
 		before := proto.CloneOf(state)
 		next, event, err := Decide(state, step.change, time.UnixMilli(5))
-		if err != nil || event.GetAction() != step.action || event.Actor != "operator" || event.TimeMs != 5 || next.Version != state.Version+1 {
+		if err != nil || event.GetAction() != step.action || event.Actor != "operator" || event.TimeMs != 5 ||
+			next.Version != state.Version+1 {
 			t.Fatalf("%s gave the event %v and the error %v", step.action, event, err)
 		}
 		if !proto.Equal(before, state) {
@@ -114,7 +139,8 @@ func TestEveryChangeIsRecordedOnceAndSafeToRetry(t *testing.T) {
 			t.Fatalf("%s took the map from version %d to %d", step.action, state.Map.Version, next.Map.Version)
 		}
 		step.change.MapVersion = state.Map.Version
-		if again, event, err := Decide(next, step.change, time.UnixMilli(6)); again != next || event != nil || err != nil {
+		if again, event, err := Decide(next, step.change, time.UnixMilli(6)); again != next || event != nil ||
+			err != nil {
 			t.Fatalf("the retry of %s gave the event %v and the error %v", step.action, event, err)
 		}
 		state = next
@@ -133,36 +159,49 @@ func TestEveryChangeIsRecordedOnceAndSafeToRetry(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	auditor, retired := access.NewKey(), access.NewKey()
-	state := after(t, createKey("audit", auditor, "auditor"), createKey("retired", retired, "operator"), revokeKey("retired"),
-		addNode(newNode("gone", 9)), remove("gone"), addService("mail", 1, "n1", "n2", "n4"))
+	state := after(
+		t,
+		createKey("audit", auditor, "auditor"),
+		createKey("retired", retired, "operator"),
+		revokeKey("retired"),
+		addNode(newNode("gone", 9)),
+		remove("gone"),
+		addService("mail", 1, "n1", "n2", "n4"),
+	)
 	outdated := move("control", "n1", "n4")
 	outdated.MapVersion = 1
 	for name, c := range map[string]struct {
 		change *pb.ChangeControl
 		want   reason.Reason
 	}{
-		"no key":                         {by("", remove("n4")), reason.Unauthenticated},
-		"a revoked operator":             {by(retired, revokeKey("audit")), reason.Unauthenticated},
-		"a revoked key naming itself":    {by(retired, revokeKey("retired")), reason.Unauthenticated},
-		"an auditor":                     {by(auditor, revokeKey("audit")), reason.Forbidden},
-		"no change":                      {&pb.ChangeControl{Secret: operatorKey}, reason.Invalid},
-		"the last operator key":          {revokeKey("operator"), reason.Invalid},
-		"an unknown key":                 {revokeKey("nobody"), reason.NotFound},
-		"a revoked key again":            {createKey("retired", retired, "operator"), reason.Invalid},
-		"a revoked secret, renamed":      {createKey("back", retired, "operator"), reason.Invalid},
-		"more roles for a key":           {createKey("audit", auditor, "operator"), reason.Invalid},
-		"no role":                        {createKey("k", access.NewKey()), reason.Invalid},
-		"an unknown role":                {createKey("k", access.NewKey(), "root"), reason.Invalid},
-		"an unknown service's role":      {createKey("k", access.NewKey(), "service:fax"), reason.NotFound},
-		"an escape in a name":            {createKey("k\x1b[2J", access.NewKey(), "auditor"), reason.Invalid},
-		"a long name":                    {createKey(strings.Repeat("k", 64), access.NewKey(), "auditor"), reason.TooLarge},
-		"no node":                        {addNode(nil), reason.Invalid},
-		"a path as a name":               {addNode(newNode("../n", 5)), reason.Invalid},
-		"a taken name":                   {addNode(newNode("n1", 5)), reason.Invalid},
-		"a removed node again":           {addNode(newNode("gone", 9)), reason.Invalid},
-		"a taken address":                {addNode(newNode("n5", 1)), reason.Invalid},
-		"a URL without a scheme":         {addNode(&apiv1.Node{Name: "n5", Url: "host:1", PeerAddress: "host:2"}), reason.Invalid},
-		"a peer address without a port":  {addNode(&apiv1.Node{Name: "n5", Url: "https://host:1", PeerAddress: "host"}), reason.Invalid},
+		"no key":                      {by("", remove("n4")), reason.Unauthenticated},
+		"a revoked operator":          {by(retired, revokeKey("audit")), reason.Unauthenticated},
+		"a revoked key naming itself": {by(retired, revokeKey("retired")), reason.Unauthenticated},
+		"an auditor":                  {by(auditor, revokeKey("audit")), reason.Forbidden},
+		"no change":                   {&pb.ChangeControl{Secret: operatorKey}, reason.Invalid},
+		"the last operator key":       {revokeKey("operator"), reason.Invalid},
+		"an unknown key":              {revokeKey("nobody"), reason.NotFound},
+		"a revoked key again":         {createKey("retired", retired, "operator"), reason.Invalid},
+		"a revoked secret, renamed":   {createKey("back", retired, "operator"), reason.Invalid},
+		"more roles for a key":        {createKey("audit", auditor, "operator"), reason.Invalid},
+		"no role":                     {createKey("k", access.NewKey()), reason.Invalid},
+		"an unknown role":             {createKey("k", access.NewKey(), "root"), reason.Invalid},
+		"an unknown service's role":   {createKey("k", access.NewKey(), "service:fax"), reason.NotFound},
+		"an escape in a name":         {createKey("k\x1b[2J", access.NewKey(), "auditor"), reason.Invalid},
+		"a long name": {
+			createKey(strings.Repeat("k", 64), access.NewKey(), "auditor"), reason.TooLarge,
+		},
+		"no node":              {addNode(nil), reason.Invalid},
+		"a path as a name":     {addNode(newNode("../n", 5)), reason.Invalid},
+		"a taken name":         {addNode(newNode("n1", 5)), reason.Invalid},
+		"a removed node again": {addNode(newNode("gone", 9)), reason.Invalid},
+		"a taken address":      {addNode(newNode("n5", 1)), reason.Invalid},
+		"a URL without a scheme": {
+			addNode(&apiv1.Node{Name: "n5", Url: "host:1", PeerAddress: "host:2"}), reason.Invalid,
+		},
+		"a peer address without a port": {
+			addNode(&apiv1.Node{Name: "n5", Url: "https://host:1", PeerAddress: "host"}), reason.Invalid,
+		},
 		"a move to a member":             {move("control", "n1", "n2"), reason.Invalid},
 		"a move to a removed node":       {move("control", "n1", "gone"), reason.Invalid},
 		"a move between strangers":       {move("control", "gone", "n4"), reason.Invalid},

@@ -52,7 +52,13 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 
 func (c *Cache) poll(ctx context.Context, caller replica.Caller, wait time.Duration) error {
 	watch := &pb.WatchControl{Version: c.State().Version, WaitMs: uint32(wait.Milliseconds())}
-	state, err := Ask[*pb.ControlState](ctx, caller, topology.Control, watch, replica.CallOptions{Timeout: wait + pollSlack, Urgent: true})
+	state, err := Ask[*pb.ControlState](
+		ctx,
+		caller,
+		topology.Control,
+		watch,
+		replica.CallOptions{Timeout: wait + pollSlack, Urgent: true},
+	)
 	if err != nil {
 		return err
 	}
@@ -90,7 +96,13 @@ func (c *Cache) keepSaved(ctx context.Context, announced uint64, onMap func(*top
 }
 
 // Ask calls a group's leader, and waits for its reply.
-func Ask[R proto.Message](ctx context.Context, caller replica.Caller, to topology.GroupID, request proto.Message, options replica.CallOptions) (reply R, err error) {
+func Ask[R proto.Message](
+	ctx context.Context,
+	caller replica.Caller,
+	to topology.GroupID,
+	request proto.Message,
+	options replica.CallOptions,
+) (reply R, err error) {
 	type answer struct {
 		message proto.Message
 		err     error

@@ -38,13 +38,16 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 		if bytes.Equal(old.Hash, wanted.Hash) && slices.Equal(old.Key.Roles, roles) && old.Key.RevokedBy == "" {
 			return nil, nil
 		}
-		return nil, reason.Invalid.Errorf("a key named %q exists or was revoked, and names are never reused; choose another name", name)
+		return nil, reason.Invalid.Errorf("a key named %q exists or was revoked, and names are never reused; "+
+			"choose another name", name)
 	}
-	if len(wanted.Hash) != sha256.Size || slices.ContainsFunc(d.Keys, func(k *pb.StoredKey) bool { return bytes.Equal(k.Hash, wanted.Hash) }) {
+	if len(wanted.Hash) != sha256.Size ||
+		slices.ContainsFunc(d.Keys, func(k *pb.StoredKey) bool { return bytes.Equal(k.Hash, wanted.Hash) }) {
 		return nil, reason.Invalid.Errorf("the secret is missing or belongs to another key; draw a new one")
 	}
 	if len(d.Keys) >= limits.APIKeys {
-		return nil, reason.TooLarge.Errorf("the cluster has made %d keys, which is the limit; share an existing key", limits.APIKeys)
+		return nil, reason.TooLarge.Errorf("the cluster has made %d keys, which is the limit; share an existing key",
+			limits.APIKeys)
 	}
 	key := &apiv1.Key{Name: name, Roles: roles, CreatedBy: d.actor, CreatedMs: d.timeMs}
 	d.Keys = append(d.Keys, &pb.StoredKey{Key: key, Hash: wanted.Hash})
@@ -75,7 +78,8 @@ func (d *draft) checkRoles(roles []string) ([]string, error) {
 				return nil, reason.Invalid.Errorf("the role %.60q is unknown; use %s", text, choices)
 			}
 			if d.service(service) == nil {
-				return nil, reason.NotFound.Errorf("the cluster has no service %.60q; add the service before its key", service)
+				return nil, reason.NotFound.Errorf("the cluster has no service %.60q; add the service before its key",
+					service)
 			}
 		}
 	}
@@ -92,7 +96,8 @@ func (d *draft) revokeKey(name string) (*apiv1.AuditEvent, error) {
 	}
 	stored.Key.RevokedBy, stored.Key.RevokedMs = d.actor, d.timeMs
 	if !slices.ContainsFunc(d.Keys, isLiveOperator) {
-		return nil, reason.Invalid.Errorf("%q is the last operator key, and nobody could operate the cluster without it; create another first", name)
+		return nil, reason.Invalid.Errorf("%q is the last operator key, "+
+			"and nobody could operate the cluster without it; create another first", name)
 	}
 	return &apiv1.AuditEvent{Action: "revoke-key", Target: name}, nil
 }

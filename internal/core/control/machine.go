@@ -49,7 +49,8 @@ func (m *machine) state() *pb.ControlState {
 func (m *machine) Apply(committed replica.Entry) any {
 	entry := &pb.ControlEntry{}
 	if err := store.Decode(committed.Data, entry); err != nil || entry.Format != format {
-		panic(fmt.Sprintf("control: entry %d has format %d, and this program reads format %d: %v", committed.Index, entry.Format, format, err))
+		panic(fmt.Sprintf("control: entry %d has format %d, and this program reads format %d: %v",
+			committed.Index, entry.Format, format, err))
 	}
 	if entry.State != nil {
 		m.states.Put(stateKey, entry.State)

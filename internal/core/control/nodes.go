@@ -38,10 +38,12 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 	for _, old := range d.Map.Nodes {
 		lastID = max(lastID, old.Id)
 		switch {
-		case old.Name == n.Name && !old.Removed && old.Url == n.Url && old.PeerAddress == n.PeerAddress && old.Zone == n.Zone:
+		case old.Name == n.Name && !old.Removed && old.Url == n.Url && old.PeerAddress == n.PeerAddress &&
+			old.Zone == n.Zone:
 			return nil, nil
 		case old.Name == n.Name:
-			return nil, reason.Invalid.Errorf("a node named %q exists with other addresses or was removed, and names are never reused; choose another name", n.Name)
+			return nil, reason.Invalid.Errorf("a node named %q exists with other addresses or was removed, "+
+				"and names are never reused; choose another name", n.Name)
 		case !old.Removed && (old.Url == n.Url || old.PeerAddress == n.PeerAddress):
 			return nil, reason.Invalid.Errorf("node %q already uses one of those addresses; choose others", old.Name)
 		}
@@ -49,7 +51,10 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 	if err := limits.Count("nodes", len(d.Map.Nodes)+1, limits.Nodes); err != nil {
 		return nil, err
 	}
-	d.Map.Nodes = append(d.Map.Nodes, &apiv1.Node{Id: lastID + 1, Name: n.Name, Url: n.Url, PeerAddress: n.PeerAddress, Zone: n.Zone})
+	d.Map.Nodes = append(
+		d.Map.Nodes,
+		&apiv1.Node{Id: lastID + 1, Name: n.Name, Url: n.Url, PeerAddress: n.PeerAddress, Zone: n.Zone},
+	)
 	return &apiv1.AuditEvent{Action: "add-node", Target: n.Name, Detail: n.Url}, nil
 }
 
@@ -76,11 +81,13 @@ func checkNode(n *apiv1.Node) error {
 		return err
 	}
 	u, err := url.Parse(n.Url)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || n.Url != u.Scheme+"://"+u.Host || !isHostPort(u.Host) {
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || n.Url != u.Scheme+"://"+u.Host ||
+		!isHostPort(u.Host) {
 		return reason.Invalid.Errorf("the node's URL %q is malformed; write it as https://HOST:PORT", n.Url)
 	}
 	if !isHostPort(n.PeerAddress) || n.PeerAddress == u.Host {
-		return reason.Invalid.Errorf("the node's peer address %q is malformed or is its URL's; write it as HOST:PORT, with a port of its own", n.PeerAddress)
+		return reason.Invalid.Errorf("the node's peer address %q is malformed or is its URL's; "+
+			"write it as HOST:PORT, with a port of its own", n.PeerAddress)
 	}
 	return nil
 }
@@ -116,11 +123,13 @@ func (d *draft) moveReplica(move *apiv1.MoveReplicaRequest) (*apiv1.AuditEvent, 
 	case g == nil:
 		return nil, reason.NotFound.Errorf("no group is named %.80q; `rootfence status` shows the names", move.Group)
 	case slices.Contains(g.Members, from.Id):
-		return &apiv1.AuditEvent{Action: "move-replica", Target: g.Name, Detail: from.Name + " to " + to.Name}, swap(g, from, to)
+		event := &apiv1.AuditEvent{Action: "move-replica", Target: g.Name, Detail: from.Name + " to " + to.Name}
+		return event, swap(g, from, to)
 	case slices.Contains(g.Members, to.Id):
 		return nil, nil
 	}
-	return nil, reason.Invalid.Errorf("node %q holds no replica of %s; `rootfence status` shows which nodes do", from.Name, g.Name)
+	return nil, reason.Invalid.Errorf("node %q holds no replica of %s; `rootfence status` shows which nodes do",
+		from.Name, g.Name)
 }
 
 // swap puts one node in a member's place, so the group keeps its size.
@@ -166,12 +175,15 @@ func (d *draft) removeNode(name string) (*apiv1.AuditEvent, error) {
 		held = append(held, g.Name)
 	}
 	if len(held) > 0 {
-		return nil, reason.Invalid.Errorf("node %q still holds %s; use `rootfence node replace`, or move those replicas first", name, strings.Join(held, ", "))
+		return nil, reason.Invalid.Errorf("node %q still holds %s; use `rootfence node replace`, "+
+			"or move those replicas first", name, strings.Join(held, ", "))
 	}
 	n.Removed = true
 	return &apiv1.AuditEvent{Action: "remove-node", Target: name}, nil
 }
 
 func (d *draft) groupsOf(n *apiv1.Node) []*apiv1.Group {
-	return slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool { return !slices.Contains(g.Members, n.Id) })
+	return slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool {
+		return !slices.Contains(g.Members, n.Id)
+	})
 }

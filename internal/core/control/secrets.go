@@ -50,5 +50,9 @@ func (d *draft) retireSecrets(retire *apiv1.RetiredSecrets) (*apiv1.AuditEvent, 
 	}
 	d.Map.Retired = next
 	detail := fmt.Sprintf("token keys before %d, and %d CAs", next.OldestTokenKey, len(next.Authorities))
-	return &apiv1.AuditEvent{Action: "retire-secrets", Target: fmt.Sprint("revision ", next.Revision), Detail: detail}, nil
+	return &apiv1.AuditEvent{
+		Action: "retire-secrets",
+		Target: fmt.Sprint("revision ", next.Revision),
+		Detail: detail,
+	}, nil
 }

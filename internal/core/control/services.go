@@ -39,7 +39,9 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	}
 	groups := d.newPartitions(name, partitions, nodes)
 	if old := d.service(name); old != nil {
-		existing := slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool { return g.Service != name })
+		existing := slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool {
+			return g.Service != name
+		})
 		sameMembers := func(a, b *apiv1.Group) bool { return slices.Equal(a.Members, b.Members) }
 		same := old.External == add.Service.External && proto.Equal(old.Declarations, declarations)
 		if same && slices.EqualFunc(existing, groups, sameMembers) {
@@ -65,7 +67,8 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error) {
 	service := d.service(request.GetService())
 	if service == nil {
-		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them", request.GetService())
+		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them",
+			request.GetService())
 	}
 	wanted := &apiv1.Declarations{}
 	if request.Add {
@@ -83,7 +86,8 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 
 func (d *draft) distinctNodes(names []string) ([]uint64, error) {
 	if len(names) < replicas {
-		return nil, reason.Invalid.Errorf("a service needs at least %d nodes to survive the loss of one, and %d were named; name more", replicas, len(names))
+		return nil, reason.Invalid.Errorf("a service needs at least %d nodes to survive the loss of one, "+
+			"and %d were named; name more", replicas, len(names))
 	}
 	var ids []uint64
 	for _, name := range names {

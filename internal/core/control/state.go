@@ -24,7 +24,8 @@ func InitialState(m *apiv1.ClusterMap, operatorKey string) *pb.ControlState {
 	return &pb.ControlState{Format: format, Version: 1, Map: m, Keys: []*pb.StoredKey{{Key: key, Hash: hash[:]}}}
 }
 
-// JoiningState returns the state that a node added later starts from. It knows no key until it has heard from the cluster.
+// JoiningState returns the state that a node added later starts from.
+// It knows no key until it has heard from the cluster.
 func JoiningState(m *apiv1.ClusterMap) *pb.ControlState {
 	return &pb.ControlState{Format: format, Map: m}
 }

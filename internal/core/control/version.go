@@ -24,7 +24,9 @@ func (r *role) raiseVersion(raise *pb.RaiseVersion, reply replica.Reply) {
 	next.Map.Version++
 	next.Map.ClusterVersion = raise.Version
 	r.proposed = next
-	r.propose(&pb.ControlEntry{State: next, Event: versionEvent(raise, r.leader.WallTime())}, func() { reply(next, nil) })
+	r.propose(&pb.ControlEntry{State: next, Event: versionEvent(raise, r.leader.WallTime())}, func() {
+		reply(next, nil)
+	})
 }
 
 func versionEvent(raise *pb.RaiseVersion, now time.Time) *apiv1.AuditEvent {

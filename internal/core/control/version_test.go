@@ -15,7 +15,9 @@ func TestAStateThatIsNotUnderstoodIsNotAdopted(t *testing.T) {
 	c := must.Get(NewCache(testState(), t.TempDir(), topology.HighestVersion))
 	newer := testState()
 	newer.Version++
-	newer.Keys[0].Key.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	newer.Keys[0].Key.ProtoReflect().SetUnknown(
+		protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1),
+	)
 	if err := c.Adopt(newer); err == nil || len(c.TooOld()) > 0 {
 		t.Errorf("a key with an unknown field gave %v", err)
 	}

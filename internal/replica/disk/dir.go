@@ -43,7 +43,8 @@ func (d Dir) Lock() (io.Closer, error) {
 	}
 	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		f.Close()
-		return nil, fmt.Errorf("the data directory %s is in use; stop the node that uses it, or choose another: %w", d, err)
+		return nil, fmt.Errorf("the data directory %s is in use; stop the node that uses it, or choose another: %w",
+			d, err)
 	}
 	return f, nil
 }

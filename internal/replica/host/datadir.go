@@ -75,12 +75,14 @@ func ensureLog(root disk.Dir, lost onLostLog) (disk.FS, error) {
 func setStoresAside(logger *slog.Logger) onLostLog {
 	return func(root disk.Dir) error {
 		aside := fmt.Sprintf("%s-without-log-%d", storesDir, time.Now().UnixNano())
-		logger.Error("the log is gone; setting the stores aside to copy everything from the other members; delete them once the node is ready",
+		logger.Error("the log is gone; setting the stores aside to copy everything from the other members; "+
+			"delete them once the node is ready",
 			"directory", filepath.Join(string(root), aside))
 		return root.Rename(storesDir, aside)
 	}
 }
 
 func refuseStores(root disk.Dir) error {
-	return fmt.Errorf("%s has been used and has lost its log, and a group is bootstrapped only once; just start the node", root)
+	return fmt.Errorf("%s has been used and has lost its log, and a group is bootstrapped only once; "+
+		"just start the node", root)
 }

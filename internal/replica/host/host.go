@@ -51,7 +51,8 @@ type Host struct {
 func Bootstrap(dataDir string, self topology.NodeID, m *topology.Map, groups []topology.GroupID) error {
 	for _, id := range groups {
 		if g := m.Group(id); g == nil || !slices.Contains(g.Members, self) {
-			return fmt.Errorf("the map does not make node %d a member of group %d; bootstrap a group only on its members", self, id)
+			return fmt.Errorf("the map does not make node %d a member of group %d; "+
+				"bootstrap a group only on its members", self, id)
 		}
 	}
 	d, err := openDataDir(dataDir, store.Options{}, refuseStores)

@@ -59,8 +59,9 @@ func (c *cluster) dataDir(id topology.NodeID) string { return filepath.Join(c.di
 
 func (c *cluster) config(id topology.NodeID) host.Config {
 	return host.Config{
-		Self: id, DataDir: c.dataDir(id), Map: c.m, Network: link{c, id}, Open: replicatest.Open, Peers: replica.TrustAll{},
-		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
+		Self: id, DataDir: c.dataDir(id), Map: c.m, Network: link{c, id}, Open: replicatest.Open,
+		Peers: replica.TrustAll{},
+		Log:   slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
 	}
 }
 
@@ -112,7 +113,8 @@ func (c *cluster) read(via topology.NodeID) (values []string) {
 	return values
 }
 
-// load appends distinct values through every node until the returned function is called, which gives each one's outcome.
+// load appends distinct values through every node until the returned function is called,
+// which gives each one's outcome.
 func (c *cluster) load(confirmed *atomic.Int64) (finish func() map[string]error) {
 	var mu sync.Mutex
 	var writers sync.WaitGroup
@@ -180,13 +182,15 @@ func TestADataDirectoryHasOneUser(t *testing.T) {
 		t.Errorf("a second start: %v", err)
 	}
 	c.stop(1)
-	if err := host.Bootstrap(c.dataDir(1), 1, c.m, []topology.GroupID{group}); err == nil || !strings.Contains(err.Error(), "already exists") {
+	if err := host.Bootstrap(c.dataDir(1), 1, c.m, []topology.GroupID{group}); err == nil ||
+		!strings.Contains(err.Error(), "already exists") {
 		t.Errorf("a second bootstrap: %v", err)
 	}
 	if err := os.RemoveAll(filepath.Join(c.dataDir(1), "log")); err != nil {
 		t.Fatal(err)
 	}
-	if err := host.Bootstrap(c.dataDir(1), 1, c.m, []topology.GroupID{group}); err == nil || !strings.Contains(err.Error(), "lost its log") {
+	if err := host.Bootstrap(c.dataDir(1), 1, c.m, []topology.GroupID{group}); err == nil ||
+		!strings.Contains(err.Error(), "lost its log") {
 		t.Errorf("a bootstrap after the log was lost: %v", err)
 	}
 	if _, err := c.call(1, replicatest.Read()); !errors.Is(err, reason.Unavailable) {

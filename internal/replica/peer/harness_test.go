@@ -63,7 +63,14 @@ func (c *cluster) config(id topology.NodeID) peer.Config {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	return peer.Config{Self: id, Map: c.currentMap(), Certificate: identity, Authorities: authorities, Proxy: c.proxy, Log: slog.New(slog.DiscardHandler)}
+	return peer.Config{
+		Self:        id,
+		Map:         c.currentMap(),
+		Certificate: identity,
+		Authorities: authorities,
+		Proxy:       c.proxy,
+		Log:         slog.New(slog.DiscardHandler),
+	}
 }
 
 type delivery struct {

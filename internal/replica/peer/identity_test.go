@@ -61,7 +61,8 @@ func TestACertificateSaysWhatItsNodeHosts(t *testing.T) {
 	c := newCluster(t)
 	member := c.start(1)
 	c.start(2).reach(member, "hello")
-	if got := member.Certified(2); !slices.Equal(got, []string{"s", topology.KindAuthority}) || member.Certified(3) != nil {
+	if got := member.Certified(2); !slices.Equal(got, []string{"s", topology.KindAuthority}) ||
+		member.Certified(3) != nil {
 		t.Errorf("node 2 is certified for %q, and node 3 for %q", got, member.Certified(3))
 	}
 }

@@ -41,7 +41,8 @@ func TestFramesArriveWholeAndInOrderOnEachLane(t *testing.T) {
 		lane := d.frame[len(d.frame)-1]
 		size := sizes[got[lane]]
 		if d.from != 1 || !bytes.Equal(d.frame[:len(d.frame)-1], bytes.Repeat([]byte{byte(size)}, size-1)) {
-			t.Fatalf("frame %d of lane %d has %d bytes from node %d, want %d from node 1", got[lane], lane, len(d.frame), d.from, size)
+			t.Fatalf("frame %d of lane %d has %d bytes from node %d, want %d from node 1",
+				got[lane], lane, len(d.frame), d.from, size)
 		}
 		got[lane]++
 		left--
@@ -140,7 +141,8 @@ func TestAConnectionThatBreaksTheProtocolIsClosed(t *testing.T) {
 		"an oversize frame": {[]string{"rootfence-peer/2"}, binary.BigEndian.AppendUint32(nil, replica.MaxFrame+1)},
 	} {
 		conn := must.Get(tls.Dial("tcp", c.entry(1).PeerAddress, &tls.Config{
-			Certificates: []tls.Certificate{identity.Certificate}, RootCAs: identity.Authorities, ServerName: peer.ServerName, NextProtos: test.protocols,
+			Certificates: []tls.Certificate{identity.Certificate}, RootCAs: identity.Authorities,
+			ServerName: peer.ServerName, NextProtos: test.protocols,
 		}))
 		_ = conn.SetDeadline(time.Now().Add(patience))
 		_, _ = conn.Write(test.send)

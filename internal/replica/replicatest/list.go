@@ -31,7 +31,13 @@ var Open = map[string]replica.Open{topology.KindAuthority: open, topology.KindCo
 // Map has the nodes 1 to nodes, and one group.
 func Map(version uint64, nodes int, members ...uint64) *topology.Map {
 	p := &apiv1.ClusterMap{Version: version, Groups: []*apiv1.Group{
-		{Id: uint32(Group), Name: "list", Kind: topology.KindAuthority, LastSlot: uint32(ident.LastSlot), Members: members},
+		{
+			Id:       uint32(Group),
+			Name:     "list",
+			Kind:     topology.KindAuthority,
+			LastSlot: uint32(ident.LastSlot),
+			Members:  members,
+		},
 	}}
 	for id := range uint64(nodes) {
 		p.Nodes = append(p.Nodes, &apiv1.Node{Id: id + 1})
@@ -70,7 +76,8 @@ func Check(outcomes map[string]error, list []string) error {
 	for _, value := range slices.Sorted(maps.Keys(outcomes)) {
 		err, n := outcomes[value], count[value]
 		if n > 1 || err == nil && n == 0 || reason.Of(err).Temporary() && n > 0 {
-			return fmt.Errorf("%q is in the list %d times, and its append ended with the reason %q", value, n, string(reason.Of(err)))
+			return fmt.Errorf("%q is in the list %d times, and its append ended with the reason %q",
+				value, n, string(reason.Of(err)))
 		}
 	}
 	return nil

@@ -49,7 +49,11 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		}
 		return nil, fmt.Errorf("store: %w", err)
 	}
-	return &pebbleDB{pebbleReader: pebbleReader{db, h}, db: db, stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes)}, nil
+	return &pebbleDB{
+		pebbleReader: pebbleReader{db, h},
+		db:           db,
+		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
+	}, nil
 }
 
 func (p *pebbleDB) Close() error {
@@ -64,8 +68,10 @@ func isDamage(err error) bool {
 	if errors.As(err, &errno) {
 		return errno == syscall.ENOENT || errno == syscall.EIO
 	}
-	// Pebble gives no type to the error for a truncated table, and calls a store that has lost its format's marker not pristine.
-	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) ||
+	// Pebble gives no type to the error for a truncated table,
+	// and calls a store that has lost its format's marker not pristine.
+	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) ||
+		errors.Is(err, fs.ErrNotExist) ||
 		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")
 }
 
@@ -88,7 +94,12 @@ func tunedOptions() *pebble.Options {
 	options.Experimental.LevelMultiplier = 4
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 512, TargetGarbageRatio: 1}
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           1 << 10,
+			MaxBlobReferenceDepth: 512,
+			TargetGarbageRatio:    1,
+		}
 	}
 	options.Experimental.SpanPolicyFunc = spanPolicy
 	return options

@@ -42,7 +42,10 @@ func TestPowerLossAtEveryWriteLeavesAWholeCommit(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			n := int(durable.Load())
-			images = append(images, image{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), n})
+			images = append(
+				images,
+				image{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), n},
+			)
 		}
 		return nil
 	})), "/data/stores")

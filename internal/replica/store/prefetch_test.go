@@ -36,7 +36,8 @@ func (f watchedFile) Read(p []byte) (int, error) {
 func TestPrefetchTakesTheNewestFilesUpToItsLimit(t *testing.T) {
 	files := watchedFS{vfs.NewMem(), make(chan string, 100)}
 	for name, size := range map[string]int{
-		"999999.sst": 10, "1000000.sst": prefetchStep + 5, "1000001.blob": 100, "000007.blob": 100, "MANIFEST-000001": 100,
+		"999999.sst": 10, "1000000.sst": prefetchStep + 5, "1000001.blob": 100,
+		"000007.blob": 100, "MANIFEST-000001": 100,
 	} {
 		file, err := files.Create(name, vfs.WriteCategoryUnspecified)
 		if err == nil {

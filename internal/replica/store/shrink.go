@@ -15,7 +15,8 @@ const (
 	shrinkPause = 2 * time.Millisecond
 )
 
-// Remove frees a large file bit by bit, once its name is gone. Pebble calls it on a goroutine that nothing waits for but Close.
+// Remove frees a large file bit by bit, once its name is gone.
+// Pebble calls it on a goroutine that nothing waits for but Close.
 func (p pebbleFS) Remove(path string) error {
 	if !holdsData(path) || vfs.Root(p.FS) != vfs.Default {
 		return p.FS.Remove(path)

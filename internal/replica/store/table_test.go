@@ -97,7 +97,8 @@ func TestACheckpointIgnoresLaterChangesInPlace(t *testing.T) {
 		}
 		checkpoint.Done()
 		for i, stored := 0, open(); i < keys; i++ {
-			if was, is := stored.Get(fmt.Sprint(i)).GetValue(), table.Get(fmt.Sprint(i)).GetValue(); was != 2*round+1 || is != was+2 {
+			if was, is := stored.Get(fmt.Sprint(i)).GetValue(), table.Get(fmt.Sprint(i)).GetValue(); was != 2*round+1 ||
+				is != was+2 {
 				t.Fatalf("round %d: key %d is stored as %d, and is now %d", round, i, was, is)
 			}
 		}

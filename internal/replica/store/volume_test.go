@@ -100,7 +100,8 @@ func testNames(t *testing.T, v store.Volume) {
 	create(t, v, "b", one)
 	create(t, v, "a", two)
 	for _, name := range []string{"", ".", "..", ".a", "a/b"} {
-		if _, err := v.Open(name); err == nil || isReadError(err) || v.Remove(name) == nil || v.Rename("a", name) == nil {
+		if _, err := v.Open(name); err == nil || isReadError(err) || v.Remove(name) == nil ||
+			v.Rename("a", name) == nil {
 			t.Errorf("the name %q was not refused", name)
 		}
 	}

@@ -103,7 +103,11 @@ func (s *Server) Run(ctx context.Context) {
 // GetMap implements apiv1.ClusterServer.
 func (s *Server) GetMap(context.Context, *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
 	m := s.config.Cache.Map()
-	reply := &apiv1.GetMapResponse{Map: proto.CloneOf(m.Proto), Leaders: map[uint32]uint64{}, Node: uint64(s.config.Self)}
+	reply := &apiv1.GetMapResponse{
+		Map:     proto.CloneOf(m.Proto),
+		Leaders: map[uint32]uint64{},
+		Node:    uint64(s.config.Self),
+	}
 	for _, n := range reply.Map.Nodes {
 		n.PeerAddress = ""
 	}
@@ -129,9 +133,18 @@ func (s *Server) require(ctx context.Context, role access.Role) error {
 
 // commit has the control group make a change, and then tells every node, so that the
 // caller can rely on it anywhere. It returns the nodes that did not confirm.
-func (s *Server) commit(ctx context.Context, change *pb.ChangeControl) (state *pb.ControlState, unconfirmed []string, err error) {
+func (s *Server) commit(
+	ctx context.Context,
+	change *pb.ChangeControl,
+) (state *pb.ControlState, unconfirmed []string, err error) {
 	change.Secret = rpc.Key(ctx)
-	if state, err = control.Ask[*pb.ControlState](ctx, s.config.Host, topology.Control, change, urgent(callTimeout)); err != nil {
+	if state, err = control.Ask[*pb.ControlState](
+		ctx,
+		s.config.Host,
+		topology.Control,
+		change,
+		urgent(callTimeout),
+	); err != nil {
 		return nil, nil, err
 	}
 	if err := s.config.Cache.Adopt(state); err != nil {

@@ -20,14 +20,19 @@ func (n nodes) replica(node string) *apiv1.ReplicaStatus { return n[node].Replic
 
 func clusterWhere(t *testing.T, trouble func(nodes)) *cluster {
 	_, last := topology.Range(0, 1)
-	p := &apiv1.ClusterMap{Groups: []*apiv1.Group{{Id: 2, Name: "shard", Kind: topology.KindAuthority, LastSlot: uint32(last), Members: []uint64{1, 2, 3}}}}
+	p := &apiv1.ClusterMap{
+		Groups: []*apiv1.Group{
+			{Id: 2, Name: "shard", Kind: topology.KindAuthority, LastSlot: uint32(last), Members: []uint64{1, 2, 3}},
+		},
+	}
 	said := nodes{}
 	for i, name := range []string{"a", "b", "c", "d"} {
 		p.Nodes = append(p.Nodes, &apiv1.Node{Id: uint64(i + 1), Name: name})
 		said[name] = &apiv1.NodeStatus{Name: name, Authority: true}
 		if name != "d" {
 			said[name].Replicas = []*apiv1.ReplicaStatus{{
-				Group: 2, Node: name, Role: replica.RoleFollower, Term: 2, Applied: 9000, Commit: 9000, Ready: true, Voters: []string{"a", "b", "c"},
+				Group: 2, Node: name, Role: replica.RoleFollower, Term: 2, Applied: 9000, Commit: 9000,
+				Ready: true, Voters: []string{"a", "b", "c"},
 			}}
 		}
 	}
@@ -76,18 +81,35 @@ func TestChecksOfAMove(t *testing.T) {
 		want    error
 		trouble func(nodes)
 	}{
-		"healthy":                    {false, nil, func(nodes) {}},
-		"the target is silent":       {false, reason.Unavailable, func(n nodes) { delete(n, "d") }},
-		"the target lacks the keys":  {false, reason.Invalid, func(n nodes) { n["d"].Authority = false }},
-		"the source is silent":       {false, reason.Unavailable, func(n nodes) { delete(n, "b") }},
-		"a third is silent":          {false, reason.Unavailable, func(n nodes) { delete(n, "c") }},
-		"an earlier move is running": {false, reason.Unavailable, func(n nodes) { n.replica("a").Learners = []string{"c"} }},
-		"dead":                       {true, nil, func(n nodes) { delete(n, "b") }},
-		"dead in mid-move":           {true, nil, func(n nodes) { delete(n, "b"); n.replica("a").Learners = []string{"b"} }},
-		"dead, but it answers":       {true, reason.Invalid, func(nodes) {}},
-		"dead, with no leader":       {true, reason.Unavailable, func(n nodes) { delete(n, "b"); n.replica("a").Role = replica.RoleCandidate }},
+		"healthy":                   {false, nil, func(nodes) {}},
+		"the target is silent":      {false, reason.Unavailable, func(n nodes) { delete(n, "d") }},
+		"the target lacks the keys": {false, reason.Invalid, func(n nodes) { n["d"].Authority = false }},
+		"the source is silent":      {false, reason.Unavailable, func(n nodes) { delete(n, "b") }},
+		"a third is silent":         {false, reason.Unavailable, func(n nodes) { delete(n, "c") }},
+		"an earlier move is running": {
+			false, reason.Unavailable, func(n nodes) { n.replica("a").Learners = []string{"c"} },
+		},
+		"dead": {true, nil, func(n nodes) { delete(n, "b") }},
+		"dead in mid-move": {
+			true, nil, func(n nodes) { delete(n, "b"); n.replica("a").Learners = []string{"b"} },
+		},
+		"dead, but it answers": {true, reason.Invalid, func(nodes) {}},
+		"dead, with no leader": {
+			true, reason.Unavailable, func(n nodes) { delete(n, "b"); n.replica("a").Role = replica.RoleCandidate },
+		},
 	} {
-		if err := clusterWhere(t, c.trouble).checkMove("b", "d", c.dead, func(*apiv1.GroupHealth) bool { return true }); !errors.Is(err, c.want) {
+		if err := clusterWhere(
+			t,
+			c.trouble,
+		).checkMove(
+			"b",
+			"d",
+			c.dead,
+			func(*apiv1.GroupHealth) bool { return true },
+		); !errors.Is(
+			err,
+			c.want,
+		) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}

@@ -33,7 +33,8 @@ func (s *Server) SetAddress(ctx context.Context, request *apiv1.SetAddressReques
 
 // AddService implements apiv1.ClusterServer.
 func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}, func(c *cluster) error {
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}
+	return s.changeMap(ctx, change, func(c *cluster) error {
 		return c.checkHosts(request)
 	})
 }
@@ -45,28 +46,39 @@ func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*a
 
 // MoveReplica implements apiv1.ClusterServer.
 func (s *Server) MoveReplica(ctx context.Context, request *apiv1.MoveReplicaRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_MoveReplica{MoveReplica: request}}, func(c *cluster) error {
-		return c.checkMove(request.From, request.To, false, func(g *apiv1.GroupHealth) bool { return g.Name == request.Group })
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_MoveReplica{MoveReplica: request}}
+	return s.changeMap(ctx, change, func(c *cluster) error {
+		return c.checkMove(request.From, request.To, false, func(g *apiv1.GroupHealth) bool {
+			return g.Name == request.Group
+		})
 	})
 }
 
 // ReplaceNode implements apiv1.ClusterServer.
 func (s *Server) ReplaceNode(ctx context.Context, request *apiv1.ReplaceNodeRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: request}}, func(c *cluster) error {
-		return c.checkMove(request.From, request.To, request.Dead, func(g *apiv1.GroupHealth) bool { return slices.Contains(g.Members, request.From) })
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: request}}
+	return s.changeMap(ctx, change, func(c *cluster) error {
+		return c.checkMove(request.From, request.To, request.Dead, func(g *apiv1.GroupHealth) bool {
+			return slices.Contains(g.Members, request.From)
+		})
 	})
 }
 
 // RemoveNode implements apiv1.ClusterServer.
 func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_RemoveNode{RemoveNode: request}}, func(c *cluster) error {
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_RemoveNode{RemoveNode: request}}
+	return s.changeMap(ctx, change, func(c *cluster) error {
 		return c.checkRemove(request.Node)
 	})
 }
 
 // changeMap commits a change. The check, which may be nil, is skipped for a retry,
 // when the cluster is already busy following the change.
-func (s *Server) changeMap(ctx context.Context, change *pb.ChangeControl, check func(*cluster) error) (*apiv1.MapChange, error) {
+func (s *Server) changeMap(
+	ctx context.Context,
+	change *pb.ChangeControl,
+	check func(*cluster) error,
+) (*apiv1.MapChange, error) {
 	if err := s.require(ctx, access.Operator); err != nil {
 		return nil, err
 	}
@@ -111,9 +123,11 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 	case c.nodes[to] == nil:
 		return reason.Unavailable.Errorf("node %s does not answer; start it, and try again", to)
 	case dead && c.nodes[from] != nil:
-		return reason.Invalid.Errorf("node %s answers, so it is not dead; replace it without saying so, or stop it first", from)
+		return reason.Invalid.Errorf("node %s answers, so it is not dead; replace it without saying so, "+
+			"or stop it first", from)
 	case !dead && c.nodes[from] == nil:
-		return reason.Unavailable.Errorf("node %s does not answer; bring it back or, if it is gone for good, use `rootfence node replace --dead`", from)
+		return reason.Unavailable.Errorf("node %s does not answer; bring it back or, if it is gone for good, "+
+			"use `rootfence node replace --dead`", from)
 	}
 	var obstacles []string
 	for _, g := range c.groups {
@@ -121,7 +135,8 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 			continue
 		}
 		if !canHold(c.nodes[to], g) {
-			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; add a node like %s, and move to that", to, g.Name, from)
+			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; add a node like %s, "+
+				"and move to that", to, g.Name, from)
 		}
 		// A move that is stuck on a dead node must not stand in the way of replacing it.
 		if !dead || g.Leader == "" {
@@ -149,12 +164,16 @@ func (c *cluster) checkHosts(add *apiv1.AddServiceRequest) error {
 	service := add.Service.Name
 	for _, name := range add.Nodes {
 		n := c.nodes[name]
-		isNew := add.NewNodes && !slices.ContainsFunc(c.groups, func(g *apiv1.GroupHealth) bool { return involves(g, name) })
+		isNew := add.NewNodes && !slices.ContainsFunc(c.groups, func(g *apiv1.GroupHealth) bool {
+			return involves(g, name)
+		})
 		switch {
 		case n == nil && !isNew:
-			return reason.Unavailable.Errorf("node %s does not answer, so it may lack the configuration and keys for %s; start it and try again, or have `rootfence service add` make new nodes", name, service)
+			return reason.Unavailable.Errorf("node %s does not answer, so it may lack the configuration and keys for "+
+				"%s; start it and try again, or have `rootfence service add` make new nodes", name, service)
 		case n != nil && !slices.Contains(n.Services, service):
-			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; `rootfence service add` makes nodes that have them", name, service)
+			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; "+
+				"`rootfence service add` makes nodes that have them", name, service)
 		}
 	}
 	return nil
@@ -175,5 +194,6 @@ func notYet(obstacles []string) error {
 	if len(obstacles) == 0 {
 		return nil
 	}
-	return reason.Unavailable.Errorf("%s; try again when `rootfence status` no longer shows this", strings.Join(obstacles, "; "))
+	return reason.Unavailable.Errorf("%s; try again when `rootfence status` no longer shows this",
+		strings.Join(obstacles, "; "))
 }

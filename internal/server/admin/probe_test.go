@@ -23,9 +23,12 @@ const (
 // idleServer is authority-0 of a cluster with one service. It only receives.
 func idleServer(t *testing.T) *Server {
 	plan := must.Get(config.Generate(config.Description{
-		DataDir: "data", Machines: []config.Machine{{Host: "127.0.0.1"}}, Services: []config.ServiceDescription{{Name: "s"}},
+		DataDir: "data", Machines: []config.Machine{{Host: "127.0.0.1"}},
+		Services: []config.ServiceDescription{{Name: "s"}},
 	}))
-	cache := must.Get(control.NewCache(control.InitialState(plan.Map, access.NewKey()), t.TempDir(), topology.HighestVersion))
+	cache := must.Get(
+		control.NewCache(control.InitialState(plan.Map, access.NewKey()), t.TempDir(), topology.HighestVersion),
+	)
 	peers := access.Peers{Map: cache.Map, Certified: func(topology.NodeID) []string { return nil }}
 	return New(Config{Self: 1, Cache: cache, Peers: peers, Log: slog.New(slog.DiscardHandler)})
 }
@@ -51,10 +54,18 @@ func TestANodeAnswersOnlyForItself(t *testing.T) {
 	s.surveys.Store(uint64(7), answers)
 	partition := uint32(s.config.Cache.Map().Partitions("s")[0].ID)
 	s.Receive(sinkNode, frameOf(&pb.Probe{Nonce: 7, Status: &apiv1.NodeStatus{
-		Id: uint64(authorityNode), Name: "authority-1",
-		Replicas: []*apiv1.ReplicaStatus{{Group: uint32(topology.Control), Node: "authority-1"}, {Group: partition, Node: "s-1"}},
+		Id:   uint64(authorityNode),
+		Name: "authority-1",
+		Replicas: []*apiv1.ReplicaStatus{
+			{Group: uint32(topology.Control), Node: "authority-1"},
+			{Group: partition, Node: "s-1"},
+		},
 	}}))
-	want := &apiv1.NodeStatus{Id: uint64(sinkNode), Name: "s-0", Replicas: []*apiv1.ReplicaStatus{{Group: partition, Node: "s-0"}}}
+	want := &apiv1.NodeStatus{
+		Id:       uint64(sinkNode),
+		Name:     "s-0",
+		Replicas: []*apiv1.ReplicaStatus{{Group: partition, Node: "s-0"}},
+	}
 	if got := (<-answers).probe.Status; !proto.Equal(got, want) {
 		t.Errorf("the answer counts as %v", got)
 	}

@@ -11,7 +11,10 @@ import (
 )
 
 // CheckRestart implements apiv1.ClusterServer.
-func (s *Server) CheckRestart(ctx context.Context, request *apiv1.CheckRestartRequest) (*apiv1.CheckRestartResponse, error) {
+func (s *Server) CheckRestart(
+	ctx context.Context,
+	request *apiv1.CheckRestartRequest,
+) (*apiv1.CheckRestartResponse, error) {
 	if err := s.mayLook(ctx); err != nil {
 		return nil, err
 	}
@@ -29,12 +32,14 @@ func (c *cluster) restartObstacles(node string) (obstacles []string) {
 	for _, g := range c.groups {
 		if !involves(g, node) {
 			if g.Kind == topology.KindControl && g.Leader == "" {
-				obstacles = append(obstacles, "the control group has no leader, so the node would refuse API keys after its start")
+				obstacles = append(obstacles, "the control group has no leader, "+
+					"so the node would refuse API keys after its start")
 			}
 			continue
 		}
 		if len(g.Members) < 3 {
-			obstacles = append(obstacles, fmt.Sprintf("%s has fewer than three members, so it stops without this one", g.Name))
+			obstacles = append(obstacles, fmt.Sprintf("%s has fewer than three members, so it stops without this one",
+				g.Name))
 		}
 		obstacles = append(obstacles, unsettled(g)...)
 		for _, member := range g.Members {
@@ -49,6 +54,7 @@ func (c *cluster) restartObstacles(node string) (obstacles []string) {
 // involves reports that the map or Raft counts the node in the group. Without a leader, any replica's word counts.
 func involves(g *apiv1.GroupHealth, node string) bool {
 	return slices.Contains(g.Members, node) || slices.ContainsFunc(g.Replicas, func(r *apiv1.ReplicaStatus) bool {
-		return (g.Leader == "" || g.Leader == r.Node) && (slices.Contains(r.Voters, node) || slices.Contains(r.Learners, node))
+		return (g.Leader == "" || g.Leader == r.Node) &&
+			(slices.Contains(r.Voters, node) || slices.Contains(r.Learners, node))
 	})
 }

@@ -211,7 +211,11 @@ func (r *rig) traffic(services ...string) (finish func()) {
 					last = stop.Load()
 					key := fmt.Sprint(len(receipts))
 					ctx, cancel := context.WithTimeout(r.t.Context(), patience)
-					reply, err := c.Commit(ctx, service, &apiv1.CommitRequest{Token: token, Key: key, Payload: []byte("effect")})
+					reply, err := c.Commit(
+						ctx,
+						service,
+						&apiv1.CommitRequest{Token: token, Key: key, Payload: []byte("effect")},
+					)
 					cancel()
 					if err != nil || reply.Receipt.Outcome != "committed" {
 						if !errors.Is(r.t.Context().Err(), context.Canceled) {

@@ -22,7 +22,9 @@ type Secrets struct {
 // RetireSecrets implements apiv1.ClusterServer.
 func (s *Server) RetireSecrets(ctx context.Context, request *apiv1.RetireSecretsRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_RetireSecrets{RetireSecrets: request}}
-	return s.changeMap(ctx, change, func(c *cluster) error { return c.checkRetire(s.config.Cache.Map(), request.Retire) })
+	return s.changeMap(ctx, change, func(c *cluster) error {
+		return c.checkRetire(s.config.Cache.Map(), request.Retire)
+	})
 }
 
 // checkRetire refuses to retire what a node may still be using, since that cannot be undone.
@@ -34,7 +36,8 @@ func (c *cluster) checkRetire(m *topology.Map, retire *apiv1.RetiredSecrets) err
 		case status == nil:
 			obstacles = append(obstacles, fmt.Sprintf("node %s does not answer", n.Name))
 		case status.TokenKey < retire.GetOldestTokenKey() || slices.Contains(retire.GetAuthorities(), status.Issuer):
-			return reason.Invalid.Errorf("node %s still uses what would be retired; give it its keys.json and restart it", n.Name)
+			return reason.Invalid.Errorf("node %s still uses what would be retired; "+
+				"give it its keys.json and restart it", n.Name)
 		}
 	}
 	return notYet(obstacles)
@@ -48,7 +51,8 @@ func secretsProblems(m *topology.Map, nodes []*apiv1.NodeHealth) (problems []str
 	}
 	for _, n := range nodes {
 		if n.Status != nil && n.Status.SecretsRevision < newest {
-			problems = append(problems, fmt.Sprintf("node %s runs with revision %d of the secrets, and the newest is %d; "+
+			problems = append(problems, fmt.Sprintf("node %s runs with revision %d of the secrets, "+
+				"and the newest is %d; "+
 				"give it its keys.json and restart it", n.Node.Name, n.Status.SecretsRevision, newest))
 		}
 	}

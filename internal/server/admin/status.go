@@ -28,11 +28,13 @@ func (s *Server) status() *apiv1.NodeStatus {
 		Id: uint64(s.config.Self), Name: m.NodeName(s.config.Self), MapVersion: m.Proto.Version,
 		KeysCurrent: s.config.Cache.Current(), HighestVersion: uint32(s.config.HighestVersion),
 		Authority: s.config.Authority, Services: s.config.Services, Problems: s.config.Problems(),
-		SecretsRevision: s.config.Secrets.Revision, TokenKey: s.config.Secrets.TokenKey, Issuer: s.config.Secrets.Issuer,
+		SecretsRevision: s.config.Secrets.Revision, TokenKey: s.config.Secrets.TokenKey,
+		Issuer: s.config.Secrets.Issuer,
 	}
 	if s.config.Cache.Diverged() {
 		status.Problems = append(status.Problems, "node "+status.Name+" has a map or keys that the cluster never had, "+
-			"so it refuses API keys; restore its state.json, delete control.state in its data directory, and restart it")
+			"so it refuses API keys; restore its state.json, delete control.state in its data directory, "+
+			"and restart it")
 	}
 	for _, r := range s.config.Host.Status() {
 		status.LowOnDisk = status.LowOnDisk || r.LowOnDisk

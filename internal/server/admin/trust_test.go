@@ -24,7 +24,10 @@ func TestASinksEditedStateReachesNoOtherNode(t *testing.T) {
 	create := &apiv1.CreateKeyRequest{Name: "temporary", Roles: []string{"auditor"}, Secret: revoked}
 	must.Get(r.client.Cluster(client.Options{}).CreateKey(r.ctx(), create))
 
-	path, state := filepath.Join(filepath.Dir(config.SettingsPath(r.dir, "tickets-0")), "state.json"), &pb.ControlState{}
+	path, state := filepath.Join(
+		filepath.Dir(config.SettingsPath(r.dir, "tickets-0")),
+		"state.json",
+	), &pb.ControlState{}
 	r.must(protojson.Unmarshal(must.Get(os.ReadFile(path)), state))
 	state.Version = 1000
 	for name, secret := range map[string]string{"invented": invented, "temporary": revoked} {
@@ -85,7 +88,14 @@ func TestANodeThatHoldsNoReplicaServesWhatItsCertificateNames(t *testing.T) {
 	r.awaitHealthy()
 	r.client = r.connect(r.File.OperatorKey)
 	token := r.carrier("r", "tickets")
-	child, spawned := &apiv1.CarrierSpec{Name: "child", Kind: "task", Services: []string{"tickets"}}, make(chan error, 1)
+	child, spawned := &apiv1.CarrierSpec{
+		Name:     "child",
+		Kind:     "task",
+		Services: []string{"tickets"},
+	}, make(
+		chan error,
+		1,
+	)
 	spawn := &apiv1.SpawnRequest{Token: token, Carriers: []*apiv1.CarrierSpec{child}}
 	done := func(_ *apiv1.SpawnResponse, err error) { spawned <- err }
 	r.client.SpawnFunc(r.ctx(), spawn, client.Options{Node: "spare-authority-0"}, done)
@@ -96,6 +106,12 @@ func TestANodeThatHoldsNoReplicaServesWhatItsCertificateNames(t *testing.T) {
 func (r *rig) commitThrough(node, token string) error {
 	ended := make(chan error, 1)
 	done := func(_ *apiv1.CommitResponse, err error) { ended <- err }
-	r.client.CommitFunc(r.ctx(), "tickets", &apiv1.CommitRequest{Token: token, Key: node}, client.Options{Node: node}, done)
+	r.client.CommitFunc(
+		r.ctx(),
+		"tickets",
+		&apiv1.CommitRequest{Token: token, Key: node},
+		client.Options{Node: node},
+		done,
+	)
 	return <-ended
 }

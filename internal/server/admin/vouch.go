@@ -37,7 +37,8 @@ func (s *Server) Vouch(ctx context.Context, request *apiv1.VouchRequest) (*apiv1
 	m := s.config.Cache.Map()
 	self := m.NodeName(s.config.Self)
 	if request.Node != self {
-		return nil, reason.Invalid.Errorf("this is node %s, not %.80q; send the call to the node that it is about", self, request.Node)
+		return nil, reason.Invalid.Errorf("this is node %s, not %.80q; send the call to the node that it is about",
+			self, request.Node)
 	}
 	reply := &apiv1.VouchResponse{}
 	var waiting []topology.GroupID
@@ -85,7 +86,8 @@ func (s *Server) mayVouch(ctx context.Context) (actor string, err error) {
 	answers := s.survey(ctx, nil)
 	delete(answers, s.config.Self)
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(answers)), s.config.Peers.IsAuthority) {
-		return "", reason.Invalid.Errorf("this node reaches no other node of the authority, so vouching would not help " +
+		return "", reason.Invalid.Errorf("this node reaches no other node of the authority, " +
+			"so vouching would not help " +
 			"and the key cannot be checked; restore its network or the authority first")
 	}
 	return s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Operator)
@@ -107,7 +109,12 @@ func (s *Server) deliverEvent(ctx context.Context, path string) error {
 	if err := control.Load(path, record); errors.Is(err, control.ErrCorrupt) {
 		self := s.config.Cache.Map().NodeName(s.config.Self)
 		record.Id = strings.TrimSuffix(filepath.Base(path), eventSuffix)
-		record.Event = &apiv1.AuditEvent{TimeMs: time.Now().UnixMilli(), Action: "vouch", Target: self, Detail: "the record was corrupt on the node's disk; see its log"}
+		record.Event = &apiv1.AuditEvent{
+			TimeMs: time.Now().UnixMilli(),
+			Action: "vouch",
+			Target: self,
+			Detail: "the record was corrupt on the node's disk; see its log",
+		}
 	} else if err != nil {
 		return err
 	}

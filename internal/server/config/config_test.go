@@ -25,9 +25,15 @@ import (
 
 // described has machines in three zones, and two services.
 func described(machines int) config.Description {
-	d := config.Description{DataDir: "data", Services: []config.ServiceDescription{{Name: "payments"}, {Name: "mail", External: true}}}
+	d := config.Description{
+		DataDir:  "data",
+		Services: []config.ServiceDescription{{Name: "payments"}, {Name: "mail", External: true}},
+	}
 	for i := range machines {
-		d.Machines = append(d.Machines, config.Machine{Host: fmt.Sprintf("192.0.2.%d", i+1), Zone: fmt.Sprint("zone-", i%3), Cores: 8})
+		d.Machines = append(
+			d.Machines,
+			config.Machine{Host: fmt.Sprintf("192.0.2.%d", i+1), Zone: fmt.Sprint("zone-", i%3), Cores: 8},
+		)
 	}
 	return d
 }
@@ -63,7 +69,10 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 			d := described(c.machines)
 			d.Services = nil
 			for i := range c.services {
-				d.Services = append(d.Services, config.ServiceDescription{Name: fmt.Sprint("s", i), Nodes: c.nodes, Partitions: c.partitions})
+				d.Services = append(
+					d.Services,
+					config.ServiceDescription{Name: fmt.Sprint("s", i), Nodes: c.nodes, Partitions: c.partitions},
+				)
 			}
 			plan := must.Get(config.Generate(d))
 			onMachine, addresses := map[string]int{}, map[string]bool{}
@@ -78,7 +87,8 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 				leaders[pool][uint64(n.ID)], replicas[pool][uint64(n.ID)] = 0, 0
 			}
 			if len(addresses) != 2*len(plan.Nodes) || len(onMachine) != c.machines || spread(onMachine) > 1 {
-				t.Errorf("%d nodes have %d addresses, and are on these machines: %v", len(plan.Nodes), len(addresses), onMachine)
+				t.Errorf("%d nodes have %d addresses, and are on these machines: %v",
+					len(plan.Nodes), len(addresses), onMachine)
 			}
 			zoneLeaders := map[string]int{}
 			for _, g := range plan.Map.Groups[1:] {
@@ -95,7 +105,8 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 			}
 			for pool := range leaders {
 				if spread(leaders[pool]) > 1 || spread(replicas[pool]) > 1 {
-					t.Errorf("the nodes of %q have these leaders %v and replicas %v", pool, leaders[pool], replicas[pool])
+					t.Errorf("the nodes of %q have these leaders %v and replicas %v",
+						pool, leaders[pool], replicas[pool])
 				}
 			}
 			if len(zoneLeaders) != 3 || spread(zoneLeaders) > 1 {
@@ -122,31 +133,43 @@ func TestMachinesRunOnlyWhatTheyList(t *testing.T) {
 
 func TestBadDescriptions(t *testing.T) {
 	for want, change := range map[string]func(*config.Description){
-		"only 2 of the 3 zones":            func(d *config.Description) { d.Machines[2].Zone = d.Machines[0].Zone },
-		"listed twice; list each":          func(d *config.Description) { d.Machines[1].Host = d.Machines[0].Host },
-		"only one is on loopback":          func(d *config.Description) { d.Machines[1].Host = "localhost" },
-		"with no port":                     func(d *config.Description) { d.Machines[0].Host = "a.example:80" },
-		"others can reach":                 func(d *config.Description) { d.Machines[0].Host = "0.0.0.0" },
-		`runs "paymnets"`:                  func(d *config.Description) { d.Machines[0].Runs = []string{"paymnets"} },
-		`"mail" is listed twice`:           func(d *config.Description) { d.Services[0].Name = "mail" },
-		"is not allowed":                   func(d *config.Description) { d.Services[0].Name = "../up" },
-		"is reserved":                      func(d *config.Description) { d.Services[0].Name = "authority" },
-		`nodes of "payments" is 2`:         func(d *config.Description) { d.Services[0].Nodes = 2 },
-		"shards is -1":                     func(d *config.Description) { d.Shards = -1 },
-		"a port from 1 to 65535":           func(d *config.Description) { d.FirstPort = 65534 },
-		"dataDir, machines or service":     func(d *config.Description) { d.Services = nil },
-		`"east" and "East" differ only`:    func(d *config.Description) { d.Machines[0].Zone, d.Machines[1].Zone = "east", "East" },
-		`"a b" and "a\u00a0b" differ only`: func(d *config.Description) { d.Machines[0].Zone, d.Machines[1].Zone = "a b", "a\u00a0b" },
-		`"us-east" and "us_east." differ`:  func(d *config.Description) { d.Machines[0].Zone, d.Machines[1].Zone = "us-east", "us_east." },
-		`"east ", with a space`:            func(d *config.Description) { d.Machines[2].Zone = "east " },
-		`dataDir is " /var/lib", with a`:   func(d *config.Description) { d.DataDir = " /var/lib" },
-		"no shell expands":                 func(d *config.Description) { d.DataDir = "~/data" },
-		`credentialFile of "payments" is`:  func(d *config.Description) { d.Services[0].CredentialFile = "/etc/key\u200b" },
-		`"10.0.0.300" is no IP address`:    func(d *config.Description) { d.Machines[0].Host = "10.0.0.300" },
-		`"10.0.1" is no IP address`:        func(d *config.Description) { d.Machines[0].Host = "10.0.1" },
-		`"a" and "A" are one machine`:      func(d *config.Description) { d.Machines[0].Host, d.Machines[1].Host = "a", "A" },
-		`"fd00:0::1" are one machine`:      func(d *config.Description) { d.Machines[0].Host, d.Machines[1].Host = "fd00::1", "fd00:0::1" },
-		"set authorityNodes instead":       func(d *config.Description) { d.Colocate, d.Services[0].Nodes = true, 6 },
+		"only 2 of the 3 zones":        func(d *config.Description) { d.Machines[2].Zone = d.Machines[0].Zone },
+		"listed twice; list each":      func(d *config.Description) { d.Machines[1].Host = d.Machines[0].Host },
+		"only one is on loopback":      func(d *config.Description) { d.Machines[1].Host = "localhost" },
+		"with no port":                 func(d *config.Description) { d.Machines[0].Host = "a.example:80" },
+		"others can reach":             func(d *config.Description) { d.Machines[0].Host = "0.0.0.0" },
+		`runs "paymnets"`:              func(d *config.Description) { d.Machines[0].Runs = []string{"paymnets"} },
+		`"mail" is listed twice`:       func(d *config.Description) { d.Services[0].Name = "mail" },
+		"is not allowed":               func(d *config.Description) { d.Services[0].Name = "../up" },
+		"is reserved":                  func(d *config.Description) { d.Services[0].Name = "authority" },
+		`nodes of "payments" is 2`:     func(d *config.Description) { d.Services[0].Nodes = 2 },
+		"shards is -1":                 func(d *config.Description) { d.Shards = -1 },
+		"a port from 1 to 65535":       func(d *config.Description) { d.FirstPort = 65534 },
+		"dataDir, machines or service": func(d *config.Description) { d.Services = nil },
+		`"east" and "East" differ only`: func(d *config.Description) {
+			d.Machines[0].Zone, d.Machines[1].Zone = "east", "East"
+		},
+		`"a b" and "a\u00a0b" differ only`: func(d *config.Description) {
+			d.Machines[0].Zone, d.Machines[1].Zone = "a b", "a\u00a0b"
+		},
+		`"us-east" and "us_east." differ`: func(d *config.Description) {
+			d.Machines[0].Zone, d.Machines[1].Zone = "us-east", "us_east."
+		},
+		`"east ", with a space`:          func(d *config.Description) { d.Machines[2].Zone = "east " },
+		`dataDir is " /var/lib", with a`: func(d *config.Description) { d.DataDir = " /var/lib" },
+		"no shell expands":               func(d *config.Description) { d.DataDir = "~/data" },
+		`credentialFile of "payments" is`: func(d *config.Description) {
+			d.Services[0].CredentialFile = "/etc/key\u200b"
+		},
+		`"10.0.0.300" is no IP address`: func(d *config.Description) { d.Machines[0].Host = "10.0.0.300" },
+		`"10.0.1" is no IP address`:     func(d *config.Description) { d.Machines[0].Host = "10.0.1" },
+		`"a" and "A" are one machine`: func(d *config.Description) {
+			d.Machines[0].Host, d.Machines[1].Host = "a", "A"
+		},
+		`"fd00:0::1" are one machine`: func(d *config.Description) {
+			d.Machines[0].Host, d.Machines[1].Host = "fd00::1", "fd00:0::1"
+		},
+		"set authorityNodes instead": func(d *config.Description) { d.Colocate, d.Services[0].Nodes = true, 6 },
 	} {
 		d := described(3)
 		change(&d)
@@ -219,12 +242,23 @@ func TestAPlanThatWasReadWritesTheSameNodes(t *testing.T) {
 	if err := must.Get(config.ReadPlan(dir)).Write(again); err != nil {
 		t.Fatal(err)
 	}
-	for _, file := range []string{"trust.json", "ca.pem", "secrets/plan.json", "secrets/secrets.json", "nodes/mail-1/node.json"} {
-		if !bytes.Equal(must.Get(os.ReadFile(filepath.Join(dir, file))), must.Get(os.ReadFile(filepath.Join(again, file)))) {
+	for _, file := range []string{
+		"trust.json", "ca.pem", "secrets/plan.json", "secrets/secrets.json", "nodes/mail-1/node.json",
+	} {
+		if !bytes.Equal(
+			must.Get(os.ReadFile(filepath.Join(dir, file))),
+			must.Get(os.ReadFile(filepath.Join(again, file))),
+		) {
 			t.Errorf("%s differs", file)
 		}
 	}
-	if got, want := must.Get(config.Load(config.SettingsPath(again, "mail-1"))).DataDir, filepath.Join(again, "data", "mail-1"); got != want {
+	if got, want := must.Get(
+		config.Load(config.SettingsPath(again, "mail-1")),
+	).DataDir, filepath.Join(
+		again,
+		"data",
+		"mail-1",
+	); got != want {
 		t.Errorf("the data directory is %s, want %s", got, want)
 	}
 }
@@ -251,15 +285,27 @@ func TestLoad(t *testing.T) {
 			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
 		}, ""},
 		{"misspelt name", "node.json", replace(`"dataDir"`, `"datadir"`), `node.json:6: "/datadir" is unknown`},
-		{"repeated name", "node.json", replace(`"id"`, `"name": "x", "id"`), "node.json:5: this is not valid JSON: duplicate"},
-		{"wrong type", "node.json", replace(`"external": true`, `"external": "yes"`), `"/services/0/external" has the wrong kind of value`},
-		{"newer version", "node.json", replace(`"version": 1`, `"version": 2, "new": 1`), "has version 2, and this program reads version 1"},
+		{
+			"repeated name", "node.json", replace(`"id"`, `"name": "x", "id"`),
+			"node.json:5: this is not valid JSON: duplicate",
+		},
+		{
+			"wrong type", "node.json", replace(`"external": true`, `"external": "yes"`),
+			`"/services/0/external" has the wrong kind of value`,
+		},
+		{
+			"newer version", "node.json", replace(`"version": 1`, `"version": 2, "new": 1`),
+			"has version 2, and this program reads version 1",
+		},
 		{"no version", "node.json", replace(`"version": 1,`, ""), "has no version"},
 		{"cut short", "node.json", func(text string) string { return text[:40] }, "not valid JSON"},
 		{"plain text off loopback", "node.json", replace(`"tls": {},`, ""), "in plain text"},
 		{"half a key pair", "node.json", replace(`"tls": {}`, `"tls": {"keyFile": "k"}`), "set both"},
 		{"keys in the data directory", "node.json", replace(`"../../data/mail-0"`, `".."`), "holds the node's keys"},
-		{"another way to commit", "node.json", replace(`"external": true`, `"external": false`), "external set to false"},
+		{
+			"another way to commit", "node.json", replace(`"external": true`, `"external": false`),
+			"external set to false",
+		},
 		{"another id", "node.json", replace(`"id": 7`, `"id": 8`), `no node "mail-0" with the id 8`},
 		{"another node's keys", "keys.json", copyOf(dir, "mail-1"), "not for node 7"},
 		{"another service's keys", "keys.json", copyOf(dir, "payments-0"), "no active key for the tokens of mail"},

@@ -75,7 +75,10 @@ func (s *Settings) owners() []string {
 
 func (k *Keys) checkFor(n *Node) error {
 	for _, owner := range n.owners() {
-		err := errors.Join(checkSecrets("the tokens of "+owner, k.Tokens[owner]), checkSecrets("the signatures of "+owner, k.Signing[owner]))
+		err := errors.Join(
+			checkSecrets("the tokens of "+owner, k.Tokens[owner]),
+			checkSecrets("the signatures of "+owner, k.Signing[owner]),
+		)
 		if err != nil {
 			return err
 		}
@@ -112,7 +115,8 @@ func (k *Keys) Issuer() (digest string, expiry time.Time, err error) {
 	// Both were valid when they began, so this also works once they have expired.
 	chains, err := identity.Leaf.Verify(x509.VerifyOptions{Roots: authorities, CurrentTime: identity.Leaf.NotBefore})
 	if err != nil {
-		return "", expiry, fmt.Errorf("the node's certificate is from none of its CAs: %w; copy its keys.json again", err)
+		return "", expiry, fmt.Errorf("the node's certificate is from none of its CAs: %w; copy its keys.json again",
+			err)
 	}
 	chain := chains[0]
 	first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })

@@ -44,7 +44,8 @@ func (p *Plan) place() error {
 	if err != nil {
 		return err
 	}
-	// The control group is nearly idle, so it counts towards no load, and the node that leads the fewest shards leads it.
+	// The control group is nearly idle, so it counts towards no load,
+	// and the node that leads the fewest shards leads it.
 	control := slices.Clone(authority[:Replicas])
 	slices.Reverse(control)
 	placer.addGroup(&apiv1.Group{Name: topology.KindControl, Kind: topology.KindControl}, control)
@@ -82,7 +83,11 @@ func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
 	inZone, onMachine := map[string]int{}, map[*machineLoad]int{}
 	for i := range count {
 		m := slices.MinFunc(allowed, func(a, b *machineLoad) int {
-			return cmp.Or(inZone[a.Zone]-inZone[b.Zone], onMachine[a]-onMachine[b], (a.nodes+1)*b.Cores-(b.nodes+1)*a.Cores)
+			return cmp.Or(
+				inZone[a.Zone]-inZone[b.Zone],
+				onMachine[a]-onMachine[b],
+				(a.nodes+1)*b.Cores-(b.nodes+1)*a.Cores,
+			)
 		})
 		inZone[m.Zone]++
 		onMachine[m]++
@@ -92,7 +97,8 @@ func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
 	}
 	// One machine is plainly for trying things out. More than one looks like redundancy, so it has to be.
 	if len(p.machines) > 1 && len(inZone) < Replicas {
-		return nil, fmt.Errorf("the machines that run %s are in only %d of the %d zones that it takes to outlive one; add machines, or leave out the zones so that each machine is its own",
+		return nil, fmt.Errorf("the machines that run %s are in only %d of the %d zones that it takes to outlive "+
+			"one; add machines, or leave out the zones so that each machine is its own",
 			owner, len(inZone), Replicas)
 	}
 	return pool, nil
@@ -120,7 +126,8 @@ func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
 	}
 	p.Nodes = append(p.Nodes, node)
 	p.Map.Nodes = append(p.Map.Nodes, &apiv1.Node{
-		Id: uint64(node.ID), Name: name, Zone: m.Zone, Url: node.url(node.Listen), PeerAddress: node.address(node.PeerListen),
+		Id: uint64(node.ID), Name: name, Zone: m.Zone, Url: node.url(node.Listen),
+		PeerAddress: node.address(node.PeerListen),
 	})
 	return &nodeLoad{Placement: node, machine: m}
 }
@@ -172,7 +179,11 @@ func (p *placer) addGroups(kind, service string, count int, pool []*nodeLoad) {
 
 func (p *placer) chooseLeader(pool []*nodeLoad) *nodeLoad {
 	leader := slices.MinFunc(pool, func(a, b *nodeLoad) int {
-		return cmp.Or(a.leaders-b.leaders, p.zoneLeaders[a.machine.Zone]-p.zoneLeaders[b.machine.Zone], a.machine.leaders-b.machine.leaders)
+		return cmp.Or(
+			a.leaders-b.leaders,
+			p.zoneLeaders[a.machine.Zone]-p.zoneLeaders[b.machine.Zone],
+			a.machine.leaders-b.machine.leaders,
+		)
 	})
 	leader.leaders++
 	leader.replicas++

@@ -101,14 +101,20 @@ func ReadPlan(dir string) (*Plan, error) {
 
 // Outputs returns the files and directories that Write makes in dir.
 func Outputs(dir string) []string {
-	return []string{filepath.Join(dir, SecretsDir), filepath.Join(dir, nodesDir), filepath.Join(dir, trustFile), filepath.Join(dir, caFile)}
+	return []string{
+		filepath.Join(dir, SecretsDir),
+		filepath.Join(dir, nodesDir),
+		filepath.Join(dir, trustFile),
+		filepath.Join(dir, caFile),
+	}
 }
 
 // CheckAbsent returns an error if any of the paths exists, since overwriting a cluster's keys would lose the cluster.
 func CheckAbsent(paths ...string) error {
 	for _, path := range paths {
 		if _, err := os.Lstat(path); err == nil {
-			return fmt.Errorf("%s already exists, and a new cluster would overwrite it; choose an empty directory", path)
+			return fmt.Errorf("%s already exists, and a new cluster would overwrite it; choose an empty directory",
+				path)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -186,7 +192,11 @@ func (p *Plan) WriteKeys(dir string, node *Placement) error {
 // ClusterFile returns the cluster.json of a plan that was written to dir, an absolute path.
 // It lists the nodes in the plan's order.
 func (p *Plan) ClusterFile(dir string) *client.ClusterFile {
-	file := &client.ClusterFile{Version: client.ClusterFileVersion, OperatorKey: p.Secrets.OperatorKey, TrustFile: filepath.Join(dir, trustFile)}
+	file := &client.ClusterFile{
+		Version:     client.ClusterFileVersion,
+		OperatorKey: p.Secrets.OperatorKey,
+		TrustFile:   filepath.Join(dir, trustFile),
+	}
 	for _, node := range p.Nodes {
 		entry := client.ClusterNode{
 			Name: node.Name, Role: topology.KindAuthority, Services: node.ServiceNames(),

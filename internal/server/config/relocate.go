@@ -112,7 +112,9 @@ func (r *Relocation) tell(path string, pending bool) error {
 	if err := ReadJSON(path, &settings); err != nil {
 		return err
 	}
-	moves := slices.DeleteFunc(slices.Clone(settings.MovedPeers), func(m peer.Move) bool { return m.Node == r.node.Name })
+	moves := slices.DeleteFunc(slices.Clone(settings.MovedPeers), func(m peer.Move) bool {
+		return m.Node == r.node.Name
+	})
 	if pending {
 		moves = append(moves, peer.Move{Node: r.node.Name, From: r.listed, To: r.Entry.PeerAddress})
 	}

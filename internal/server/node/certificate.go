@@ -43,7 +43,8 @@ func loadCertificates(c *config.Node) (*certificates, error) {
 	}
 	all.files = c.TLS
 	if err := all.reload(); err != nil {
-		return nil, fmt.Errorf("reading the client port's certificate: %w; check tls.certificateFile and tls.keyFile", err)
+		return nil, fmt.Errorf("reading the client port's certificate: %w; check tls.certificateFile and tls.keyFile",
+			err)
 	}
 	return all, nil
 }

@@ -35,8 +35,13 @@ func writeCertificate(t *testing.T, files *config.ClientTLS, expiry time.Time) *
 	}
 	certificate := must.Get(x509.CreateCertificate(rand.Reader, template, template, public, private))
 	key := must.Get(x509.MarshalPKCS8PrivateKey(private))
-	check(t,
-		os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600),
+	check(
+		t,
+		os.WriteFile(
+			files.CertificateFile,
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+			0o600,
+		),
 		os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600),
 	)
 	pool := x509.NewCertPool()
@@ -68,7 +73,10 @@ func TestAnExpiringCertificateIsReportedAndARenewedOneIsServed(t *testing.T) {
 	n, dir := cluster.File.Nodes[2], t.TempDir()
 	var settings config.Settings
 	check(t, config.ReadJSON(n.Config, &settings))
-	settings.TLS = &config.ClientTLS{CertificateFile: filepath.Join(dir, "tls.crt"), KeyFile: filepath.Join(dir, "tls.key")}
+	settings.TLS = &config.ClientTLS{
+		CertificateFile: filepath.Join(dir, "tls.crt"),
+		KeyFile:         filepath.Join(dir, "tls.key"),
+	}
 	writeCertificate(t, settings.TLS, time.Now())
 	check(t, config.WriteJSON(n.Config, &settings), cluster.Restart(n.Name))
 
@@ -100,10 +108,14 @@ func TestTooFewOpenFilesAreRefusedAtTheStart(t *testing.T) {
 	cluster := startTickets(t)
 	n := cluster.File.Nodes[0]
 	check(t, cluster.Kill(n.Name))
-	limited := exec.CommandContext(t.Context(), "/bin/sh", append([]string{"-c", `ulimit -n 96 && exec "$@"`, "sh"}, n.Argv...)...)
+	limited := exec.CommandContext(
+		t.Context(),
+		"/bin/sh",
+		append([]string{"-c", `ulimit -n 96 && exec "$@"`, "sh"}, n.Argv...)...)
 	output, err := limited.CombinedOutput()
 	said := string(output)
-	if err == nil || !strings.Contains(said, "at least 1024 open files, and has 96") || strings.Contains(said, "repair") {
+	if err == nil || !strings.Contains(said, "at least 1024 open files, and has 96") ||
+		strings.Contains(said, "repair") {
 		t.Errorf("the node ended with %v: %s", err, said)
 	}
 }

@@ -30,7 +30,8 @@ func budgetOpenFiles(c *config.Node, m *topology.Map) (tables int, err error) {
 	}
 	fixed := filesPerStore*len(c.Groups(m)) + filesPerPeer*len(m.Proto.Nodes)
 	if needed := uint64(max(minOpenFiles, 3*fixed)); limit.Cur < needed {
-		return 0, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s", needed, limit.Cur, raiseLimit)
+		return 0, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s",
+			needed, limit.Cur, raiseLimit)
 	}
 	return int(min(limit.Cur/8, 1<<16)), nil
 }
@@ -41,7 +42,8 @@ func explainFailure(err error, dataDir string) error {
 		return err
 	}
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
-		return fmt.Errorf("the node has reached the limit on open files, and its disk is unharmed: %w; %s", err, raiseLimit)
+		return fmt.Errorf("the node has reached the limit on open files, and its disk is unharmed: %w; %s",
+			err, raiseLimit)
 	}
 	return fmt.Errorf("the node cannot go on: %w; repair the disk of %s, and start the node again", err, dataDir)
 }

@@ -106,7 +106,14 @@ func New(p *apiv1.ClusterMap) (*Map, error) {
 }
 
 func (m *Map) add(p *apiv1.Group) error {
-	g := &Group{ID: GroupID(p.Id), Name: p.Name, Kind: p.Kind, Service: p.Service, First: ident.Slot(p.FirstSlot), Last: ident.Slot(p.LastSlot)}
+	g := &Group{
+		ID:      GroupID(p.Id),
+		Name:    p.Name,
+		Kind:    p.Kind,
+		Service: p.Service,
+		First:   ident.Slot(p.FirstSlot),
+		Last:    ident.Slot(p.LastSlot),
+	}
 	if g.ID == 0 || m.groups[g.ID] != nil {
 		return fmt.Errorf("its id %d is zero or taken", g.ID)
 	}

@@ -12,7 +12,16 @@ func threeShards() *apiv1.ClusterMap {
 	p := &apiv1.ClusterMap{Nodes: []*apiv1.Node{{Id: 1}}}
 	for i := range 3 {
 		first, last := topology.Range(i, 3)
-		p.Groups = append(p.Groups, &apiv1.Group{Id: uint32(9 - i), Kind: topology.KindAuthority, FirstSlot: uint32(first), LastSlot: uint32(last), Members: []uint64{1}})
+		p.Groups = append(
+			p.Groups,
+			&apiv1.Group{
+				Id:        uint32(9 - i),
+				Kind:      topology.KindAuthority,
+				FirstSlot: uint32(first),
+				LastSlot:  uint32(last),
+				Members:   []uint64{1},
+			},
+		)
 	}
 	return p
 }

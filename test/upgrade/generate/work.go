@@ -122,7 +122,10 @@ func (w *work) round(prefix string) {
 
 func (w *work) key(name, role string) (secret string) {
 	request := object{"name": name, "roles": []string{role}}
-	return upgrade.Text(w.do(upgrade.Call{To: upgrade.Authority, Method: "Cluster/CreateKey", Request: request}), "secret")
+	return upgrade.Text(
+		w.do(upgrade.Call{To: upgrade.Authority, Method: "Cluster/CreateKey", Request: request}),
+		"secret",
+	)
 }
 
 func (w *work) revokedKey(prefix string) {
