@@ -48,7 +48,8 @@ func (w *world) root(name string, shard int, services ...string) ident.Root {
 	w.t.Helper()
 	for n := 0; ; n++ {
 		if root := ident.NewRoot(fmt.Sprint(name, n), 1); w.shard(root) == w.layout.Shards[shard] {
-			w.ask(w.shard(root), &pb.Authorize{Root: root.Name(), Services: services, Labels: map[string]string{"team": name}, Actor: "issuer"})
+			labels := map[string]string{"team": name}
+			w.ask(w.shard(root), &pb.Authorize{Root: root.Name(), Services: services, Labels: labels, Actor: "issuer"})
 			return root
 		}
 	}
@@ -85,7 +86,8 @@ func (w *world) carrier(root ident.Root, name string, services ...string) ident.
 }
 
 func (w *world) startRebind(carrier ident.Carrier, to ident.Root) *pending {
-	return w.send(w.shard(carrier.Birth), &pb.Rebind{Carriers: [][]byte{carrier.Key()}, To: []byte(to), Actor: "issuer"})
+	request := &pb.Rebind{Carriers: [][]byte{carrier.Key()}, To: []byte(to), Actor: "issuer"}
+	return w.send(w.shard(carrier.Birth), request)
 }
 
 func (p *pending) rebound() error {
@@ -101,7 +103,8 @@ func (w *world) rebind(carrier ident.Carrier, to ident.Root) error {
 // revoke waits up to two seconds for the acknowledgement.
 func (w *world) revoke(root ident.Root) *apiv1.Revocation {
 	w.t.Helper()
-	return w.ask(w.shard(root), &pb.Cut{Roots: [][]byte{[]byte(root)}, Actor: "operator", Reason: "test", WaitMs: 2000}).(*pb.Revocations).Revocations[0]
+	request := &pb.Cut{Roots: [][]byte{[]byte(root)}, Actor: "operator", Reason: "test", WaitMs: 2000}
+	return w.ask(w.shard(root), request).(*pb.Revocations).Revocations[0]
 }
 
 func (w *world) acknowledge(root ident.Root) {
@@ -112,7 +115,8 @@ func (w *world) acknowledge(root ident.Root) {
 
 func (w *world) dossier(root ident.Root) *pb.Dossier {
 	w.t.Helper()
-	request := &pb.Inspect{Root: &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()}, Manifest: true, Evidence: true}
+	epoch := &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()}
+	request := &pb.Inspect{Root: epoch, Manifest: true, Evidence: true}
 	return w.ask(w.shard(root), request).(*pb.Dossier)
 }
 
@@ -124,14 +128,17 @@ func (w *world) envelope(root ident.Root) string {
 }
 
 // certified verifies the root's certificate, and checks one carrier's entry in it.
-func (w *world) certified(root ident.Root, carrier ident.Carrier, bucket certificate.Bucket, accepted uint64) *certificate.Certificate {
+func (w *world) certified(
+	root ident.Root, carrier ident.Carrier, bucket certificate.Bucket, accepted uint64,
+) *certificate.Certificate {
 	w.t.Helper()
 	c, err := certificate.Verify([]byte(w.envelope(root)), w.trust)
 	w.must(err)
 	at := slices.IndexFunc(c.Carriers, func(e certificate.Carrier) bool { return e.ID == carrier.String() })
 	w.check(at >= 0, "%s is not in the certificate of %s", carrier, root)
 	got := c.Carriers[at]
-	w.check(got.Bucket == bucket && got.Accepted == accepted, "in %s: got %+v, want %s with %d", root, got, bucket, accepted)
+	w.check(got.Bucket == bucket && got.Accepted == accepted,
+		"in %s: got %+v, want %s with %d", root, got, bucket, accepted)
 	return c
 }
 
@@ -172,7 +179,9 @@ func commit(carrier ident.Carrier, key string) sink.Op {
 
 func admit(carrier ident.Carrier, key, holder string) sink.Op {
 	digest := sha256.Sum256([]byte("payload"))
-	return sink.Op{Kind: sink.Admit, Carrier: carrier, Key: []byte(key), Holder: []byte(holder), PayloadDigest: digest[:]}
+	return sink.Op{
+		Kind: sink.Admit, Carrier: carrier, Key: []byte(key), Holder: []byte(holder), PayloadDigest: digest[:],
+	}
 }
 
 func giveUp(carrier ident.Carrier, key, holder string) sink.Op {
@@ -185,7 +194,9 @@ func giveUp(carrier ident.Carrier, key, holder string) sink.Op {
 func (w *world) permit(carrier ident.Carrier, key string, outcome ident.Outcome) sink.Op {
 	w.t.Helper()
 	attempt := w.expect(admit(carrier, key, "holder of "+key), sink.Permitted).Row.Attempt
-	return sink.Op{Kind: sink.Settle, Carrier: carrier, Key: []byte(key), Attempt: attempt, Outcome: outcome, Holder: []byte("operator")}
+	return sink.Op{
+		Kind: sink.Settle, Carrier: carrier, Key: []byte(key), Attempt: attempt, Outcome: outcome, Holder: []byte("operator"),
+	}
 }
 
 // holdAll holds back every request of type M to groups whose service is given, or to any group for "".

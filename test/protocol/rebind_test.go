@@ -159,7 +159,8 @@ func TestAnAbandonedPermitTaintsLaterCertificates(t *testing.T) {
 	w.must(w.rebind(c, q))
 	w.check(w.revoke(r).Forced, "not forced")
 	w.acknowledge(q)
-	w.check(!w.certified(q, c, certificate.Indeterminate, 0).Forced, "the certificate of an acknowledged revoke says forced")
+	w.check(!w.certified(q, c, certificate.Indeterminate, 0).Forced,
+		"the certificate of an acknowledged revoke says forced")
 }
 
 func TestAGrantedRootNeedsItsOwnShardsView(t *testing.T) {

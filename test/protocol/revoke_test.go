@@ -62,7 +62,8 @@ func TestAnUnreachableServiceDelaysOnlyItsRootsAndIsNamed(t *testing.T) {
 	holdAll[*pb.Deliver](w, "mail")
 
 	status := w.revoke(r)
-	w.check(!status.Acknowledged && len(status.WaitingOn) == 1 && status.WaitingOn[0].Service == "mail", "got %v", status)
+	w.check(!status.Acknowledged && len(status.WaitingOn) == 1 && status.WaitingOn[0].Service == "mail",
+		"got %v", status)
 	w.acknowledge(other)
 	w.check(!w.certified(r, mails, certificate.Indeterminate, 0).Final, "final without a leaf")
 	w.certified(r, pays, certificate.Rejected, 0)
@@ -112,7 +113,8 @@ func TestUnknownAndAbandonedPermitsStayIndeterminate(t *testing.T) {
 		status := w.revoke(r)
 		w.check(status.Forced == forced && status.Acknowledged != forced, "%s: got %v", outcome, status)
 		got := w.certified(r, c, certificate.Indeterminate, 0)
-		w.check(got.Verdict == certificate.VerdictIndeterminate && got.Forced == forced, "%s: got %s, forced %t", outcome, got.Verdict, got.Forced)
+		w.check(got.Verdict == certificate.VerdictIndeterminate && got.Forced == forced,
+			"%s: got %s, forced %t", outcome, got.Verdict, got.Forced)
 	}
 }
 

@@ -62,7 +62,9 @@ func TestAMixedBatchKeepsItsOrder(t *testing.T) {
 	live, zombie := w.carrier(w.root("live", 0, "pay"), "c", "pay"), w.carrier(dead, "c", "pay")
 	w.expect(commit(zombie, "old"), sink.Recorded)
 	w.acknowledge(dead)
-	got := w.startOps(commit(live, "a"), commit(zombie, "new"), commit(live, "a"), commit(zombie, "old"), commit(live, "b")).results()
+	got := w.startOps(
+		commit(live, "a"), commit(zombie, "new"), commit(live, "a"), commit(zombie, "old"), commit(live, "b"),
+	).results()
 	w.want(got[1].Err(), reason.Revoked)
 	for i, want := range map[int]sink.Status{0: sink.Recorded, 2: sink.Replayed, 3: sink.Replayed, 4: sink.Recorded} {
 		w.check(got[i].Status == want && (got[i].Root == dead) == (i == 3), "result %d is %+v", i, got[i])
@@ -76,16 +78,19 @@ func TestAHolderOpensAtMostOneAttempt(t *testing.T) {
 	w.check(w.expect(admit(c, "k", "h1"), sink.Permitted).Row.Attempt == first, "asking again opened another attempt")
 	w.want(w.do(admit(c, "k", "h2")).Err(), reason.InProgress)
 	w.want(w.do(giveUp(c, "k", "h2")).Err(), reason.InProgress)
-	w.check(w.expect(giveUp(c, "k", "h1"), sink.Recorded).Row.Outcome == ident.Failed, "giving up did not fail the attempt")
+	w.check(w.expect(giveUp(c, "k", "h1"), sink.Recorded).Row.Outcome == ident.Failed,
+		"giving up did not fail the attempt")
 	w.expect(giveUp(c, "k", "h3"), sink.Recorded) // It overtook its own Admit.
 	w.restart()
 	for _, spent := range []string{"h1", "h2", "h3"} {
-		w.check(w.expect(admit(c, "k", spent), sink.Replayed).Row.Outcome == ident.Failed, "holder %s was not turned away", spent)
+		w.check(w.expect(admit(c, "k", spent), sink.Replayed).Row.Outcome == ident.Failed,
+			"holder %s was not turned away", spent)
 	}
 
 	settle := w.permit(c, "k", ident.Committed)
 	receipt := w.expect(settle, sink.Recorded).Row.Sequence
-	w.check(w.expect(admit(c, "k", "h1"), sink.Replayed).Row.Sequence == receipt, "an old holder did not get the key's receipt")
+	w.check(w.expect(admit(c, "k", "h1"), sink.Replayed).Row.Sequence == receipt,
+		"an old holder did not get the key's receipt")
 	settle.Attempt = first
 	w.check(w.expect(settle, sink.Replayed).Row.Outcome == ident.Failed, "a failed attempt was settled again")
 	settle.Attempt = 99
@@ -173,7 +178,8 @@ func TestAMalformedOperationNeverReachesTheLog(t *testing.T) {
 	op := commit(c, "k")
 	whole := op.Append(nil)
 	for cut := 1; cut < len(whole); cut++ {
-		_, err := w.send(w.layout.Partition("pay", c.Home()), &pb.Ops{Data: append(op.Append(nil), whole[:cut]...)}).wait()
+		request := &pb.Ops{Data: append(op.Append(nil), whole[:cut]...)}
+		_, err := w.send(w.layout.Partition("pay", c.Home()), request).wait()
 		w.want(err, reason.Invalid)
 	}
 	_, err := w.send(w.layout.Partitions("pay")[1], &pb.Ops{Data: whole}).wait()
@@ -185,7 +191,8 @@ func TestResolversGetThePermitsOfSilentHolders(t *testing.T) {
 	w := newWorld(t)
 	c := w.carrier(w.root("r", 0, "mail"), "c", "mail")
 	due := func() (keys string) {
-		for _, p := range w.ask(w.layout.Partition("mail", c.Home()), &pb.ListPermits{DueOnly: true}).(*pb.PermitPage).Permits {
+		page := w.ask(w.layout.Partition("mail", c.Home()), &pb.ListPermits{DueOnly: true}).(*pb.PermitPage)
+		for _, p := range page.Permits {
 			keys += p.Key + " "
 		}
 		return keys
@@ -210,12 +217,15 @@ func TestEveryFailureOfAKeyIsRemembered(t *testing.T) {
 	var receipts []uint64
 	for i := range 5 {
 		attempt := w.expect(admit(c, "k", fmt.Sprint(i)), sink.Permitted).Row.Attempt
-		settles = append(settles, sink.Op{Kind: sink.Settle, Carrier: c, Key: []byte("k"), Attempt: attempt, Outcome: ident.Failed})
+		settles = append(settles, sink.Op{
+			Kind: sink.Settle, Carrier: c, Key: []byte("k"), Attempt: attempt, Outcome: ident.Failed,
+		})
 		receipts = append(receipts, w.expect(settles[i], sink.Recorded).Row.Sequence)
 	}
 	w.restart()
 	for i, receipt := range receipts {
-		w.check(w.expect(admit(c, "k", fmt.Sprint(i)), sink.Replayed).Row.Sequence == receipt, "holder %d got another receipt", i)
+		w.check(w.expect(admit(c, "k", fmt.Sprint(i)), sink.Replayed).Row.Sequence == receipt,
+			"holder %d got another receipt", i)
 	}
 	w.expect(w.permit(c, "k", ident.Committed), sink.Recorded)
 	for i, receipt := range receipts {

@@ -80,7 +80,8 @@ func TestLargeEvidenceIsCommittedInSeveralEntries(t *testing.T) {
 	w.certified(r, last, certificate.Indeterminate, 1)
 	leaves := w.dossier(r).Evidence.Leaves
 	w.check(len(leaves) == 2, "%d leaves were committed", len(leaves))
-	w.check(w.largestEntry < proto.Size(leaves[0])+proto.Size(leaves[1]), "one entry of %d bytes held both leaves", w.largestEntry)
+	w.check(w.largestEntry < proto.Size(leaves[0])+proto.Size(leaves[1]),
+		"one entry of %d bytes held both leaves", w.largestEntry)
 }
 
 func TestThreeHundredCarriersAtTwelveServicesLeaveLittleEvidence(t *testing.T) {

@@ -122,7 +122,10 @@ func (w *world) must(err error) {
 func (w *world) start(spec *topology.Group, db store.DB, index uint64) {
 	open := authority.Open(authority.Config{SigningKeyID: "authority"})
 	if spec.Kind == topology.KindSink {
-		open = sink.Open(sink.Config{Cluster: cluster, Signers: w.signers, Atomic: map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20})
+		open = sink.Open(sink.Config{
+			Cluster: cluster, Signers: w.signers,
+			Atomic: map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20,
+		})
 	}
 	g := &group{w: w, spec: spec, db: db, machine: open(spec, db), index: index}
 	w.groups[spec.ID] = g
@@ -241,10 +244,12 @@ func (g *group) Propose(data []byte, applied func(any)) {
 	g.w.entries++
 	g.later(func() {
 		g.index++
-		applied(g.machine.Apply(replica.Entry{Index: g.index, Term: 1, Version: g.Version(), Data: data, Awaited: true}))
+		entry := replica.Entry{Index: g.index, Term: 1, Version: g.Version(), Data: data, Awaited: true}
+		applied(g.machine.Apply(entry))
 	})
 }
 
 func (g *group) Call(to topology.GroupID, request proto.Message, options replica.CallOptions, done replica.Reply) {
-	g.w.calls = append(g.w.calls, &call{from: g, to: to, request: request, deadline: g.w.now + options.Timeout, done: done})
+	c := &call{from: g, to: to, request: request, deadline: g.w.now + options.Timeout, done: done}
+	g.w.calls = append(g.w.calls, c)
 }

@@ -57,7 +57,8 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 
 func (r *role) Request(request proto.Message, reply replica.Reply) {
 	if !r.owns(request) {
-		reply(nil, reason.Invalid.Errorf("shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
+		reply(nil, reason.Invalid.Errorf(
+			"shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
 		return
 	}
 	switch request := request.(type) {
@@ -189,7 +190,8 @@ func answer(reply replica.Reply, result any) {
 	}
 }
 
-var errLowOnDisk = reason.Overloaded.Errorf("a disk of the authority is nearly full; try again once an operator has freed space")
+var errLowOnDisk = reason.Overloaded.Errorf(
+	"a disk of the authority is nearly full; try again once an operator has freed space")
 
 func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Reply) {
 	plan := func() (any, bool) { return r.planAuthorize(a) }
@@ -218,10 +220,12 @@ func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Reply) {
 		}
 		route := &pb.Route{Service: service}
 		for _, g := range r.leader.Map().Partitions(service) {
-			route.Partitions = append(route.Partitions, &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)})
+			partition := &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)}
+			route.Partitions = append(route.Partitions, partition)
 		}
 		if route.Partitions == nil {
-			reply(nil, reason.Unavailable.Errorf("shard %s has not yet heard of the service %q; try again", r.group.Name, service))
+			reply(nil, reason.Unavailable.Errorf(
+				"shard %s has not yet heard of the service %q; try again", r.group.Name, service))
 			return
 		}
 		entry.Routes = append(entry.Routes, route)

@@ -148,7 +148,8 @@ func (r *role) dossier(root ident.Root, request *pb.Inspect) *pb.Dossier {
 	d := &pb.Dossier{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
 	_, d.Partitions = r.extent(root, record)
 	if request.Manifest {
-		d.Manifest, d.Shared, d.Adopted = slices.Clip(r.manifests.get(root, record).data), sharedOrdinals(record), slices.Clone(record.Adopted)
+		d.Manifest = slices.Clip(r.manifests.get(root, record).data)
+		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)
 	}
 	if request.Evidence {
 		d.Evidence, d.Revisions = r.evidence.Get(string(root)), r.revisions.Get(string(root)).GetRevisions()

@@ -206,7 +206,8 @@ func (r *role) listUnsigned(request *pb.ListUnsigned, reply replica.Reply) {
 			w.add(item.root, now)
 		}
 	}
-	if page.More || r.signing.Get(signingKey).GetScanned() {
+	// The disk's reserve does not cover the signatures of a long history.
+	if page.More || r.signing.Get(signingKey).GetScanned() || r.leader.LowOnDisk() {
 		reply(page, nil)
 		return
 	}

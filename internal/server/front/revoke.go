@@ -84,10 +84,13 @@ func slice(until time.Time) time.Duration {
 func (a *authorityServer) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
 	wait := slice(until)
 	request := &pb.Cut{Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds())}
-	return a.revocations(context.Background(), &question{to: c.shard, request: request, writes: true, holds: wait}, len(c.items))
+	q := &question{to: c.shard, request: request, writes: true, holds: wait}
+	return a.revocations(context.Background(), q, len(c.items))
 }
 
-func (a *authorityServer) await(ctx context.Context, shard *topology.Group, roots []*apiv1.RootEpoch, wait time.Duration) ([]*apiv1.Revocation, error) {
+func (a *authorityServer) await(
+	ctx context.Context, shard *topology.Group, roots []*apiv1.RootEpoch, wait time.Duration,
+) ([]*apiv1.Revocation, error) {
 	request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds())}
 	return a.revocations(ctx, &question{to: shard, request: request, holds: wait}, len(roots))
 }
@@ -103,7 +106,9 @@ func (a *authorityServer) revocations(ctx context.Context, q *question, want int
 
 // follow keeps the chunk's states up to date until all are final or the time is up.
 // When the shard does not answer, the last states stand: they are true, only old.
-func (a *authorityServer) follow(ctx context.Context, c chunk[ident.Root], states []*apiv1.Revocation, until time.Time) {
+func (a *authorityServer) follow(
+	ctx context.Context, c chunk[ident.Root], states []*apiv1.Revocation, until time.Time,
+) {
 	for places := slices.Clone(c.places); ; {
 		places = slices.DeleteFunc(places, func(place int) bool { return isFinal(states[place]) })
 		wait := slice(until)
@@ -147,7 +152,9 @@ func explainCut(roots []ident.Root, states []*apiv1.Revocation, cause error) err
 	if r := reason.Of(cause); len(unconfirmed) == len(roots) && !r.Temporary() && !r.Uncertain() {
 		return cause
 	}
-	return reason.OutcomeUnknown.Errorf("the cut of %d of %d epochs is not confirmed, so they may still be live (%s): %s; repeat this revoke, with the same requestId if it has one",
+	return reason.OutcomeUnknown.Errorf(
+		"the cut of %d of %d epochs is not confirmed, so they may still be live (%s): %s; "+
+			"repeat this revoke, with the same requestId if it has one",
 		len(unconfirmed), len(roots), phrase.SomeOf(unconfirmed, ident.Root.String), reason.ToProto(cause).Message)
 }
 
@@ -164,13 +171,17 @@ func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeR
 	var failure *reason.Error
 	switch {
 	case len(pending) > 0:
-		failure = reason.Pending.Errorf("%d of %d epochs are cut and not yet acknowledged: %s; the revoke goes on, so repeat this call, or follow it with GetRevocation",
+		failure = reason.Pending.Errorf(
+			"%d of %d epochs are cut and not yet acknowledged: %s; "+
+				"the revoke goes on, so repeat this call, or follow it with GetRevocation",
 			len(pending), len(states), phrase.SomeOf(pending, spellWaits))
 		if waitCapped {
 			failure.Message += fmt.Sprintf(" (waitMs was lowered to its limit, %d)", maxWait.Milliseconds())
 		}
 	case len(forced) > 0:
-		failure = reason.Forced.Errorf("%d of %d epochs are fenced and certified but not acknowledged, because an operator abandoned a permit: %s; see the indeterminate carriers in their certificates",
+		failure = reason.Forced.Errorf(
+			"%d of %d epochs are fenced and certified but not acknowledged, because an operator abandoned a "+
+				"permit: %s; see the indeterminate carriers in their certificates",
 			len(forced), len(states), phrase.SomeOf(forced, spellEpoch))
 	default:
 		return &apiv1.RevokeResponse{Revocations: states}, nil
@@ -190,7 +201,8 @@ func spellWaits(state *apiv1.Revocation) string {
 		spellEpoch(state), cmp.Or(waits, "its evidence to be committed"), revocation.Describe(state))
 }
 
-// shorten keeps every epoch of a large revoke, but only its state and its first waits: over gRPC, details travel in a header.
+// shorten keeps every epoch of a large revoke, but only its state and its first waits: over gRPC, details travel
+// in a header.
 func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 	const waits = 4
 	if proto.Size(&apiv1.RevokeResponse{Revocations: states}) <= maxDetails {

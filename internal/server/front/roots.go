@@ -116,7 +116,8 @@ func (a *authorityServer) ListRoots(ctx context.Context, r *apiv1.ListRootsReque
 	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), fullPage)), &apiv1.ListRootsResponse{}
 	for scans := 0; len(shards) > 0 && len(out.Roots) < size && scans < maxScans; scans++ {
 		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.key}
-		page, err := ask[*pb.RootPage](ctx, a.config.Caller, &question{to: shards[0], request: request, background: true})
+		q := &question{to: shards[0], request: request, background: true}
+		page, err := ask[*pb.RootPage](ctx, a.config.Caller, q)
 		if err != nil {
 			return nil, err
 		}
