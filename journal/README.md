@@ -41,6 +41,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
 - [Lists, running again, and the speed of evidence](incident-commands.md)
+- [Reading a list of roots without guessing](lists-without-guesses.md)
+- [Showing what a revoke has not stopped](survivors.md)
 - [The console revokes what it previewed](console-revokes-what-it-previewed.md)
 
 ## Checking it

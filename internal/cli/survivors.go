@@ -82,7 +82,9 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	others := nextStep{Purpose: "To see the other revokes, under which a shared carrier may have a call open"}
 	look := nextStep{Purpose: "To see the calls that may still land"}
 	declare := nextStep{Purpose: "If the service's owner vouches for it, this ends such calls, now and later"}
-	settle := nextStep{Purpose: "Once the upstream shows a call's OUTCOME (committed, failed or unknown)"}
+	settle := nextStep{
+		Purpose: "Once the upstream shows a call's OUTCOME (committed, failed, or unknown --upstream-finished)",
+	}
 	abandon := nextStep{Purpose: "If nobody can tell (that revoke is then forced, never acknowledged)"}
 	holders := nextStep{Purpose: "To see the roots that carriers were rebound to, and what revoking them would stop"}
 	evidence := nextStep{Purpose: "To see every carrier"}

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -78,20 +79,32 @@ func callsThatMayStillLand(s *shift) {
 	token := localtest.Carrier(s, s.api, "held", "crm")
 	var attempts []string
 	for _, key := range []string{"a", "b", "c"} {
-		attempts = append(attempts, s.admit(token, key).AttemptId)
+		admitted := s.admit(token, key)
+		attempts = append(attempts, admitted.AttemptId)
+		s.run("permit", "settle", admitted.Permit, "--outcome", "open", "--as-holder").ends(0)
 	}
 	const state = "fenced, with 3 calls that may still land"
 	revoke := s.run("revoke", "held", "--reason", "leak", "--yes", "--wait", "1h").await(state)
 	settle := "rootfence permit settle --outcome OUTCOME --note TEXT " + attempts[2]
 	s.run("root", "show", "held").ends(0, state, settle)
 	s.run("revocation", "held", "--json").ends(3, `"openPermits":3`, `"fencedServices":\["crm"\]`, settle)
-	// The commands work as they are printed.
-	for line := range strings.Lines(s.run("revocation", "held").ends(3, state, settle)) {
-		if words := strings.Fields(line); strings.HasPrefix(line, "  rootfence permit abandon") {
-			s.run(append(words[1:], "--yes")...).ends(0)
+	// The commands work as they are printed, once their words in capitals are filled in.
+	printed := s.run("revocation", "held").ends(3, state, settle)
+	follow := func(pattern string) {
+		line := regexp.MustCompile(`rootfence (` + pattern + `)\n`).FindStringSubmatch(printed + "\n")
+		if line == nil {
+			s.Fatalf("no command matches %q:\n%s", pattern, printed)
 		}
+		filled := strings.NewReplacer("OUTCOME", "committed", "DURATION", "1h", "abandon", "abandon --yes")
+		s.run(strings.Fields(filled.Replace(line[1]))...).ends(0)
 	}
+	follow("service declare .*")
+	follow("permit settle .*" + attempts[0])
+	follow("permit settle .*" + attempts[1])
+	revoke.await("fenced, with 1 call that may still land")
+	follow("permit abandon .*" + attempts[2])
 	revoke.ends(3, "1 forced; 1 indeterminate carrier", "abandoned permit at crm")
+	s.run("certificate", "held").ends(3, "abandoned.*operator.*TEXT")
 }
 
 func aSecondOperator(s *shift) {

@@ -192,6 +192,7 @@ scenario("a forced revoke is never shown as acknowledged", async (tab) => {
   await tab.seesRow("Revoke", "Acknowledged never");
   await tab.press("stuck");
   await tab.seesRow("Not known", "holder", "abandoned permit at crm");
+  await tab.seesRow("On a person's word", "operator: the holder is gone", "1 abandoned", "stuck/1/1");
   await tab.screenshot("forced");
 });
 

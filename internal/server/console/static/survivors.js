@@ -91,7 +91,7 @@ function nextSteps(waits) {
       permits.filter(({ wouldEnd }) => wouldEnd).map(declareCommand),
     ],
     [
-      "Once the upstream shows a call's OUTCOME (committed, failed or unknown):",
+      "Once the upstream shows a call's OUTCOME (committed, failed, or unknown --upstream-finished):",
       forEachPermit("rootfence permit settle --outcome OUTCOME --note TEXT"),
     ],
     [
