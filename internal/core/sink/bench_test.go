@@ -1,17 +1,24 @@
 package sink
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 type stateless struct{}
@@ -60,5 +67,34 @@ func BenchmarkApply(b *testing.B) {
 	}
 	if got := m.ledger.Rows(); got != uint64(entries*opsPerEntry) {
 		b.Fatalf("%d effects made %d rows", entries*opsPerEntry, got)
+	}
+}
+
+// BenchmarkLeaves is a leader's cost for one root's leaf, in a delivery of 32. Each of 300 carriers has a row
+// that no checkpoint has summed.
+func BenchmarkLeaves(b *testing.B) {
+	for _, carriers := range []int{0, 300} {
+		b.Run(fmt.Sprint("carriers=", carriers), func(b *testing.B) {
+			signers := map[string]certificate.Signer{"": {KeyID: "k", Key: ed25519.NewKeyFromSeed(make([]byte, 32))}}
+			config := Config{Signers: signers, LedgerMemory: 256 << 20}
+			m := Open(config)(&topology.Group{External: true}, must.Get(store.NewMemory().Open("p"))).(*machine)
+			root := ident.NewRoot("run-00001", 1)
+			m.editRoot(root).FenceIndex = 1
+			for i := range carriers {
+				m.ledger.Book(root).Append(&ledger.Row{
+					Carrier: ident.Carrier{Birth: root, Ordinal: uint32(i + 1)}, Key: fmt.Appendf(nil, "%016x", i),
+					Outcome: ident.Committed, TimeMs: 1_800_000_000_000,
+				})
+			}
+			leaves := make([]*pb.PartitionLeaf, 32)
+			for b.Loop() {
+				for i := range leaves {
+					leaves[i] = m.leaf(root)
+				}
+				m.sign(leaves)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(leaves)), "ns/leaf")
+			b.ReportMetric(float64(proto.Size(leaves[0])), "bytes/leaf")
+		})
 	}
 }
