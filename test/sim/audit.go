@@ -44,7 +44,9 @@ func (w *world) audit() {
 	each(w, h.Roots, func(root *history.Root) { w.persist(root, func() bool { return w.certify(root) }) })
 	w.replayAfterRevoke()
 	w.awaitClients()
-	h.Judge(w.exportLedger())
+	ledger := w.exportLedger()
+	h.Judge(ledger)
+	w.amendSome(ledger)
 	w.compareReplicas()
 }
 

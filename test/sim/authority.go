@@ -4,9 +4,7 @@ import (
 	"errors"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -129,7 +127,7 @@ func (w *world) certify(root *history.Root) bool {
 		return false
 	}
 	status(dossier.Root.Revocation)
-	issued, err := authority.Certify(clusterID, dossier, w.signers, certificate.Authority)
+	issued, unstored, err := w.certifier(dossier).Render(dossier, 0)
 	if errors.Is(err, reason.Invalid) && dossier.Cut == nil {
 		return false
 	}
@@ -139,6 +137,9 @@ func (w *world) certify(root *history.Root) bool {
 	verified := answered(issued.Envelope)
 	history.CheckSurvivors(root, dossier.Root.Revocation, verified)
 	w.note("certificate: " + string(verified.Verdict))
+	if unstored != nil {
+		w.storeSignature(root, unstored)
+	}
 	return true
 }
 

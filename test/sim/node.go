@@ -60,7 +60,7 @@ func (n *node) start() {
 	p.Node, err = replica.Start(replica.Config{
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
 		Open: p.spyOn(w.machines), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
-		Peers: access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
+		Peers:          access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
 		HighestVersion: highestVersion,
 	})
 	must(err)

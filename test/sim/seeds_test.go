@@ -23,6 +23,7 @@ var coverage = map[string]int{
 	"revoke: acknowledged": 1000, "revoke: forced": 10, "certificate: pending": 100, "certificate: quiescent": 1000,
 	"disk: empty": 10, "disk: rolled back": 10, "disk: corrupt log": 10, "disk: corrupt store": 1, "disk: corrupt open store": 1,
 	"crash inside a write": 10, "crash inside a step": 10, "pause inside a step": 10, "fault: blackout": 10,
+	"certificate from a stored signature": 1000, "amended": 100,
 	"moving": 10, "node lost for good": 1, "log: installed a snapshot": 100,
 }
 

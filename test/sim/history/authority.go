@@ -21,9 +21,10 @@ type Root struct {
 	asked, cut, ended moment
 	forced            bool
 
-	findings map[string]finding
-	envelope string
-	final    *certificate.Certificate
+	findings  map[string]finding
+	envelope  string
+	revisions revisions
+	final     *certificate.Certificate
 }
 
 func (r *Root) String() string { return r.ID.String() }

@@ -71,7 +71,7 @@ func (h *History) find(root *Root, entry certificate.Carrier, final bool, sent t
 	}
 }
 
-type tally struct{ committed, unknown, abandoned uint64 }
+type tally = certificate.Outcomes
 
 type rootCarrier struct {
 	root    ident.Root
@@ -116,13 +116,8 @@ func (h *History) checkLedger(ledger []*apiv1.Receipt) (map[rootCarrier]tally, m
 		h.checkRow(e, row)
 		key := rootCarrier{ident.NewRoot(row.Root, row.Epoch), row.Carrier}
 		t := tallies[key]
-		switch ident.ParseOutcome(row.Outcome) {
-		case ident.Committed:
-			t.committed++
-		case ident.Unknown:
-			t.unknown++
-		default:
-			t.abandoned++
+		*t.Of(ident.ParseOutcome(row.Outcome))++
+		if t.Abandoned > 0 {
 			abandoned[row.Carrier] = true
 		}
 		tallies[key] = t
@@ -166,13 +161,17 @@ func (h *History) checkFinal(root *Root, tallies map[rootCarrier]tally, abandone
 	forced := false
 	for _, entry := range root.final.Carriers {
 		t := tallies[rootCarrier{root.ID, entry.ID}]
-		forced = forced || t.abandoned > 0
-		switch doubtful := t.unknown+t.abandoned > 0; {
-		case t != tally{entry.Accepted, entry.Unknown, entry.Abandoned}:
+		forced = forced || t.Abandoned > 0
+		claimed := tally{
+			Committed: entry.Accepted, Refused: entry.Refused, Read: entry.Read, NotProcessed: entry.NotProcessed,
+			Unknown: entry.Unknown, Abandoned: entry.Abandoned,
+		}
+		switch doubtful := t.Unknown+t.Abandoned > 0; {
+		case t != claimed:
 			Violate(P4, "the certificate of %s says %+v, and the ledger has %+v", root, entry, t)
 		case entry.Bucket == certificate.Indeterminate && !doubtful && !abandoned[entry.ID],
 			entry.Bucket != certificate.Indeterminate && doubtful,
-			settles(entry.Bucket) && (abandoned[entry.ID] || (t.committed == 0) != (entry.Bucket == certificate.Rejected)):
+			settles(entry.Bucket) && (abandoned[entry.ID] || (t == tally{}) != (entry.Bucket == certificate.Rejected)):
 			Violate(P4, "the certificate of %s has %+v in the wrong bucket", root, entry)
 		}
 		h.followRebinds(root, entry)

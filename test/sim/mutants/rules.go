@@ -116,6 +116,13 @@ var mutants = []mutant{
 	{"twins", []edit{
 		{shard + "births.go", "if !parentIsShared {", "if true {"},
 	}},
+	{"replaced-revision", []edit{
+		{shard + "signatures.go", "int(r.Number) != len(stored) {", "int(r.Number) > len(stored) {"},
+		{shard + "signatures.go", "slices.Clip(stored), r.Revision", "slices.Clip(stored[:r.Number]), r.Revision"},
+	}},
+	{"exported-answer", []edit{
+		{sink + "acceptances.go", "exported.Row.Result = row.ExportedResult()", ""},
+	}},
 	{"forgotten-version", []edit{
 		{"internal/replica/checkpoint.go", "r.members, r.version}", "r.members, topology.FirstVersion}"},
 	}},
