@@ -1,5 +1,7 @@
 # The proxy sends once, and believes only a whole answer
 
+[A later entry](proxy-passes-exactly.md) changed what 4xx and 202 settle, and the key that the API gets.
+
 ## Problem
 
 The proxy must decide, about an API that knows nothing of it, when a request can no longer land. If it decides too early, a revoke is

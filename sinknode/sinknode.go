@@ -28,7 +28,12 @@ type Service struct {
 	CredentialFile string
 	// Listens says that it has a port of its own.
 	Listens bool
+	// Proxy is the configuration's "proxy", or nil.
+	Proxy *ProxySettings
 }
+
+// ProxySettings has AllowHeaders, AllowParameters and PublicURL, which mean what they do in httpguard.Config.
+type ProxySettings = config.Proxy
 
 // Implementation is the code of a service. An external one may leave all of it
 // out, and then serves only Admit and Settle, for code that runs elsewhere.
@@ -64,6 +69,7 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		s := Service{
 			Name: listed.Name, External: listed.External, Handler: listed.Handler, Upstream: listed.Upstream,
 			Resolver: listed.Resolver, CredentialFile: listed.CredentialFile, Listens: listed.Listen != "",
+			Proxy: listed.Proxy,
 		}
 		code, err := implement(s)
 		if err == nil {

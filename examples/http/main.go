@@ -1,7 +1,7 @@
 // Command http is a small orders API for docs/guides/http.md to protect.
 //
-// It prints its URL, and trusts the bearer key in $ORDERS_KEY. Only the lines about
-// attempts know of rootfence, and they are optional: they give the proxy a resolver.
+// It prints its URL, and trusts the bearer key in $ORDERS_KEY. Only attempts.go knows
+// of rootfence, and it is optional: it gives the proxy a resolver.
 package main
 
 import (
@@ -21,12 +21,10 @@ type order struct {
 	Item string `json:"item"`
 }
 
-// shop stands in for a database, and its lock for a transaction.
+// shop stands in for a database.
 type shop struct {
 	mu     sync.Mutex
 	orders []order
-	// attempts has each attempt's order, or nil if it is void. A real one must be as durable as the orders.
-	attempts map[string]*order
 }
 
 func (s *shop) create(w http.ResponseWriter, r *http.Request) {
@@ -37,17 +35,8 @@ func (s *shop) create(w http.ResponseWriter, r *http.Request) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	attempt := r.Header.Get("Rootfence-Attempt")
-	if _, decided := s.attempts[attempt]; decided {
-		http.Error(w, "the attempt is void", http.StatusServiceUnavailable)
-		return
-	}
 	made.ID = len(s.orders) + 1
-	s.orders, s.attempts[attempt] = append(s.orders, made), &made
-	if r.URL.Query().Has("crash") {
-		// The order is made, and its answer is lost.
-		panic(http.ErrAbortHandler)
-	}
+	s.orders = append(s.orders, made)
 	reply(w, http.StatusCreated, made)
 }
 
@@ -57,29 +46,30 @@ func (s *shop) list(w http.ResponseWriter, _ *http.Request) {
 	reply(w, http.StatusOK, s.orders)
 }
 
-// resolve finds an attempt's order, or else makes sure that it never gets one.
-func (s *shop) resolve(w http.ResponseWriter, r *http.Request) {
-	attempt := r.Header.Get("Rootfence-Resolve")
-	if attempt == "" {
-		http.Error(w, "only the proxy may resolve attempts", http.StatusForbidden)
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	made := s.attempts[attempt]
-	if made == nil {
-		s.attempts[attempt] = nil
-		reply(w, http.StatusOK, map[string]any{"outcome": "failed"})
-		return
-	}
-	body, _ := json.Marshal(made)
-	reply(w, http.StatusOK, map[string]any{"outcome": "committed", "status": http.StatusCreated, "contentType": "application/json", "body": string(body)})
-}
-
 func reply(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(value)
+}
+
+// crashOnRequest does the request, and with "?crash" then drops the connection, so that its answer is lost.
+func crashOnRequest(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r)
+		if r.URL.Query().Has("crash") {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
+func requireKey(key string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+key)) != 1 {
+			http.Error(w, "the key is wrong", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func main() {
@@ -87,21 +77,19 @@ func main() {
 	if key == "" {
 		log.Fatal("ORDERS_KEY is not set; set it to the key that callers must have")
 	}
-	s, routes := &shop{orders: []order{}, attempts: map[string]*order{}}, http.NewServeMux()
-	routes.HandleFunc("POST /orders", s.create)
-	routes.HandleFunc("GET /orders", s.list)
-	routes.HandleFunc("POST /resolve", s.resolve)
+	s, api := &shop{orders: []order{}}, http.NewServeMux()
+	api.HandleFunc("POST /orders", s.create)
+	api.HandleFunc("GET /orders", s.list)
+
+	record, routes := newAttempts(), http.NewServeMux()
+	routes.Handle("/", crashOnRequest(record.track(api)))
+	routes.HandleFunc("POST /resolve", record.resolve)
+
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Printf("http://%s\n", listener.Addr())
-	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+key)) != 1 {
-			http.Error(w, "the key is wrong", http.StatusUnauthorized)
-			return
-		}
-		routes.ServeHTTP(w, r)
-	})}
+	server := &http.Server{ReadTimeout: time.Minute, Handler: requireKey(key, routes)}
 	log.Fatal(server.Serve(listener))
 }

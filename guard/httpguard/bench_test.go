@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/test/measure"
-	"github.com/rootfence/rootfence/test/must"
 )
 
 // BenchmarkProxy sends POSTs of 64 bytes, each a new effect, to an upstream that answers at once:
@@ -25,12 +24,13 @@ func BenchmarkProxy(b *testing.B) {
 		tokens = append(tokens, r.root(b).Token)
 	}
 	const callers = 256
+	targets := [][2]string{{"direct", r.upstream.URL}, {"leader", r.proxies[0]}, {"follower", r.proxies[1]}}
 	for _, load := range []measure.Load{
 		{Name: "one-caller", Callers: 1},
 		{Name: "10000-a-second", Callers: callers, Gap: 100 * time.Microsecond},
 		{Name: "256-callers", Callers: callers},
 	} {
-		for _, target := range [][2]string{{"direct", r.upstream.URL}, {"leader", r.proxies[0]}, {"follower", r.proxies[1]}} {
+		for _, target := range targets {
 			web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}}
 			b.Run(load.Name+"/"+target[0], func(b *testing.B) {
 				before := r.cpuSeconds(b)
@@ -44,14 +44,8 @@ func BenchmarkProxy(b *testing.B) {
 
 // cpuSeconds returns what the service's three nodes have used.
 func (r *rig) cpuSeconds(b *testing.B) (total float64) {
-	for _, node := range r.File.Nodes {
-		if node.Hosts(service) {
-			_, metric, _ := strings.Cut(request{line: "GET /metrics"}.sendOnce(b.Context(), node.URL).body, "\nprocess_cpu_seconds_total")
-			var seconds float64
-			_, err := fmt.Sscan(metric, &seconds)
-			must.Do(b, err)
-			total += seconds
-		}
+	for _, node := range r.nodes {
+		total += r.metric(b, node, "process_cpu_seconds_total")
 	}
 	return total
 }

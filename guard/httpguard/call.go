@@ -1,51 +1,63 @@
 package httpguard
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
-	"regexp"
-	"strings"
-	"unicode"
-	"unicode/utf8"
+	"time"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
-	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
+// An agent has uploadPatience for each uploadStep bytes of a large body.
 const (
-	// maxTarget bounds the path and query, in bytes.
-	maxTarget = 8 << 10
-	// maxDecodings is how many layers of percent-encoding a path may have.
-	maxDecodings = 3
+	uploadStep     = 256 << 10
+	uploadPatience = 30 * time.Second
 )
 
 var (
-	errNoToken  = reason.Unauthenticated.Errorf("the request needs one %s header; send the carrier's token in it", gate.TokenHeader)
-	errNoKey    = reason.Invalid.Errorf("the request has no %s header; send a new key for each effect, and the same key with a retry", gate.KeyHeader)
-	errTooLarge = reason.TooLarge.Errorf("the body has more than %d bytes; send less", limits.Payload)
-	errPath     = reason.Invalid.Errorf(`the path has a "." or ".." segment, a control character, bad UTF-8 or too many layers of encoding; send a plain path`)
+	errNoToken = reason.Unauthenticated.Errorf("the request needs one %s header; send the carrier's token in it",
+		gate.TokenHeader)
+	errTooLarge = reason.TooLarge.Errorf("the body has more than %d bytes; send less", MaxBody)
+	errTrailers = reason.Invalid.Errorf("the request has trailers, which this proxy does not pass; send headers")
 )
 
-// call is an agent's request, checked.
+// call is an agent's request, whole and checked.
 type call struct {
 	effect guard.Effect
+	root   ident.Slot
 	// keyless says that the key was made up here, so that nobody will ask for a replay.
 	keyless bool
 	method  string
-	target  *url.URL
-	header  http.Header
-	body    []byte
+	// target is the upstream's URL.
+	target *url.URL
+	header http.Header
+	body   *spool
+	// wanted is the agent's Range, if the upstream is asked for a wider one.
+	wanted *byteRange
+	// multipart says that the digest is one of parts.
+	multipart bool
+	// refusal is why the request must not be sent. Its key may still have an answer to
+	// replay, from a time when the owner's settings or the program let the request pass.
+	refusal error
 }
 
-func readCall(w http.ResponseWriter, r *http.Request) (*call, error) {
-	tokens := r.Header.Values(gate.TokenHeader)
+// readHead checks all of a request but its body.
+func (h *handler) readHead(r *http.Request) (*call, error) {
+	tokens := r.Header[gate.TokenHeader]
 	if len(tokens) != 1 || tokens[0] == "" {
 		return nil, errNoToken
+	}
+	parsed, err := token.Parse(tokens[0])
+	if err != nil {
+		return nil, err
 	}
 	if err := checkRequestLine(r); err != nil {
 		return nil, err
@@ -54,72 +66,95 @@ func readCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &call{keyless: key == "", method: r.Method, target: r.URL, header: headerForUpstream(r.Header)}
+	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
+	c.effect = guard.Effect{
+		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Voidable: h.Resolver != nil,
+		// The query stays out of the ledger, since it may hold personal data.
+		Operation: r.Method + " " + r.URL.EscapedPath(),
+	}
 	if c.keyless {
-		if r.Method != http.MethodGet && r.Method != http.MethodHead && r.Method != http.MethodOptions {
-			return nil, errNoKey
-		}
-		key = rand.Text()
+		c.effect.Key, c.effect.VoidScope = rand.Text(), keylessScope
 	}
-	if r.ContentLength > limits.Payload {
-		return nil, errTooLarge
+	c.body, c.refusal = h.newSpool(c.root), h.prepare(r, c)
+	if c.keyless && c.refusal != nil {
+		return nil, c.refusal
 	}
-	// Neither a method nor a target can hold a space or a line break, so no two requests share a payload.
-	payload := bytes.NewBufferString(r.Method + " " + r.URL.RequestURI() + "\n")
-	start := payload.Len()
-	if _, err := payload.ReadFrom(http.MaxBytesReader(w, r.Body, limits.Payload)); err != nil {
-		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-			return nil, errTooLarge
-		}
-		return nil, reason.Invalid.Errorf("the body did not arrive whole (%v); send it again", err)
-	}
-	c.body = payload.Bytes()[start:]
-	// The query stays out of the ledger, since it may hold personal data.
-	c.effect = guard.Effect{Token: tokens[0], Key: key, Payload: payload.Bytes(), Operation: r.Method + " " + r.URL.EscapedPath()}
 	return c, nil
 }
 
-func checkRequestLine(r *http.Request) error {
-	switch method := strings.ToUpper(r.Method); {
-	case method == http.MethodConnect || method == http.MethodTrace || method == "TRACK" || strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		return reason.Invalid.Errorf("a tunnel or a WebSocket cannot be fenced, and a trace would show the credential; send a plain request")
-	case r.URL.Scheme != "" || !strings.HasPrefix(r.URL.Path, "/"):
-		return reason.Invalid.Errorf("the request's target is not a path; use this address as the API's base URL, not as a forward proxy")
-	case len(r.RequestURI) > maxTarget:
-		return limits.Count("bytes of path and query", len(r.RequestURI), maxTarget)
+// prepare makes the target and the headers for the upstream, or says why the request cannot pass.
+func (h *handler) prepare(r *http.Request, c *call) (err error) {
+	if err := h.parameters.checkQuery(r.URL.RawQuery); err != nil {
+		return err
 	}
-	return checkPath(r.URL.Path)
+	if c.target, err = below(h.upstream.URL, r.URL); err != nil {
+		return err
+	}
+	if c.header, err = h.headers.forUpstream(r.Header); err != nil {
+		return err
+	}
+	c.wanted, err = widenRange(r.Method, c.header, h.margin)
+	return err
 }
 
-var (
-	// dotSegment also takes what some servers strip from a segment, or end it at.
-	dotSegment = regexp.MustCompile(`[/\\] *\.[. ]*($|[/\\;?#])`)
-	escape     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
-)
+// readBody stores the whole body before any permit is opened, and then checks and digests it.
+func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) (err error) {
+	if err := h.storeBody(w, r, c); err != nil {
+		return err
+	}
+	if len(r.Trailer) > 0 {
+		c.refusal = errTrailers
+	}
+	// The body is checked as the type that the upstream will be told.
+	contentType := r.Header.Get("Content-Type")
+	if c.refusal == nil {
+		owners, _ := h.upstream.Sets("Content-Type")
+		contentType = cmp.Or(owners, c.header.Get("Content-Type"))
+	}
+	var bodyErr error
+	if isMultipart(contentType) && c.body.size > 0 {
+		c.effect.PayloadDigest, bodyErr = digestParts(requestLine(r), contentType, c.body.reader(), h.parameters)
+		c.multipart = bodyErr == nil
+	} else {
+		bodyErr = h.parameters.checkBody(contentType, c.body.reader())
+	}
+	c.refusal = cmp.Or(c.refusal, bodyErr)
+	if c.keyless && c.refusal != nil {
+		return c.refusal
+	}
+	if !c.multipart {
+		c.effect.PayloadDigest, err = digestBytes(requestLine(r), c.body.reader())
+	}
+	return err
+}
 
-// checkPath refuses a decoded path that any server might resolve to a parent. Cleaning
-// it instead would send a request that the agent did not make.
-func checkPath(path string) error {
-	for range maxDecodings {
-		if dotSegment.MatchString(path) || !utf8.ValidString(path) || strings.ContainsFunc(path, unicode.IsControl) {
-			break
-		}
-		if !escape.MatchString(path) {
+func (h *handler) storeBody(w http.ResponseWriter, r *http.Request, c *call) error {
+	if r.ContentLength > MaxBody {
+		return errTooLarge
+	}
+	if r.ContentLength == 0 {
+		return nil
+	}
+	buffer := h.buffers.Get().(*[]byte)
+	defer h.buffers.Put(buffer)
+	for step := int64(smallBody); ; step = uploadStep {
+		n, err := io.CopyBuffer(c.body, io.LimitReader(r.Body, step), *buffer)
+		switch {
+		case errors.Is(err, errBodyTooLarge):
+			return errTooLarge
+		case errors.Is(err, errNoRoom):
+			return reason.Overloaded.Errorf("the request was not sent, since %v; send fewer large bodies at once", err)
+		case err != nil:
+			return reason.Invalid.Errorf("the body did not arrive whole (%v); send it again", err)
+		case n < step:
 			return nil
+		case step == smallBody:
+			// Room is shared out by root, so a caller must prove its root before it takes any.
+			if err := h.guard.Authenticate(r.Context(), c.effect.Token); err != nil {
+				return err
+			}
 		}
-		path = escape.ReplaceAllStringFunc(path, func(code string) string {
-			decoded, _ := url.PathUnescape(code)
-			return decoded
-		})
+		// A server that has no deadlines sets no limit.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadPatience))
 	}
-	return errPath
-}
-
-// below returns the target under the base, spelled as the agent spelled it.
-func below(base, target *url.URL) *url.URL {
-	joined := *base
-	joined.Path = strings.TrimSuffix(base.Path, "/") + target.Path
-	joined.RawPath = strings.TrimSuffix(base.EscapedPath(), "/") + target.EscapedPath()
-	joined.RawQuery, joined.ForceQuery = target.RawQuery, target.ForceQuery
-	return &joined
 }

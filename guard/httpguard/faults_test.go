@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,8 @@ func TestWithNoResolverARevokeWaitsForTheAnswer(t *testing.T) {
 	checkMadeOnce := func(t *testing.T, root *guardtest.Root) {
 		root.Revoke()
 		root.CheckCertified(1)
-		if a := order(root, "held").send(t, other, ""); a.body != "made "+root.Name+"/held" || upstream.madeFor(root) != 1 {
+		a := order(root, "held").send(t, other, "")
+		if a.body != "made "+root.Name+"/held" || upstream.madeFor(root) != 1 {
 			t.Errorf("the replay is %v, and the upstream made %d orders", a, upstream.madeFor(root))
 		}
 	}
@@ -44,12 +44,9 @@ func TestWithNoResolverARevokeWaitsForTheAnswer(t *testing.T) {
 		checkMadeOnce(t, root)
 	})
 	t.Run("the upstream is too slow", func(t *testing.T) {
-		embedded, err := httpguard.New(httpguard.Config{Upstream: r.upstream.URL, CredentialFile: r.credentialFile, Timeout: 3 * time.Second})
-		must.Do(t, err)
-		impatient := httptest.NewServer(embedded.Handler(localtest.Connect(t, r.File).Guard(service)))
-		defer impatient.Close()
+		impatient := r.embed(t, httpguard.Config{Timeout: 3 * time.Second})
 		root := r.root(t)
-		release, answer := holds.begin(t.Context(), root, impatient.URL)
+		release, answer := holds.begin(t.Context(), root, impatient)
 		defer release()
 		if a := <-answer; a.reason() != reason.OutcomeUnknown {
 			t.Errorf("a timeout got %v", a)
@@ -94,7 +91,8 @@ func TestAResolverEndsTheWait(t *testing.T) {
 		t.Run(fmt.Sprint("landed=", landed), func(t *testing.T) {
 			upstream, holds, want := newShop(), newHolds(t), 0
 			if landed {
-				want, upstream.after = 1, func(_ http.ResponseWriter, order string) bool { holds.hold(order); return false }
+				want = 1
+				upstream.after = func(_ http.ResponseWriter, order string) bool { holds.hold(order); return false }
 			} else {
 				upstream.before = holds.hold
 			}
@@ -109,7 +107,8 @@ func TestAResolverEndsTheWait(t *testing.T) {
 				<-answer
 				if !landed {
 					order(root, "held").send(t, r.proxies[0], reason.Revoked)
-				} else if a := order(root, "held").send(t, r.proxies[0], ""); a.status != http.StatusCreated || a.body != "made "+root.Name+"/held" {
+				} else if a := order(root, "held").send(t, r.proxies[0], ""); a.status != http.StatusCreated ||
+					a.body != "made "+root.Name+"/held" {
 					t.Errorf("the replay of a found effect is %v", a)
 				}
 				if root.CheckCertified(want); upstream.madeFor(root) != want {

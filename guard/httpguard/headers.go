@@ -1,6 +1,7 @@
 package httpguard
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -8,75 +9,167 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
 
-// Names are in canonical form. One that ends in a hyphen is a prefix.
 var (
-	neverPassed = []string{"Connection", "Keep-Alive", "Proxy-", "Te", "Trailer", "Transfer-Encoding", "Upgrade", "Http2-Settings", "Rootfence-"}
-	notForAgent = []string{"Set-Cookie", "Authentication-Info", "Alt-Svc"}
+	// ofOneHop are for one connection, or are the proxy's own. They pass in neither direction.
+	ofOneHop = newNames(`Connection Keep-Alive Proxy Proxy-* Te Trailer Transfer-Encoding Upgrade Http2-Settings
+		Rootfence-*`)
+	notForAgent = newNames("Set-Cookie Authentication-Info Alt-Svc")
 
-	notForUpstream = []string{
-		// An agent's own credentials, and claims of who it is.
-		"Authorization", "Cookie", "Api-Key", "X-Api-Key", "X-Auth-", "X-Access-Token", "Remote-User", "X-Remote-",
-		"Forwarded", "X-Forwarded-", "X-Real-Ip", "X-Idempotency-Key",
-		// Ways to make the upstream see another method or path than the one that was admitted.
-		"X-Http-Method", "X-Http-Method-Override", "X-Method-Override", "X-Original-", "X-Rewrite-Url",
-		// An answer must be uncompressed, to be searched for the credential and replayed to any client.
-		"Accept-Encoding", "Expect",
-		// CGI turns this one into HTTP_PROXY.
-		"Proxy",
-	}
+	// setByProxy are written anew for the upstream. An answer must be uncompressed, to be searched for the
+	// credential and replayed to any client.
+	setByProxy = newNames("Accept-Encoding Content-Length Expect Idempotency-Key X-Idempotency-Key")
+
+	// leftOut are an agent's own credentials, which many SDKs insist on sending, and what load balancers add.
+	leftOut = newNames(`Authorization Cookie Api-Key X-Api-Key X-Auth-* X-Access-Token Private-Token
+		Forwarded X-Forwarded-* X-Real-Ip X-Original-Forwarded-For X-Original-Host X-Scheme True-Client-Ip Via Cdn-Loop
+		Cf-* Cloudfront-* X-Amz-Cf-Id X-Envoy-* X-Azure-* X-Appgw-* X-Request-Start X-Varnish`)
+
+	// allowedByDefault say nothing about who is calling, or about another method or path.
+	allowedByDefault = newNames(`Accept Accept-Charset Accept-Language Cache-Control Pragma Prefer Priority Date Dnt
+		Content-Type Content-Encoding Content-Language Content-Disposition Content-Range Content-Md5 Content-Digest
+		Repr-Digest Digest Want-Digest Want-Content-Digest Want-Repr-Digest Content-Transfer-Encoding Mime-Version
+		If-Match If-None-Match If-Modified-Since If-Unmodified-Since If-Range Range Range-Unit Last-Event-Id
+		User-Agent X-User-Agent Origin Referer X-Requested-With Sec-Fetch-* Sec-Ch-* Upgrade-Insecure-Requests
+		Access-Control-Request-Method Access-Control-Request-Headers
+		Depth Overwrite If Lock-Token Timeout Slug Git-Protocol Tus-Resumable Upload-*
+		Traceparent Tracestate Baggage B3 X-B3-* Sentry-Trace X-Datadog-* Newrelic X-Amzn-Trace-Id X-Cloud-Trace-Context
+		Request-Id X-Request-Id X-Correlation-Id X-Trace X-Trace-Id Client-Request-Id X-Client-Request-Id
+		X-Ms-Client-Request-Id Postman-Token
+		Api-Version X-Api-Version Accept-Version Odata-Version Odata-Maxversion Stripe-Version X-Stripe-Client-*
+		X-Github-Api-Version Notion-Version Square-Version Intercom-Version Anthropic-Version Anthropic-Beta Openai-Beta
+		X-Stainless-* X-Fern-* X-Goog-Api-Client X-Client-Info Connect-Protocol-Version Connect-Timeout-Ms`)
 )
 
-func listed(names []string, name string) bool {
-	return slices.ContainsFunc(names, func(entry string) bool {
-		return entry == name || strings.HasSuffix(entry, "-") && strings.HasPrefix(name, entry)
-	})
+// names is a set of header names in canonical form.
+type names struct {
+	whole    map[string]bool
+	prefixes []string
 }
 
-func endToEnd(header http.Header, except []string) http.Header {
-	kept := make(http.Header, len(header))
+// newNames takes names between spaces. One that ends in "*" is a prefix.
+func newNames(list string) names {
+	set := names{whole: map[string]bool{}}
+	for name := range strings.FieldsSeq(list) {
+		if prefix, ok := strings.CutSuffix(name, "*"); ok {
+			set.prefixes = append(set.prefixes, http.CanonicalHeaderKey(prefix))
+		} else {
+			set.whole[http.CanonicalHeaderKey(name)] = true
+		}
+	}
+	return set
+}
+
+func (n names) has(name string) bool {
+	return n.whole[name] || slices.ContainsFunc(n.prefixes, func(p string) bool { return strings.HasPrefix(name, p) })
+}
+
+// headerRules decide which of an agent's headers reach the upstream.
+type headerRules struct {
+	allowedByOwner names
+	credential     *outbound.Credential
+}
+
+func newHeaderRules(allowed []string, credential *outbound.Credential) (*headerRules, error) {
+	for _, entry := range allowed {
+		name := strings.TrimSuffix(entry, "*")
+		if !httpguts.ValidHeaderFieldName(name) || strings.Contains(name, "*") {
+			return nil, fmt.Errorf(`%q cannot be allowed; write a header's name, or its beginning and "*"`, entry)
+		}
+		if isProxys(http.CanonicalHeaderKey(name)) {
+			return nil, fmt.Errorf("%s cannot be allowed, since the proxy sets or removes it; leave it out", entry)
+		}
+	}
+	return &headerRules{newNames(strings.Join(allowed, " ")), credential}, nil
+}
+
+// isProxys also takes Rootfence_Attempt, which many servers read as Rootfence-Attempt.
+func isProxys(name string) bool {
+	name = withHyphens(name)
+	return ofOneHop.has(name) || setByProxy.has(name)
+}
+
+var hyphens = strings.NewReplacer("_", "-", ".", "-")
+
+func withHyphens(name string) string {
+	if !strings.ContainsAny(name, "_.") {
+		return name
+	}
+	return http.CanonicalHeaderKey(hyphens.Replace(name))
+}
+
+// forUpstream returns the headers to pass. A header that is not allowed refuses the request,
+// since leaving it out could make the request mean something else.
+func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
+	passed := make(http.Header, len(header)+4)
 	for name, values := range header {
-		if !listed(neverPassed, name) && !listed(except, name) && !httpguts.HeaderValuesContainsToken(header["Connection"], name) {
-			kept[name] = values
+		if isProxys(name) || httpguts.HeaderValuesContainsToken(header["Connection"], name) {
+			continue
+		}
+		passes, err := h.passes(name, values)
+		if err != nil {
+			return nil, err
+		}
+		if passes {
+			passed[name] = values
 		}
 	}
-	return kept
-}
-
-func headerForUpstream(header http.Header) http.Header {
-	kept := endToEnd(header, notForUpstream)
-	holdsToken := func(value string) bool { return strings.Contains(value, token.Prefix) }
-	for name, values := range kept {
-		// Many servers read Rootfence_Attempt as Rootfence-Attempt.
-		if strings.ContainsAny(name, "_.") || !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, holdsToken) {
-			delete(kept, name)
-		}
+	if len(passed["Content-Type"]) > 1 {
+		return nil, reason.Invalid.Errorf("the request has several Content-Type headers; send one")
 	}
-	kept.Set("Accept-Encoding", "identity")
-	return kept
+	passed["Accept-Encoding"] = []string{"identity"}
+	if passed["User-Agent"] == nil {
+		// This keeps net/http from sending its own.
+		passed["User-Agent"] = []string{""}
+	}
+	return passed, nil
 }
 
-func headerForAgent(header http.Header, upstream *outbound.Upstream) http.Header {
-	kept := endToEnd(header, notForAgent)
-	for _, values := range kept {
+func (h *headerRules) passes(name string, values []string) (bool, error) {
+	owners, isPublic := h.credential.Sets(withHyphens(name))
+	if owners == "" {
+		owners, isPublic = h.credential.Sets(name)
+	}
+	isDefault := allowedByDefault.has(name)
+	switch {
+	case owners != "" && isPublic && !isDefault && !slices.Equal(values, []string{owners}):
+		return false, reason.Forbidden.Errorf("the service's owner gives %s another value; leave it out", name)
+	case owners != "":
+		return false, nil
+	case isDefault || h.allowedByOwner.has(name):
+		if slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, token.Prefix) }) {
+			return false, reason.Invalid.Errorf("the header %s holds a carrier's token, which the API must not get; "+
+				"send it only as Rootfence-Token", name)
+		}
+		return true, nil
+	case leftOut.has(name):
+		return false, nil
+	}
+	return false, reason.Forbidden.Errorf("the header %.100s is not one that this proxy passes; leave it out, "+
+		"or ask the service's owner to add it to allowHeaders", name)
+}
+
+// prepareForAgent removes what must not reach an agent from an answer's headers, and masks the rest.
+// Its error is that of MaskSecrets.
+func prepareForAgent(header http.Header, credential *outbound.Credential) error {
+	connection := header["Connection"]
+	for name, values := range header {
+		if ofOneHop.has(name) || notForAgent.has(name) || httpguts.HeaderValuesContainsToken(connection, name) {
+			delete(header, name)
+			continue
+		}
 		for i, value := range values {
-			values[i] = string(upstream.Mask([]byte(value)))
+			text := []byte(value)
+			if err := credential.MaskSecrets(text); err != nil {
+				return err
+			}
+			if string(text) != value {
+				values[i] = string(text)
+			}
 		}
 	}
-	if location := kept.Get("Location"); location != "" {
-		kept.Set("Location", throughProxy(location, upstream))
-	}
-	return kept
-}
-
-// throughProxy turns a location under the base URL into the path that reaches it through the proxy.
-func throughProxy(location string, upstream *outbound.Upstream) string {
-	for _, base := range []string{upstream.URL.String(), upstream.URL.EscapedPath()} {
-		if path, ok := strings.CutPrefix(location, strings.TrimSuffix(base, "/")+"/"); ok && !strings.HasPrefix(path, "/") {
-			return "/" + path
-		}
-	}
-	return location
+	return nil
 }

@@ -1,20 +1,18 @@
 // Package httpguard is a reverse proxy that makes each request to an unchanged HTTP API one guarded effect.
 //
-// No request of any method reaches the upstream without an open permit, and none
-// is sent twice. A permit settles only on a whole answer that shows the upstream
-// to be done, or when no byte was sent. The upstream sees the operator's
-// credential and never an agent's, and agents never see the operator's.
+// No request of any method reaches the upstream without an open permit, and none is sent twice. A permit is open
+// only while the upstream works, never while an agent sends or reads. guard.Classify says what an answer settles.
+// The upstream sees the operator's credential and never an agent's, and agents never see the operator's.
+// What the proxy cannot pass as it is, it refuses with an error.
 package httpguard
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/guard"
@@ -22,17 +20,28 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 )
 
-// DefaultTimeout is how long the upstream has for its whole answer.
-const DefaultTimeout = time.Minute
+const (
+	// DefaultTimeout is how long the upstream has for its whole answer. Each MiB of either body adds a second.
+	DefaultTimeout = time.Minute
+
+	bufferSize = 32 << 10
+)
 
 // Config says what a proxy protects.
 type Config struct {
-	// Upstream is the base URL, below which every request stays. A user and password in it are sent as Basic authentication.
+	// Upstream is the base URL, below which every request stays.
+	// A user and password in it are sent as Basic authentication.
 	Upstream string
+	// PublicURL is the base URL as the API's own redirects and links spell it, if that is not Upstream.
+	PublicURL string
 	// CredentialFile has headers, one to a line, that are set on every request to the upstream and the resolver.
 	CredentialFile string
-	// Resolver is the URL that finds or voids an attempt. Without one, only an operator can end a permit whose answer was lost.
+	// Resolver is the URL that finds or voids an attempt.
 	Resolver string
+	// AllowHeaders are the headers that agents may send, beyond the usual ones. A name that ends in "*" is a prefix.
+	AllowHeaders []string
+	// AllowParameters are the overrides, such as "_method" and "sudo", that agents may send.
+	AllowParameters []string
 	// Timeout is DefaultTimeout if it is zero.
 	Timeout time.Duration
 	// Log is slog.Default if it is nil.
@@ -44,8 +53,18 @@ type Proxy struct {
 	// Resolver is for guard.RunResolver. It is nil without a resolver URL.
 	Resolver guard.Resolver
 
-	upstream *outbound.Upstream
-	timeout  time.Duration
+	upstream   *outbound.Upstream
+	bases      bases
+	headers    *headerRules
+	parameters parameterRules
+	timeout    time.Duration
+	log        *slog.Logger
+	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
+	margin int64
+
+	room *room
+	// buffers has values of type *[]byte that are long enough for CopyMasked.
+	buffers sync.Pool
 }
 
 // New checks the configuration and reads the credential. It connects to nothing.
@@ -57,7 +76,24 @@ func New(config Config) (*Proxy, error) {
 	if upstream.URL.RawQuery != "" {
 		return nil, errors.New("the upstream's URL has a query, which is the agents' to set; give only the base URL")
 	}
-	p := &Proxy{upstream: upstream, timeout: cmp.Or(config.Timeout, DefaultTimeout)}
+	p := &Proxy{
+		upstream: upstream, bases: bases{upstream.URL}, timeout: cmp.Or(config.Timeout, DefaultTimeout),
+		log: cmp.Or(config.Log, slog.Default()), margin: int64(max(upstream.LongestSecret()-1, 0)), room: newRoom(),
+	}
+	p.buffers.New = func() any { return new(make([]byte, bufferSize+p.margin)) }
+	if p.headers, err = newHeaderRules(config.AllowHeaders, upstream.Credential); err != nil {
+		return nil, err
+	}
+	if p.parameters, err = newParameterRules(config.AllowParameters); err != nil {
+		return nil, err
+	}
+	if config.PublicURL != "" {
+		public, err := outbound.ParseURL(config.PublicURL)
+		if err != nil {
+			return nil, fmt.Errorf("the public URL: %w", err)
+		}
+		p.bases = append(p.bases, public)
+	}
 	if config.Resolver != "" {
 		endpoint, err := outbound.New(config.Resolver, config.CredentialFile, config.Log)
 		if err != nil {
@@ -71,63 +107,6 @@ func New(config Config) (*Proxy, error) {
 // Handler serves agents. It returns only when its effect has ended, even if the caller
 // has gone, so http.Server.Shutdown waits for every permit that can still be settled.
 func (p *Proxy) Handler(g *guard.Guard) http.Handler {
-	effects := gate.New(g, p.timeout)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := p.serve(effects, w, r); err != nil {
-			writeProblem(w, err)
-		}
-	})
-}
-
-func (p *Proxy) serve(effects *gate.Gate, w http.ResponseWriter, r *http.Request) error {
-	call, err := readCall(w, r)
-	if err != nil {
-		return err
-	}
-	call.effect.Voidable = p.Resolver != nil
-	var first *answer
-	done, err := effects.Do(call.effect, func(ctx context.Context, attempt guard.Attempt, _ []byte) (result guard.Result, err error) {
-		if first, err = p.forward(ctx, call, attempt); err == nil && !call.keyless {
-			result.Body = first.stored()
-		}
-		return result, err
-	})
-	describeReceipt(w.Header(), done)
-	if err != nil {
-		return err
-	}
-	if done.Replayed {
-		first = restore(done.Receipt.Result)
-	}
-	first.write(w)
-	return nil
-}
-
-// forward makes the one request of an attempt.
-func (p *Proxy) forward(ctx context.Context, call *call, attempt guard.Attempt) (*answer, error) {
-	request := &http.Request{Method: call.method, URL: below(p.upstream.URL, call.target), Header: call.header, ContentLength: int64(len(call.body))}
-	if len(call.body) > 0 {
-		request.Body = io.NopCloser(bytes.NewReader(call.body))
-	}
-	request.Header.Set(gate.AttemptHeader, attempt.ID)
-	// The agent's key is unique only within its carrier, so an upstream that deduplicates would mix agents up.
-	request.Header.Set(gate.KeyHeader, attempt.ID)
-	response, err := p.upstream.RoundTrip(request.WithContext(ctx))
-	if errors.Is(err, outbound.ErrNotSent) {
-		return nil, guard.NotDone(err)
-	} else if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if !outbound.Finished(response.StatusCode) {
-		return nil, fmt.Errorf("its status was %d", response.StatusCode)
-	}
-	body, size, err := outbound.ReadAnswer(response.Body)
-	if err != nil {
-		return nil, err
-	}
-	return &answer{
-		Status: response.StatusCode, Header: headerForAgent(response.Header, p.upstream),
-		Omitted: size > outbound.MaxAnswer, body: p.upstream.Mask(body),
-	}, nil
+	// An exchange bounds its own time, which depends on its size.
+	return &handler{Proxy: p, guard: g, effects: gate.New(g, 0)}
 }

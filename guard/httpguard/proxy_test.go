@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -40,7 +42,9 @@ func (m *mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if status, err := strconv.Atoi(query.Get("status")); err == nil {
 		w.WriteHeader(status)
 	}
-	if size, err := strconv.Atoi(query.Get("size")); err == nil {
+	if query.Has("body") {
+		_, _ = io.WriteString(w, query.Get("body"))
+	} else if size, err := strconv.Atoi(query.Get("size")); err == nil {
 		_, _ = io.WriteString(w, strings.Repeat("\xff", size))
 	} else if !query.Has("drop") {
 		_ = json.NewEncoder(w).Encode(got)
@@ -60,6 +64,8 @@ func (m *mirror) take(t *testing.T, n int) (taken []seen) {
 	return taken
 }
 
+const chunked = "Transfer-Encoding: chunked"
+
 type mirrored struct {
 	*rig
 	*mirror
@@ -68,15 +74,28 @@ type mirrored struct {
 func TestTheProxy(t *testing.T) {
 	t.Parallel()
 	m := mirrored{mirror: new(mirror)}
-	m.rig = newRig(t, m.mirror, false)
+	m.rig = newRig(t, m.mirror, false, func(s *local.Service) {
+		s.Proxy = &config.Proxy{
+			AllowHeaders: []string{"x-shop-*"}, AllowParameters: []string{"_httpMethod"},
+			PublicURL: "https://api.example/v1",
+		}
+	})
 	t.Run("replays the first answer on any node, also after the revoke", m.replays)
 	t.Run("refuses a key with another request", m.refusesReuse)
 	t.Run("refuses bad requests", m.refusesBadRequests)
 	t.Run("fences every method", m.fencesEveryMethod)
 	t.Run("keeps credentials apart", m.keepsCredentialsApart)
 	t.Run("stays under the base URL", m.staysUnderTheBase)
-	t.Run("follows no redirect", m.followsNoRedirect)
-	t.Run("states its sizes", m.statesItsSizes)
+	t.Run("passes only what is allowed", m.passesOnlyWhatIsAllowed)
+	t.Run("masks no data", m.masksNoData)
+	t.Run("leads every link to itself", m.leadsLinksToItself)
+	t.Run("gives a whole replay or an error", m.givesAWholeReplayOrAnError)
+	t.Run("takes a new boundary for the same request", m.takesANewBoundary)
+	t.Run("replays what version 1 admitted", m.replaysVersion1)
+	t.Run("gives the upstream one key for one effect", m.derivesTheUpstreamsKey)
+	t.Run("counts refusals apart", m.countsRefusalsApart)
+	t.Run("runs a key again that was not processed", m.runsAgain)
+	t.Run("gives the upstream's own failures", m.givesFailures)
 	t.Run("settles nothing without a certain answer", m.leavesPermitsOpen)
 	t.Run("frees the key when nothing was sent", m.freesTheKey)
 }
@@ -85,10 +104,12 @@ func (m mirrored) replays(t *testing.T) {
 	root := m.root(t)
 	type call struct{ line, key string }
 	firsts := map[call]reply{}
-	for _, status := range []int{200, 201, 204, 303, 400, 404, 429} {
-		q := call{fmt.Sprintf("POST /a?status=%d&header=Location:/v1/a/1", status), fmt.Sprint(`k\"`, status)}
+	for _, status := range []int{200, 201, 204, 303, 400, 404, 409} {
+		line := fmt.Sprintf("POST /a?status=%d&header=Location:/v1/a/1&header=X-Page:caf%%E9", status)
+		q := call{line, fmt.Sprint(`k\"`, status)}
 		first := request{line: q.line, token: root.Token, key: q.key, body: "x"}.send(t, m.proxies[0], "")
-		if firsts[q] = first; first.status != status || first.replayed() || first.header.Get("Rootfence-Receipt") == "" {
+		firsts[q] = first
+		if first.status != status || first.replayed() || first.header.Get("Rootfence-Receipt") == "" {
 			t.Errorf("the first answer to %s is %v", q.line, first)
 		}
 	}
@@ -99,7 +120,7 @@ func (m mirrored) replays(t *testing.T) {
 				again := quoted.send(t, proxy, "")
 				differs := func(name string) bool { return again.header.Get(name) != first.header.Get(name) }
 				if again.status != first.status || again.body != first.body || !again.replayed() ||
-					slices.ContainsFunc([]string{"Content-Type", "Location", "Rootfence-Receipt"}, differs) {
+					slices.ContainsFunc([]string{"Content-Type", "Location", "X-Page", "Rootfence-Receipt"}, differs) {
 					t.Errorf("the replay of %s is %v, and the first answer was %v", q.line, again, first)
 				}
 			}
@@ -109,14 +130,18 @@ func (m mirrored) replays(t *testing.T) {
 	root.Revoke()
 	replay()
 	m.take(t, len(firsts))
-	root.CheckCertified(len(firsts))
+	root.CheckCertified(3)
 }
 
 func (m mirrored) refusesReuse(t *testing.T) {
 	token := m.root(t).Token
 	request{line: "POST /a?b", token: token, key: "k", body: "c"}.send(t, m.proxies[0], "")
-	for _, other := range [][2]string{{"PUT /a?b", "c"}, {"POST /x?b", "c"}, {"POST /a?x", "c"}, {"POST /a?b", "x"}, {"POST /a?bc", ""}, {"POST /a%3Fb", "c"}} {
-		if a := (request{line: other[0], token: token, key: "k", body: other[1]}).send(t, m.proxies[1], reason.KeyReused); a.status != 422 {
+	for _, other := range [][2]string{
+		{"PUT /a?b", "c"}, {"POST /x?b", "c"}, {"POST /a?x", "c"}, {"POST /a?b", "x"}, {"POST /a?bc", ""},
+		{"POST /a%3Fb", "c"},
+	} {
+		q := request{line: other[0], token: token, key: "k", body: other[1]}
+		if a := q.send(t, m.proxies[1], reason.KeyReused); a.status != 422 {
 			t.Errorf("%q got %d", other, a.status)
 		}
 	}
@@ -138,8 +163,11 @@ func (m mirrored) refusesBadRequests(t *testing.T) {
 			{line: "POST /", key: "k", token: root.Token, headers: []string{"Rootfence-Token: " + root.Token}},
 		},
 		reason.Invalid: {
-			{line: "POST /", token: root.Token},
-			{line: "DELETE /", token: root.Token},
+			{line: "GET /a#b", token: root.Token},
+			{line: "POST /", token: root.Token, headers: []string{"Content-Type: a/b", "Content-Type: c/d"}},
+			{line: "POST /", token: root.Token, headers: []string{"Content-Type: multipart/form-data"}, body: "x"},
+			{line: "POST /", token: root.Token, headers: []string{"X-Request-Id: " + root.Token}},
+			{line: "POST /", token: root.Token, headers: []string{chunked}, body: "1\r\nb\r\n0\r\nDigest: x\r\n\r\n"},
 			{line: "GET /", token: root.Token, key: `""`},
 			{line: "POST /", token: root.Token, key: `"open`},
 			{line: "POST /", token: root.Token, key: `"a", "b"`},
@@ -152,8 +180,7 @@ func (m mirrored) refusesBadRequests(t *testing.T) {
 		reason.TooLarge: {
 			{line: "POST /", token: root.Token, key: strings.Repeat("k", 257)},
 			{line: "POST /" + strings.Repeat("p", 8<<10), token: root.Token, key: "k"},
-			{line: "POST /", token: root.Token, key: "k", body: strings.Repeat("b", 1<<20+1)},
-			{line: "POST /", token: root.Token, key: "k", headers: []string{"Transfer-Encoding: chunked"}, body: "100001\r\n" + strings.Repeat("b", 1<<20+1) + "\r\n0\r\n\r\n"},
+			{line: "POST /", token: root.Token, headers: []string{fmt.Sprint("Content-Length: ", 1<<30+1)}},
 		},
 	} {
 		for _, q := range requests {
@@ -173,33 +200,37 @@ func (m mirrored) fencesEveryMethod(t *testing.T) {
 		for _, method := range []string{"POST", "PUT", "PATCH", "DELETE", "GET", "HEAD", "OPTIONS", "PROPFIND"} {
 			request{line: method + " /", token: root.Token, key: round + method}.send(t, m.proxies[0], want)
 		}
-		for _, method := range []string{"GET", "GET", "HEAD", "OPTIONS"} {
+		for _, method := range []string{"GET", "GET", "HEAD", "OPTIONS", "POST", "POST", "DELETE"} {
 			request{line: method + " /", token: root.Token}.send(t, m.proxies[0], want)
 		}
 	}
 	send("before", "")
 	root.Revoke()
 	send("after", reason.Revoked)
-	root.CheckCertified(len(m.take(t, 12)))
+	root.CheckCertified(len(m.take(t, 15)))
 }
 
 func (m mirrored) keepsCredentialsApart(t *testing.T) {
 	token := m.root(t).Token
-	q := request{line: "POST /?header=Set-Cookie:s=1&header=Rootfence-Reason:REVOKED", token: token, key: "k", headers: []string{
-		"Authorization: Bearer agent", "Proxy-Authorization: agent", "Cookie: agent", "X-Api-Key: agent", "X-Forwarded-User: agent",
+	const line = "POST /?header=Set-Cookie:s=1&header=Rootfence-Reason:REVOKED"
+	q := request{line: line, token: token, key: "k", headers: []string{
+		"Authorization: Bearer agent", "Proxy-Authorization: agent", "Cookie: agent", "X-Api-Key: agent",
+		"X-Forwarded-User: agent", "Accept-Encoding: agent",
 		"Rootfence-Attempt: agent", "rootfence_attempt: agent", "Rootfence-Resolve: agent", "X-Idempotency-Key: agent",
-		"X-HTTP-Method-Override: agent", "X-Original-URL: /agent", "Accept-Encoding: agent", "X-Copy: " + token,
 		"Connection: Authorization, Rootfence-Attempt, X-Hop", "X-Hop: agent", "X-Trace: kept",
 	}}
 	for _, a := range []reply{q.send(t, m.proxies[0], ""), q.send(t, m.proxies[0], "")} {
-		if text := fmt.Sprint(a); strings.Contains(text, secret) || !strings.Contains(text, "Bearer ****") || a.header.Get("Set-Cookie") != "" {
+		text := fmt.Sprint(a)
+		if strings.Contains(text, secret) || !strings.Contains(text, "Bearer ****") ||
+			a.header.Get("Set-Cookie") != "" {
 			t.Errorf("the agent got %s", text)
 		}
 	}
 	got := m.take(t, 1)[0]
-	if text := fmt.Sprint(got); strings.Contains(text, "agent") || strings.Contains(text, "rft1_") || "http://"+got.Host != m.upstream.URL ||
+	text := fmt.Sprint(got)
+	if strings.Contains(text, "agent") || strings.Contains(text, "rft1_") || "http://"+got.Host != m.upstream.URL ||
 		got.Header.Get("Authorization") != "Bearer "+secret || got.Header.Get("X-Trace") != "kept" ||
-		got.Header.Get("Rootfence-Attempt") == "" || got.Header.Get("Idempotency-Key") != got.Header.Get("Rootfence-Attempt") {
+		got.Header.Get("Rootfence-Attempt") == "" || got.Header["User-Agent"] != nil {
 		t.Errorf("the upstream got %s", text)
 	}
 }
@@ -207,13 +238,17 @@ func (m mirrored) keepsCredentialsApart(t *testing.T) {
 func (m mirrored) staysUnderTheBase(t *testing.T) {
 	token := m.root(t).Token
 	for _, path := range []string{
-		"/..", "/../admin", "/a/../../admin", "/./a", "/%2e%2E/admin", "/..%2fadmin", "/a%2f..%2f..%2fadmin", `/..\admin`, "/..%5cadmin",
-		"/%252e%252e/admin", "/%25252e%25252e/admin", "/%252525252e./", "/%25%32%65./%25zz", "/..;x/admin", "/..%20/admin", "/..%00/", "/..%3f", "/%c0%ae%c0%ae/",
+		"/..", "/../admin", "/a/../../admin", "/./a", "/%2e%2E/admin", "/..%2fadmin", "/a%2f..%2f..%2fadmin",
+		`/..\admin`, "/..%5cadmin", "/%252e%252e/admin", "/%25252e%25252e/admin", "/%252525252e./", "/%25%32%65./%25zz",
+		"/..;x/admin", "/..%20/admin", "/..%00/", "/..%3f", "/%c0%ae%c0%ae/",
 	} {
 		request{line: "GET " + path, token: token}.send(t, m.proxies[0], reason.Invalid)
 	}
 	m.take(t, 0)
-	for _, path := range []string{"/", "//admin", "/@admin", "/a%2Fb//c/", "/.well-known/a..b", "/100%25", "/caf%C3%A9?q=../..&a=%zz;b", "/a?", "/" + strings.Repeat("p", 1000)} {
+	for _, path := range []string{
+		"/", "//admin", "/@admin", "/a%2Fb//c/", "/.well-known/a..b", "/100%25", "/caf%C3%A9?q=../..&a=%zz;b", "/a?",
+		"/" + strings.Repeat("p", 1000), "/a%2Fb|c", "/{a}%2f^", "/café%2F", "/%7e%41",
+	} {
 		request{line: "GET " + path, token: token}.send(t, m.proxies[0], "")
 		if got := m.take(t, 1)[0].Line; got != "GET /v1"+path {
 			t.Errorf("%s arrived as %s", path, got)
@@ -221,37 +256,9 @@ func (m mirrored) staysUnderTheBase(t *testing.T) {
 	}
 }
 
-func (m mirrored) followsNoRedirect(t *testing.T) {
-	token := m.root(t).Token
-	for location, want := range map[string]string{"http://SELF/v1/next": "/next", "/v1/next": "/next", "/v10": "/v10", "/v1//host": "/v1//host"} {
-		a := request{line: "POST /?status=307&header=Location:" + location, token: token, key: location}.send(t, m.proxies[0], "")
-		if m.take(t, 1); a.status != 307 || a.header.Get("Location") != want {
-			t.Errorf("a redirect to %s came as %d to %s", location, a.status, a.header.Get("Location"))
-		}
-	}
-}
-
-func (m mirrored) statesItsSizes(t *testing.T) {
-	token := m.root(t).Token
-	for size, want := range map[int][2]int{64 << 10: {64 << 10, 64 << 10}, 64<<10 + 1: {64<<10 + 1, 0}, 8 << 20: {8 << 20, 0}, 8<<20 + 1: {0, 0}} {
-		line := fmt.Sprintf("POST /?status=201&size=%d&header=Etag:%s", size, strings.Repeat("e", 4000))
-		for i, length := range want {
-			a := request{line: line, token: token, key: fmt.Sprint(size), body: strings.Repeat("b", 1<<20)}.send(t, m.proxies[0], "")
-			if a.status != 201 || a.body != strings.Repeat("\xff", length) || a.header.Get("Content-Type") != "application/vnd.mirror" ||
-				(a.header.Get("Rootfence-Body-Omitted") == "true") != (length == 0) {
-				t.Errorf("answer %d of %d bytes came as %d with %d bytes", i, size, a.status, len(a.body))
-			}
-		}
-		m.take(t, 1)
-	}
-}
-
 func (m mirrored) leavesPermitsOpen(t *testing.T) {
 	root := m.root(t)
-	lines := []string{
-		"POST /?status=500", "POST /?status=503", "POST /?status=504", "POST /?status=408", "POST /?size=10&header=Content-Length:11",
-		"POST /?drop", "GET /?drop", "DELETE /?drop",
-	}
+	lines := []string{"POST /?size=10&header=Content-Length:11", "POST /?drop", "GET /?drop", "DELETE /?drop"}
 	for _, line := range lines {
 		// This leaves a connection to be reused.
 		request{line: "GET /", token: root.Token}.send(t, m.proxies[0], "")

@@ -2,6 +2,7 @@ package httpguard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,6 +18,11 @@ const (
 	// agents cannot use a resolver that lies under the upstream's base URL.
 	resolveHeader   = "Rootfence-Resolve"
 	resolverVersion = 1
+
+	// keylessScope marks the permit of a call with no key, and startedRef one that keeps a 202 as its answer.
+	// Neither takes an answer from the resolver.
+	keylessScope = "no key"
+	startedRef   = "202 Accepted"
 )
 
 // resolver asks an endpoint of the upstream's to find an attempt or else void it.
@@ -26,7 +32,7 @@ type resolver struct {
 	credential *outbound.Credential
 }
 
-// finding is the endpoint's answer. With "committed", the other fields may give the answer that was lost.
+// finding is the endpoint's answer. With "committed" or "refused", the other fields give the answer that was lost.
 type finding struct {
 	Outcome     string `json:"outcome"`
 	Status      int    `json:"status"`
@@ -40,16 +46,30 @@ func (r *resolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Re
 		return guard.Resolution{}, err
 	}
 	resolution := guard.Resolution{Outcome: ident.ParseOutcome(found.Outcome)}
-	if resolution.Outcome == ident.Committed && found.Status != 0 {
-		lost := answer{Status: found.Status, Header: http.Header{"Content-Type": {found.ContentType}}, body: r.credential.Mask([]byte(found.Body))}
-		resolution.Result.Body = lost.stored()
+	if attempt.HolderState == "alive" && resolution.Outcome != ident.Failed {
+		// Its holder still waits for the end of the answer, which is better proof that the handler has finished.
+		return guard.Resolution{Outcome: ident.Open}, nil
+	}
+	if attempt.VoidScope == keylessScope || attempt.ExternalRef == startedRef {
+		return resolution, nil
+	}
+	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
+		lost := answer{
+			status: cmp.Or(found.Status, http.StatusOK), header: http.Header{}, body: bodyOf([]byte(found.Body)),
+		}
+		if found.ContentType != "" {
+			lost.header.Set("Content-Type", found.ContentType)
+		}
+		lost.withheld = r.credential.MaskSecrets(lost.body.head)
+		resolution.Result.Body = lost.kept()
 	}
 	return resolution, nil
 }
 
 func (r *resolver) ask(ctx context.Context, attempt guard.Attempt) (found finding, err error) {
 	question, err := json.Marshal(map[string]any{
-		"version": resolverVersion, "carrier": attempt.Carrier.String(), "key": attempt.Key, "operation": attempt.Operation,
+		"version": resolverVersion, "carrier": attempt.Carrier.String(),
+		"key": attempt.Key, "operation": attempt.Operation,
 	})
 	if err != nil {
 		return found, err
@@ -67,7 +87,8 @@ func (r *resolver) ask(ctx context.Context, attempt guard.Attempt) (found findin
 	defer response.Body.Close()
 	body, _, err := outbound.ReadAnswer(response.Body)
 	if err == nil && (response.StatusCode != http.StatusOK || json.Unmarshal(body, &found) != nil) {
-		err = fmt.Errorf(`the resolver's answer, with status %d, decides nothing; it must be 200 with {"outcome": …}`, response.StatusCode)
+		err = fmt.Errorf(`the resolver's answer, with status %d, decides nothing; it must be 200 with {"outcome": …}`,
+			response.StatusCode)
 	}
 	return found, err
 }

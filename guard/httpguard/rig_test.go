@@ -2,20 +2,26 @@ package httpguard_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -26,6 +32,10 @@ import (
 const (
 	service = "crm"
 	secret  = "the-operators-secret"
+	account = "acme-corporation"
+
+	credentials = "\ufeffAuthorization: Bearer " + secret + "\r\nAccept: application/json\r\nX-Account: " +
+		account + "\r\n"
 )
 
 // rig is a cluster of real processes whose proxies stand in front of a server in this one.
@@ -40,13 +50,16 @@ type rig struct {
 }
 
 // newRig protects /v1 of the handler, and uses its /resolve if asked to.
-func newRig(t testing.TB, handler http.Handler, resolves bool) *rig {
+func newRig(t testing.TB, handler http.Handler, resolves bool, changes ...func(*local.Service)) *rig {
 	r := &rig{upstream: httptest.NewServer(handler)}
 	t.Cleanup(r.upstream.Close)
 	protected := local.Protected(service, r.upstream.URL+"/v1")
 	r.credentialFile = filepath.Join(t.TempDir(), "headers")
 	protected.CredentialFile = r.credentialFile
-	must.Do(t, os.WriteFile(protected.CredentialFile, []byte("\ufeffAuthorization: Bearer "+secret+"\r\n"), 0o600))
+	must.Do(t, os.WriteFile(protected.CredentialFile, []byte(credentials), 0o600))
+	for _, change := range changes {
+		change(&protected)
+	}
 	if resolves {
 		protected.Resolver = r.upstream.URL + "/resolve"
 	}
@@ -57,6 +70,54 @@ func newRig(t testing.TB, handler http.Handler, resolves bool) *rig {
 		}
 	}
 	return r
+}
+
+// embed serves another proxy to the same upstream from this process, and returns its URL.
+func (r *rig) embed(t testing.TB, config httpguard.Config, changes ...func(*httpguard.Proxy)) string {
+	config.Upstream, config.CredentialFile = r.upstream.URL+"/v1", cmp.Or(config.CredentialFile, r.credentialFile)
+	proxy, err := httpguard.New(config)
+	must.Do(t, err)
+	for _, change := range changes {
+		change(proxy)
+	}
+	server := httptest.NewServer(proxy.Handler(localtest.Connect(t, r.File).Guard(service)))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (r *rig) ledger(t testing.TB, root *guardtest.Root) (rows []*apiv1.Receipt) {
+	t.Helper()
+	operator := localtest.Connect(t, r.File)
+	for list := (&apiv1.ListAcceptancesRequest{Root: root.Name, Epoch: 1}); ; {
+		page, err := operator.ListAcceptances(t.Context(), list)
+		must.Do(t, err)
+		rows, list.PageToken = append(rows, page.Acceptances...), page.NextPageToken
+		if list.PageToken == "" {
+			return rows
+		}
+	}
+}
+
+// metric returns the value of one of a node's metrics.
+func (r *rig) metric(t testing.TB, node, name string) (value float64) {
+	at := slices.IndexFunc(r.File.Nodes, func(n client.ClusterNode) bool { return n.Name == node })
+	_, rest, _ := strings.Cut(request{line: "GET /metrics"}.sendOnce(t.Context(), r.File.Nodes[at].URL).body, "\n"+name)
+	_, err := fmt.Sscan(rest, &value)
+	must.Do(t, err)
+	return value
+}
+
+// checkLedger revokes the root, and checks the outcomes of its rows, in any order.
+func (r *rig) checkLedger(t testing.TB, root *guardtest.Root, want ...string) {
+	t.Helper()
+	root.Revoke()
+	var got []string
+	for _, receipt := range r.ledger(t, root) {
+		got = append(got, receipt.Outcome)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		t.Errorf("the ledger has %v, want %v", got, want)
+	}
 }
 
 func (r *rig) root(t testing.TB) *guardtest.Root {
@@ -70,7 +131,10 @@ type request struct {
 }
 
 func (q request) text() string {
-	lines := append([]string{q.line + " HTTP/1.1", "Host: proxy", fmt.Sprint("Content-Length: ", len(q.body))}, q.headers...)
+	lines := append([]string{q.line + " HTTP/1.1", "Host: proxy"}, q.headers...)
+	if !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, "Content-Length") }) {
+		lines = append(lines, fmt.Sprint("Content-Length: ", len(q.body)))
+	}
 	if q.token != "" {
 		lines = append(lines, "Rootfence-Token: "+q.token)
 	}
@@ -80,7 +144,7 @@ func (q request) text() string {
 	return strings.Join(lines, "\r\n") + "\r\n\r\n" + q.body
 }
 
-// reply has the status 0 if the connection failed.
+// reply has the status 0 if the connection failed. Its header has the trailers too.
 type reply struct {
 	status int
 	header http.Header
@@ -88,6 +152,8 @@ type reply struct {
 }
 
 func (a reply) reason() reason.Reason { return reason.Reason(a.header.Get(reason.Header)) }
+
+func (a reply) outcome() string { return a.header.Get("Rootfence-Outcome") }
 
 func (a reply) replayed() bool { return a.header.Get("Rootfence-Replayed") == "true" }
 
@@ -109,6 +175,7 @@ func (q request) sendOnce(ctx context.Context, proxy string) reply {
 	if err != nil {
 		return reply{}
 	}
+	maps.Copy(response.Header, response.Trailer)
 	return reply{response.StatusCode, response.Header, string(body)}
 }
 
@@ -138,10 +205,12 @@ func checkProblem(t testing.TB, a reply) {
 	var problem struct {
 		Type, Title, Detail string
 		Status              int
+		Error               struct{ Type, Message string }
 	}
 	must.Do(t, json.Unmarshal([]byte(a.body), &problem))
 	if a.header.Get("Content-Type") != "application/problem+json" || problem.Status != a.status ||
-		!strings.HasSuffix(problem.Type, string(a.reason())) || problem.Title == "" || problem.Detail == "" {
+		!strings.HasSuffix(problem.Type, string(a.reason())) || problem.Title == "" || problem.Detail == "" ||
+		problem.Error.Type != string(a.reason()) || !strings.Contains(problem.Error.Message, problem.Detail) {
 		t.Errorf("%d %v %s is no problem document", a.status, a.header, a.body)
 	}
 }
@@ -151,6 +220,8 @@ type shop struct {
 	// before runs ahead of the effect, and after behind it. after may replace the answer.
 	before func(order string)
 	after  func(w http.ResponseWriter, order string) (answered bool)
+	// resolved counts the calls of the resolver.
+	resolved atomic.Int32
 
 	mu       sync.Mutex
 	attempts map[string]string
@@ -172,9 +243,13 @@ func (s *shop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err != nil || r.Header.Get("Authorization") != "Bearer "+secret:
 		w.WriteHeader(http.StatusUnauthorized)
 	case r.URL.Path == "/resolve":
+		s.resolved.Add(1)
 		found := map[string]any{"outcome": "failed"}
 		if order := s.decide(r.Header.Get("Rootfence-Resolve"), void); order != void {
-			found = map[string]any{"outcome": "committed", "status": http.StatusCreated, "contentType": "text/plain", "body": "made " + order}
+			found = map[string]any{
+				"outcome": "committed", "status": http.StatusCreated,
+				"contentType": "text/plain", "body": "made " + order,
+			}
 		}
 		_ = json.NewEncoder(w).Encode(found)
 	default:
@@ -245,7 +320,8 @@ func (h *holds) hold(order string) {
 	}
 }
 
-// begin returns once the root's order is inside the upstream. answer gets what its caller got, who hangs up when ctx ends.
+// begin returns once the root's order is inside the upstream.
+// answer gets what its caller got, who hangs up when ctx ends.
 func (h *holds) begin(ctx context.Context, root *guardtest.Root, proxy string) (release func(), answer <-chan reply) {
 	answered := make(chan reply, 1)
 	for {

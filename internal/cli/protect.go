@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,34 +12,63 @@ import (
 
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/sinknode"
 )
 
 func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
 	if !s.External || !s.Listens {
-		return sinknode.Implementation{}, errors.New(`a proxy is external and has a port of its own; set "external" and "listener" in the cluster's description`)
+		return sinknode.Implementation{}, errors.New(`a proxy is external and has a port of its own; ` +
+			`set "external" and "listener" in the cluster's description`)
 	}
-	proxy, err := httpguard.New(httpguard.Config{Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver})
+	proxy, err := newProxy(s.Upstream, s.CredentialFile, s.Resolver, s.Proxy)
 	if err != nil {
 		return sinknode.Implementation{}, err
 	}
 	return sinknode.Implementation{HTTP: proxy.Handler, Resolver: proxy.Resolver}, nil
 }
 
+func newProxy(upstream, credentialFile, resolver string, settings *config.Proxy) (*httpguard.Proxy, error) {
+	settings = cmp.Or(settings, &config.Proxy{})
+	return httpguard.New(httpguard.Config{
+		Upstream: upstream, CredentialFile: credentialFile, Resolver: resolver,
+		AllowHeaders: settings.AllowHeaders, AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,
+	})
+}
+
+// registerProxyFlags adds the proxy's settings to a command that is about one service.
+func registerProxyFlags(command *cobra.Command, settings *config.Proxy) {
+	flags := command.Flags()
+	flags.StringSliceVar(&settings.AllowHeaders, "allow-headers", nil, "more `HEADERS` that agents may send to a proxy")
+	flags.StringSliceVar(&settings.AllowParameters, "allow-parameters", nil,
+		"the override `PARAMETERS`, such as _method, that agents may send to a proxy")
+	flags.StringVar(&settings.PublicURL, "public-url", "", "the upstream's base `URL` as its own links spell it")
+}
+
 // protectFlags are dev's flags for reverse proxies. Each value is NAME=VALUE.
 type protectFlags struct {
-	upstreams, credentialFiles, resolvers []string
+	upstreams, credentialFiles, resolvers     []string
+	allowHeaders, allowParameters, publicURLs []string
 }
 
 func (f *protectFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringArrayVar(&f.upstreams, "protect", nil, "`NAME=URL` adds a service that is a reverse proxy to that HTTP API (repeatable)")
-	flags.StringArrayVar(&f.credentialFiles, "credential-file", nil, "`NAME=FILE` has the headers that a protected API trusts, one to a line")
+	flags.StringArrayVar(&f.upstreams, "protect", nil,
+		"`NAME=URL` adds a service that is a reverse proxy to that HTTP API (repeatable)")
+	flags.StringArrayVar(&f.credentialFiles, "credential-file", nil,
+		"`NAME=FILE` has the headers that a protected API trusts, one to a line")
 	flags.StringArrayVar(&f.resolvers, "resolver", nil, "`NAME=URL` finds or voids an attempt at a protected API")
+	flags.StringArrayVar(&f.allowHeaders, "allow-headers", nil,
+		"`NAME=HEADER,...` lets agents send more headers to a protected API")
+	flags.StringArrayVar(&f.allowParameters, "allow-parameters", nil,
+		"`NAME=PARAMETER,...` lets agents send overrides, such as _method, to a protected API")
+	flags.StringArrayVar(&f.publicURLs, "public-url", nil,
+		"`NAME=URL` is a protected API's base URL as its own links spell it")
 }
 
-// addTo adds the protected services, in place of stand-ins with their names. It finds mistakes before a directory is made with them.
+// addTo adds the protected services, in place of stand-ins with their names.
+// It finds mistakes before a directory is made with them.
 func (f *protectFlags) addTo(spec *local.Spec) error {
 	var services []local.Service
 	err := eachPair("--protect", f.upstreams, func(name, upstream string) error {
@@ -53,7 +83,20 @@ func (f *protectFlags) addTo(spec *local.Spec) error {
 			return fmt.Errorf("%s is not protected; add --protect %[1]s=URL", name)
 		}
 	}
+	setProxy := func(change func(*config.Proxy, string)) func(name, value string) error {
+		return set(func(s *local.Service, value string) error {
+			s.Proxy = cmp.Or(s.Proxy, &config.Proxy{})
+			change(s.Proxy, value)
+			return nil
+		})
+	}
+	list := func(value string) []string { return strings.Fields(strings.ReplaceAll(value, ",", " ")) }
 	err = errors.Join(err,
+		eachPair("--allow-headers", f.allowHeaders,
+			setProxy(func(p *config.Proxy, v string) { p.AllowHeaders = list(v) })),
+		eachPair("--allow-parameters", f.allowParameters,
+			setProxy(func(p *config.Proxy, v string) { p.AllowParameters = list(v) })),
+		eachPair("--public-url", f.publicURLs, setProxy(func(p *config.Proxy, v string) { p.PublicURL = v })),
 		eachPair("--credential-file", f.credentialFiles, set(func(s *local.Service, path string) (err error) {
 			s.CredentialFile, err = filepath.Abs(path)
 			return err
@@ -66,10 +109,11 @@ func (f *protectFlags) addTo(spec *local.Spec) error {
 		return err
 	}
 	for _, s := range services {
-		if _, err := httpguard.New(httpguard.Config{Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver}); err != nil {
+		if _, err := newProxy(s.Upstream, s.CredentialFile, s.Resolver, s.Proxy); err != nil {
 			return fmt.Errorf("protecting %s: %w", s.Name, err)
 		}
-		spec.Services = append(slices.DeleteFunc(spec.Services, func(other local.Service) bool { return other.Name == s.Name }), s)
+		isStandIn := func(other local.Service) bool { return other.Name == s.Name }
+		spec.Services = append(slices.DeleteFunc(spec.Services, isStandIn), s)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ func newServiceAddCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 	var service config.ServiceDescription
 	var hosts []string
 	var port int
+	var proxy config.Proxy
 	command := &cobra.Command{
 		Use:   "add NAME",
 		Short: "Add a service to a running cluster, on new nodes",
@@ -36,7 +37,7 @@ whether it is external cannot be changed.`,
   rootfence service add refunds --handler payments --partitions 4 --host 10.0.0.7,10.0.0.8,10.0.0.9`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			service.Name = args[0]
+			service.Name, service.Proxy = args[0], proxy.OrNil()
 			if service.Handler == local.HandlerHTTP {
 				service.External, service.Listener = true, true
 			}
@@ -70,6 +71,7 @@ whether it is external cannot be changed.`,
 	flags.StringVar(&service.Upstream, "upstream", "", "where the handler acts")
 	flags.StringVar(&service.CredentialFile, "credential-file", "", "the `FILE` on each node's machine with the upstream's credential")
 	flags.StringVar(&service.Resolver, "resolver", "", "the `URL` that finds or voids an attempt at the upstream")
+	registerProxyFlags(command, &proxy)
 	flags.BoolVar(&service.Listener, "listener", false, "give it a port of its own on each node, for a handler that serves HTTP")
 	addDeclarationFlags(command, &service.Declarations)
 	flags.IntVar(&service.Partitions, "partitions", 1, "how many groups share its load")
@@ -81,7 +83,8 @@ whether it is external cannot be changed.`,
 // checkWayOfCommitting catches the mistakes that could not be undone. A handler's name can be, in node.json.
 func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescription) error {
 	builtIn, err := implementBuiltIn(sinknode.Service{
-		Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream, Resolver: service.Resolver, Listens: service.Listener,
+		Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream,
+		Resolver: service.Resolver, Listens: service.Listener, Proxy: service.Proxy,
 	})
 	switch {
 	case service.External && builtIn.Atomic != nil:

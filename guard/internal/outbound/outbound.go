@@ -68,12 +68,20 @@ type idleConn struct {
 	expiry *time.Timer
 }
 
+// ParseURL takes an http or https URL. Its error does not quote the text, which may hold a password.
+func ParseURL(rawURL string) (*url.URL, error) {
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.Fragment != "" {
+		return nil, errors.New("the URL is not of the form http[s]://HOST[:PORT][/PATH]; write it so")
+	}
+	return u, nil
+}
+
 // New checks the URL and reads the credential. A user and password in the URL become Basic authentication.
 func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
-	target, err := url.Parse(rawURL)
-	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Hostname() == "" || target.Fragment != "" {
-		// The text is left out, since it may hold a password.
-		return nil, errors.New("the URL is not of the form http[s]://HOST[:PORT][/PATH]; write it so")
+	target, err := ParseURL(rawURL)
+	if err != nil {
+		return nil, err
 	}
 	credential, err := readCredential(credentialFile, target.User)
 	if err != nil {
@@ -81,7 +89,8 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 	}
 	target.User = nil
 	dialer := &http.Transport{
-		Protocols: new(http.Protocols), DialContext: dial, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+		Protocols: new(http.Protocols), DialContext: dial, DisableCompression: true,
+		MaxResponseHeaderBytes: maxHeaderBytes,
 	}
 	dialer.Protocols.SetHTTP1(true)
 	return &Upstream{

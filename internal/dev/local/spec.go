@@ -51,6 +51,7 @@ type Service struct {
 	Handler, Upstream string
 	// CredentialFile must be an absolute path.
 	CredentialFile, Resolver string
+	Proxy                    *config.Proxy
 	Partitions               int
 	Declarations             config.Declarations
 	// Listener gives each of its nodes a port for the service's own HTTP handler.
@@ -105,8 +106,9 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		}
 		described := config.ServiceDescription{
 			Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream,
-			CredentialFile: service.CredentialFile, Resolver: service.Resolver,
-			Listener: service.Listener, Partitions: cmp.Or(service.Partitions, s.Partitions), Declarations: service.Declarations,
+			CredentialFile: service.CredentialFile, Resolver: service.Resolver, Proxy: service.Proxy,
+			Listener: service.Listener, Partitions: cmp.Or(service.Partitions, s.Partitions),
+			Declarations: service.Declarations,
 		}
 		if !s.Colocate {
 			described.Nodes = max(config.Replicas, s.SinksPerService)
@@ -144,6 +146,9 @@ func (s *Spec) checkAgainst(have *config.Description) error {
 		note(differs("resolver of "+h.Name, redacted(service.Resolver), redacted(h.Resolver)))
 		if !reflect.ValueOf(service.Declarations).IsZero() && !reflect.DeepEqual(service.Declarations, h.Declarations) {
 			note(fmt.Errorf("%s was made with other declarations, which `rootfence service declare` changes", h.Name))
+		}
+		if service.Proxy != nil && !service.Proxy.Equal(h.Proxy) {
+			note(fmt.Errorf("it has other proxy settings for %s", h.Name))
 		}
 		if service.Upstream != "" && service.Upstream != h.Upstream || service.Resolver != "" && service.Resolver != h.Resolver {
 			note(fmt.Errorf("it has another password for %s", h.Name))

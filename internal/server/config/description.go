@@ -77,6 +77,7 @@ type ServiceDescription struct {
 	// CredentialFile is a path on the service's machines. It is not read or copied here.
 	CredentialFile string `json:"credentialFile,omitempty"`
 	Resolver       string `json:"resolver,omitempty"`
+	Proxy          *Proxy `json:"proxy,omitempty"`
 	// Listener gives the service a port of its own on each of its nodes.
 	Listener   bool `json:"listener,omitzero"`
 	Nodes      int  `json:"nodes,omitzero"`
@@ -88,8 +89,8 @@ type ServiceDescription struct {
 // hosted returns the service as its nodes list it, without a port.
 func (s ServiceDescription) hosted() Service {
 	return Service{
-		Name: s.Name, External: s.External, Handler: s.Handler, Upstream: s.Upstream, CredentialFile: s.CredentialFile,
-		Resolver: s.Resolver,
+		Name: s.Name, External: s.External, Handler: s.Handler, Upstream: s.Upstream,
+		CredentialFile: s.CredentialFile, Resolver: s.Resolver, Proxy: s.Proxy,
 	}
 }
 

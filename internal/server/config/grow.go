@@ -147,8 +147,9 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 }
 
 func sameService(a, b Service) bool {
-	a.Listen = b.Listen
-	return a == b
+	sameProxy := a.Proxy.Equal(b.Proxy)
+	a.Listen, a.Proxy = b.Listen, b.Proxy
+	return a == b && sameProxy
 }
 
 // machineAt returns the site's machine, ready to hand out its next port. It adds a new one to the description.

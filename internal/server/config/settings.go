@@ -73,6 +73,7 @@ type Service struct {
 	// CredentialFile and Resolver tell it how to prove itself there, and where to ask about a lost answer.
 	CredentialFile string `json:"credentialFile,omitempty"`
 	Resolver       string `json:"resolver,omitempty"`
+	Proxy          *Proxy `json:"proxy,omitempty"`
 	// Listen is a port of the service's own, for a handler that serves HTTP.
 	Listen string `json:"listen,omitempty"`
 }

@@ -1,0 +1,213 @@
+package httpguard
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
+)
+
+// timePerByte is added to the timeout for each byte of the request and the answer: a second for each MiB.
+const timePerByte = time.Second >> 20
+
+var (
+	errTimeout = errors.New("the upstream took too long")
+	errEncoded = errors.New("it is compressed although the proxy asked for no encoding, " +
+		"and it holds the service's credential or cannot be searched for it")
+
+	// inProgress and namesKey are how APIs word the 409 for an idempotency key whose first request still runs.
+	inProgress = regexp.MustCompile(`(?i)in[ _-]?(progress|flight)`)
+	namesKey   = regexp.MustCompile(`(?i)idempoten`)
+	// echoesHeaders finds an answer that names the key only because it quotes every header of the request.
+	echoesHeaders = regexp.MustCompile(`(?i)rootfence[_-]attempt`)
+)
+
+// exchange is one attempt's request to the upstream, and its answer.
+type exchange struct {
+	*handler
+	call  *call
+	relay relay
+	// attempt is the id of the attempt, once there is one.
+	attempt string
+	// answer is set once the upstream has sent a status.
+	answer *answer
+	// ended says that the answer did not break off.
+	ended bool
+
+	timeout  *time.Timer
+	deadline time.Time
+	// skip and keep are the part of the body that the agent is still to get. received counts all of it.
+	skip, keep, received int64
+}
+
+// act makes the one request of an attempt, and reads the answer to its end.
+func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+	x.attempt = attempt.ID
+	if x.call.refusal != nil {
+		return guard.Result{}, guard.NotDone(x.call.refusal)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	allowed := x.Proxy.timeout + time.Duration(x.call.body.size)*timePerByte
+	x.deadline, x.timeout = time.Now().Add(allowed), time.AfterFunc(allowed, func() { cancel(errTimeout) })
+	defer x.timeout.Stop()
+	defer x.relay.cancelUnlessBegun()
+
+	response, err := x.upstream.RoundTrip(x.request(attempt).WithContext(ctx))
+	if errors.Is(err, outbound.ErrNotSent) {
+		return guard.Result{}, guard.NotDone(err)
+	} else if err != nil {
+		return guard.Result{}, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode < http.StatusOK {
+		return guard.Result{}, fmt.Errorf("its status was %d", response.StatusCode)
+	}
+	if err := x.receive(response); err != nil {
+		return guard.Result{}, err
+	}
+	x.ended = true
+	if !endIsProved(response, x.call.method) {
+		return guard.Result{Kind: guard.NoAnswer}, nil
+	}
+	result := guard.Result{Kind: guard.KindOfStatus(response.StatusCode), Status: response.StatusCode}
+	if x.call.keyless {
+		return result, nil
+	}
+	if x.answer.saysKeyIsInUse() {
+		result.Kind = guard.SendAgain
+	}
+	result.Body = x.answer.kept()
+	if result.Kind == guard.Started {
+		result.ExternalRef = startedRef
+	}
+	return result, nil
+}
+
+func (x *exchange) request(attempt guard.Attempt) *http.Request {
+	c := x.call
+	request := &http.Request{Method: c.method, URL: c.target, Header: c.header, ContentLength: c.body.size}
+	if c.body.size > 0 {
+		request.Body = io.NopCloser(c.body.reader())
+	}
+	request.Header[attemptHeader] = []string{attempt.ID}
+	// The agent's own key would make an upstream that deduplicates mix up the agents of different roots.
+	request.Header[gate.KeyHeader] = []string{attempt.UpstreamKey()}
+	return request
+}
+
+// endIsProved is false for a body that ends with its connection, since a connection that breaks looks the same.
+func endIsProved(response *http.Response, method string) bool {
+	return response.ContentLength >= 0 || len(response.TransferEncoding) > 0 || method == http.MethodHead
+}
+
+// saysKeyIsInUse tells the 409 that asks for a retry from one that is about the API's data, which is a refusal.
+func (a *answer) saysKeyIsInUse() bool {
+	if a.status != http.StatusConflict {
+		return false
+	}
+	body := a.body.head[:min(len(a.body.head), smallBody)]
+	return a.header.Get("Retry-After") != "" || a.header.Get("Stripe-Should-Retry") == "true" ||
+		inProgress.Match(body) || namesKey.Match(body) && !echoesHeaders.Match(body)
+}
+
+// receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
+func (x *exchange) receive(response *http.Response) error {
+	a := &answer{status: response.StatusCode, header: response.Header, body: x.newSpool(x.call.root)}
+	x.answer = a
+	a.withheld = x.prepareHead(response)
+	encoded := x.margin > 0 && slices.ContainsFunc(a.header["Content-Encoding"], isCompression)
+	isSmall := response.ContentLength >= 0 && response.ContentLength <= smallBody && x.call.method != http.MethodHead
+	if a.withheld == nil && !encoded && !isSmall {
+		x.relay.start(a, x.attempt)
+	}
+	if a.withheld == nil {
+		buffer := x.buffers.Get().(*[]byte)
+		a.withheld = x.upstream.CopyMasked(x, response.Body, *buffer)
+		x.buffers.Put(buffer)
+	}
+	if errors.Is(a.withheld, outbound.ErrNoAnswer) {
+		return outbound.ErrNoAnswer
+	}
+	if a.withheld != nil {
+		_, err := io.Copy(io.Discard, response.Body)
+		return err
+	}
+	a.trailer = response.Trailer
+	a.withheld = prepareForAgent(a.trailer, x.upstream.Credential)
+	if encoded && a.body.size > 0 && !x.isCleanGzip(a) {
+		a.withheld = errEncoded
+	}
+	return nil
+}
+
+// prepareHead returns why the answer must be withheld, if its head shows that.
+func (x *exchange) prepareHead(response *http.Response) (err error) {
+	a := x.answer
+	x.keep = MaxBody + 1
+	if x.call.method == http.MethodHead {
+		x.keep = 0
+	} else if x.margin > 0 && isByteRange(a) {
+		if x.skip, x.keep, err = x.call.wanted.narrow(a, x.margin); err != nil {
+			return err
+		}
+	} else if response.ContentLength > MaxBody {
+		return errBodyTooLarge
+	}
+	if err := prepareForAgent(a.header, x.upstream.Credential); err != nil {
+		return err
+	}
+	x.bases.leadToProxy(a.header, x.call.target)
+	return nil
+}
+
+// Write takes the next part of the masked body.
+func (x *exchange) Write(p []byte) (int, error) {
+	x.received += int64(len(p))
+	if x.received > smallBody && x.received <= MaxBody {
+		x.timeout.Reset(time.Until(x.deadline) + time.Duration(x.received)*timePerByte)
+	}
+	skipped := min(x.skip, int64(len(p)))
+	kept := min(x.keep, int64(len(p))-skipped)
+	x.skip, x.keep = x.skip-skipped, x.keep-kept
+	if kept == 0 {
+		return len(p), nil
+	}
+	if _, err := x.answer.body.Write(p[skipped : skipped+kept]); err != nil {
+		return 0, err
+	}
+	x.relay.notify()
+	return len(p), nil
+}
+
+func isCompression(encoding string) bool {
+	return encoding != "" && !strings.EqualFold(encoding, "identity")
+}
+
+// isCleanGzip reports whether the body is gzip whose content is the same when it is masked.
+func (x *exchange) isCleanGzip(a *answer) bool {
+	if !strings.EqualFold(strings.Join(a.header["Content-Encoding"], ","), "gzip") {
+		return false
+	}
+	content, err := gzip.NewReader(a.body.reader())
+	if err != nil {
+		return false
+	}
+	buffer := x.buffers.Get().(*[]byte)
+	defer x.buffers.Put(buffer)
+	plain, masked, limited := sha256.New(), sha256.New(), &io.LimitedReader{R: content, N: MaxBody + 1}
+	err = x.upstream.CopyMasked(masked, io.TeeReader(limited, plain), *buffer)
+	return err == nil && limited.N > 0 && bytes.Equal(plain.Sum(nil), masked.Sum(nil))
+}

@@ -1,0 +1,149 @@
+package httpguard
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"strings"
+
+	"github.com/rootfence/rootfence/reason"
+)
+
+// maxName is longer than any spelling of an override, in bytes.
+const maxName = 256
+
+// overrides are the parameters with which common servers let a caller change the method or act as another user,
+// as plainName spells them. Parameters are an API's data, so there can be no list of the allowed ones.
+var overrides = map[string]bool{
+	"_method": true, "_httpmethod": true, "_http_method": true, "$httpmethod": true,
+	"x_http_method": true, "x_http_method_override": true, "x_method_override": true, "sudo": true,
+}
+
+// PHP reads a dot or a space in a name as an underscore.
+var underscores = strings.NewReplacer(".", "_", " ", "_", "-", "_")
+
+func plainName(name string) string {
+	name, _, _ = strings.Cut(name, "[")
+	name, _, _ = strings.Cut(name, "\x00")
+	return underscores.Replace(strings.ToLower(strings.TrimSpace(name)))
+}
+
+// parameterRules has the overrides that the service's owner has not allowed.
+type parameterRules map[string]bool
+
+func newParameterRules(allowed []string) (parameterRules, error) {
+	refused := maps.Clone(overrides)
+	for _, name := range allowed {
+		if !overrides[plainName(name)] {
+			return nil, fmt.Errorf("the parameter %q is passed already; leave it out, or check its spelling", name)
+		}
+		delete(refused, plainName(name))
+	}
+	return refused, nil
+}
+
+func (p parameterRules) check(name string) error {
+	if p[plainName(name)] {
+		return reason.Forbidden.Errorf("the parameter %.100q could change the request's method or its user; "+
+			"leave it out, or ask the service's owner to add it to allowParameters", name)
+	}
+	return nil
+}
+
+func (p parameterRules) checkQuery(query string) error {
+	if query == "" {
+		return nil
+	}
+	_, err := io.WriteString(&formScanner{rules: p}, query)
+	return err
+}
+
+// checkBody checks the fields of a form, and the outermost members of a JSON object.
+func (p parameterRules) checkBody(contentType string, body io.Reader) (err error) {
+	switch contentType = strings.ToLower(contentType); {
+	// Some servers read a body without a type as a form.
+	case contentType == "" || strings.Contains(contentType, "x-www-form-urlencoded"):
+		_, err = io.Copy(&formScanner{rules: p}, body)
+	case strings.Contains(contentType, "/json") || strings.Contains(contentType, "+json"):
+		_, err = io.Copy(&jsonScanner{rules: p}, body)
+	}
+	return err
+}
+
+// formScanner checks the names of a query or form of any length that is written to it.
+type formScanner struct {
+	rules   parameterRules
+	name    []byte
+	inValue bool
+}
+
+func (s *formScanner) Write(text []byte) (int, error) {
+	for _, c := range text {
+		switch {
+		case c == '&' || c == ';':
+			s.name, s.inValue = s.name[:0], false
+		case s.inValue:
+		case c == '=':
+			s.inValue = true
+			// A name that does not decode is no override.
+			name, _ := url.QueryUnescape(string(s.name))
+			if err := s.rules.check(name); err != nil {
+				return 0, err
+			}
+		case len(s.name) < maxName:
+			s.name = append(s.name, c)
+			// Servers skip any number of spaces before a name.
+			if string(s.name) == " " || string(s.name) == "+" || string(s.name) == "%20" {
+				s.name = s.name[:0]
+			}
+		}
+	}
+	return len(text), nil
+}
+
+// jsonScanner checks the names in the outermost object of the JSON that is written to it.
+// A json.Decoder would hold each string in memory, however long it is.
+type jsonScanner struct {
+	rules             parameterRules
+	depth             int
+	inString, escaped bool
+	// last is the beginning of the last string, without its quotes.
+	last []byte
+}
+
+func (s *jsonScanner) Write(text []byte) (int, error) {
+	for _, c := range text {
+		switch {
+		case s.inString && !s.escaped && c == '"':
+			s.inString = false
+		case s.inString:
+			s.escaped = !s.escaped && c == '\\'
+			if s.depth == 1 && len(s.last) < maxName {
+				s.last = append(s.last, c)
+			}
+		case c == '"':
+			s.inString, s.last = true, s.last[:0]
+		case c == '{' || c == '[':
+			s.depth++
+		case c == '}' || c == ']':
+			s.depth--
+		case c == ':' && s.depth == 1:
+			if err := s.rules.check(unescapeJSON(string(s.last))); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(text), nil
+}
+
+// unescapeJSON returns "" for text that is not the inside of a JSON string.
+func unescapeJSON(text string) string {
+	if !strings.Contains(text, `\`) {
+		return text
+	}
+	var plain string
+	_ = json.Unmarshal([]byte(`"`+text+`"`), &plain)
+	return plain
+}

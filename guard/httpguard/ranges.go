@@ -1,0 +1,97 @@
+package httpguard
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A secret that a range cuts in two would not be masked, and two requests would rebuild it. So the upstream is asked
+// for a margin more on each side, in which every secret that touches the range is whole. The agent gets its range.
+
+var (
+	oneRange     = regexp.MustCompile(`^(?i:bytes)=(\d{0,18})-(\d{0,18})$`)
+	contentRange = regexp.MustCompile(`^(?i:bytes) (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)$`)
+
+	errUncheckedRange = errors.New("it is a range of bytes that cannot be searched for the service's credential; " +
+		"ask for one range with GET, or for the whole")
+)
+
+// byteRange has the positions of the first and last byte, or else the length of a suffix.
+type byteRange struct{ first, last, suffix int64 }
+
+// widenRange changes a Range header of bytes, and returns what it was. Without a margin there is no secret to find.
+func widenRange(method string, header http.Header, margin int64) (*byteRange, error) {
+	values := header["Range"]
+	if margin == 0 || method != http.MethodGet || len(values) == 0 ||
+		!strings.HasPrefix(strings.ToLower(values[0]), "bytes") {
+		return nil, nil
+	}
+	match := oneRange.FindStringSubmatch(strings.Join(values, ","))
+	if match == nil || match[1]+match[2] == "" || match[2] != "" && number(match[2]) < number(match[1]) {
+		return nil, reason.Invalid.Errorf("Range is not one range of bytes; ask for one at a time, as bytes=0-99")
+	}
+	first, last := number(match[1]), number(match[2])
+	switch {
+	case match[1] == "":
+		header.Set("Range", fmt.Sprintf("bytes=-%d", last+margin))
+		return &byteRange{first: -1, suffix: last}, nil
+	case match[2] == "":
+		header.Set("Range", fmt.Sprintf("bytes=%d-", max(first-margin, 0)))
+		return &byteRange{first: first, last: math.MaxInt64}, nil
+	}
+	header.Set("Range", fmt.Sprintf("bytes=%d-%d", max(first-margin, 0), last+margin))
+	return &byteRange{first: first, last: last}, nil
+}
+
+// number returns 0 for text that is not a number.
+func number(digits string) int64 {
+	n, _ := strconv.ParseInt(digits, 10, 64)
+	return n
+}
+
+// isByteRange leaves out ranges of other units, such as a page of rows.
+func isByteRange(a *answer) bool {
+	described := strings.ToLower(a.header.Get("Content-Range"))
+	return a.status == http.StatusPartialContent && (described == "" || strings.HasPrefix(described, "bytes"))
+}
+
+// narrow makes the head of a widened answer that of the range that was wanted.
+// It returns how many bytes of the body to skip, and how many to keep after those.
+func (wanted *byteRange) narrow(a *answer, margin int64) (skip, keep int64, err error) {
+	match := contentRange.FindStringSubmatch(a.header.Get("Content-Range"))
+	if wanted == nil || match == nil {
+		return 0, 0, errUncheckedRange
+	}
+	gotFirst, gotLast, total := number(match[1]), number(match[2]), number(match[3])
+	first, last := wanted.first, wanted.last
+	if first < 0 {
+		first, last = max(gotLast+1-wanted.suffix, 0), gotLast
+	}
+	for _, name := range []string{"Content-Md5", "Content-Digest"} {
+		a.header.Del(name)
+	}
+	if total > 0 && first >= total {
+		a.status, a.header = http.StatusRequestedRangeNotSatisfiable, http.Header{"Content-Length": {"0"}}
+		a.header.Set("Content-Range", fmt.Sprint("bytes */", total))
+		return 0, 0, nil
+	}
+	// A server may send less than it was asked for.
+	if gotLast+1 == total {
+		last = min(last, gotLast)
+	} else {
+		last = min(last, gotLast-margin)
+	}
+	if last < first || gotFirst > max(first-margin, 0) {
+		return 0, 0, errUncheckedRange
+	}
+	a.header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%s", first, last, match[3]))
+	a.header.Set("Content-Length", strconv.FormatInt(last-first+1, 10))
+	return first - gotFirst, last - first + 1, nil
+}

@@ -1,0 +1,98 @@
+package httpguard
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/textproto"
+	"strconv"
+
+	"github.com/rootfence/rootfence/guard"
+)
+
+// A receipt keeps an answer as keptPrefix, the status, CRLF, the headers and the trailers as in HTTP, and the body.
+// Version 1 kept a line of JSON, and the body.
+const keptPrefix = "2 "
+
+var errNotKept = errors.New("it was too long to keep for a replay, was withheld, or never reached the proxy")
+
+// notKept are the headers that a replay gets anew.
+var (
+	notKept       = map[string]bool{"Date": true, "Content-Length": true}
+	notKeptOfHead = map[string]bool{"Date": true}
+)
+
+// kept returns what a receipt keeps of the answer, or nil if a replay could not be exact.
+func (a *answer) kept() []byte {
+	if a.withheld != nil || a.body.size > guard.MaxResult {
+		return nil
+	}
+	leftOut := notKept
+	if a.body.size == 0 {
+		leftOut = notKeptOfHead
+	}
+	text := bytes.NewBuffer(make([]byte, 0, 128+a.body.size))
+	text.WriteString(keptPrefix + strconv.Itoa(a.status) + "\r\n")
+	// A buffer takes any write.
+	_ = a.header.WriteSubset(text, leftOut)
+	text.WriteString("\r\n")
+	_ = a.trailer.Write(text)
+	text.WriteString("\r\n")
+	if _, err := io.Copy(text, a.body.reader()); err != nil || text.Len() > guard.MaxResult {
+		return nil
+	}
+	return text.Bytes()
+}
+
+func bodyOf(content []byte) *spool { return &spool{head: content, size: int64(len(content))} }
+
+// restore returns the answer that a receipt keeps.
+func restore(kept []byte) *answer {
+	a := restoreVersion1(kept)
+	if rest, ok := bytes.CutPrefix(kept, []byte(keptPrefix)); ok {
+		a = restoreVersion2(rest)
+	}
+	if a == nil || a.status < http.StatusOK || a.status > 999 {
+		return &answer{withheld: errNotKept}
+	}
+	return a
+}
+
+func restoreVersion2(kept []byte) *answer {
+	text := textproto.NewReader(bufio.NewReader(bytes.NewReader(kept)))
+	status, statusErr := text.ReadLine()
+	header, headerErr := text.ReadMIMEHeader()
+	trailer, trailerErr := text.ReadMIMEHeader()
+	body, bodyErr := io.ReadAll(text.R)
+	if errors.Join(statusErr, headerErr, trailerErr, bodyErr) != nil {
+		return nil
+	}
+	return &answer{
+		status: int(number(status)), header: http.Header(header), trailer: http.Header(trailer), body: bodyOf(body),
+	}
+}
+
+func restoreVersion1(kept []byte) *answer {
+	line, body, _ := bytes.Cut(kept, []byte("\n"))
+	head := struct {
+		V, Status int
+		Header    http.Header
+		// Omitted says that the body is missing, as opposed to empty.
+		Omitted bool
+	}{Header: http.Header{}}
+	if json.Unmarshal(line, &head) != nil || head.V != 1 || head.Header == nil {
+		return nil
+	}
+	if head.Omitted {
+		return &answer{status: head.Status, withheld: errNotKept}
+	}
+	// That version left a location outside the base URL as it was.
+	if location := head.Header.Get("Location"); location != "" && !isLocal(location) {
+		head.Header.Set("Rootfence-Location", location)
+		head.Header.Set("Location", outsidePath)
+	}
+	return &answer{status: head.Status, header: head.Header, body: bodyOf(body)}
+}

@@ -1,0 +1,156 @@
+package httpguard
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	attemptHeader = gate.AttemptHeader
+	receiptHeader = "Rootfence-Receipt"
+	outcomeHeader = "Rootfence-Outcome"
+)
+
+var errKeyReused = reason.KeyReused.Errorf("this key was used for a request with another method, path, query or " +
+	"body, which may have taken effect; to retry that request, send it unchanged. Take a new key only for a new effect")
+
+// handler is a proxy on one guard.
+type handler struct {
+	*Proxy
+	guard   *guard.Guard
+	effects *gate.Gate
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h.serve(w, r); err != nil {
+		writeProblem(w, err)
+	}
+}
+
+func (h *handler) newSpool(root ident.Slot) *spool {
+	return &spool{room: h.room, root: root, log: h.log}
+}
+
+func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
+	c, err := h.readHead(r)
+	if err != nil {
+		return err
+	}
+	x := &exchange{handler: h, call: c, relay: relay{w: w, r: r}}
+	defer x.close()
+	if err := h.readBody(w, r, c); err != nil {
+		return err
+	}
+	done, err := x.run(r)
+	if err != nil && x.mustGiveAnswer(err) {
+		// The guard goes on trying to settle it.
+		done = &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Outcome: ident.Open.String(), AttemptId: x.attempt}}
+	}
+	c.body.close()
+	if x.relay.stop() {
+		x.finishRelay(w, done, err)
+		return nil
+	}
+	describeReceipt(w.Header(), done)
+	switch {
+	case x.mustGiveAnswer(err):
+		return give(w, r, x.answer)
+	case err == nil:
+		return give(w, r, restore(done.Receipt.Result))
+	}
+	return x.explain(err, done)
+}
+
+// run does the effect, or finds that its key has been used.
+func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
+	effect := x.call.effect
+	done, err := x.effects.Do(effect, x.act)
+	if !errors.Is(err, reason.KeyReused) || !x.call.multipart {
+		return done, err
+	}
+	// Version 1 admitted a multipart request with the digest of its bytes.
+	if effect.PayloadDigest, err = digestBytes(requestLine(r), x.call.body.reader()); err != nil {
+		return nil, err
+	}
+	return x.effects.Do(effect, x.act)
+}
+
+// mustGiveAnswer reports whether the agent gets the answer that this exchange read. It does even if
+// the sink has not confirmed the settlement, but not if a resolver has voided the attempt.
+func (x *exchange) mustGiveAnswer(err error) bool {
+	return x.ended && (err == nil || reason.Of(err) == reason.OutcomeUnknown)
+}
+
+// finishRelay ends an answer whose head the agent has. It is too late for an error, so a failure breaks the connection.
+func (x *exchange) finishRelay(w http.ResponseWriter, done *apiv1.CommitResponse, err error) {
+	if !x.mustGiveAnswer(err) || x.answer.withheld != nil {
+		x.log.Warn("breaking off an answer that had begun", "err", errors.Join(err, x.answer.withheld))
+		panic(http.ErrAbortHandler)
+	}
+	x.answer.writeRest(w, x.relay.sent)
+	receipt := http.Header{}
+	describeReceipt(receipt, done)
+	addTrailers(w, receipt)
+}
+
+func (x *exchange) close() {
+	x.relay.stop()
+	x.call.body.close()
+	if x.answer != nil {
+		x.answer.body.close()
+	}
+}
+
+// give sends the answer, or returns the error that stands for it.
+func give(w http.ResponseWriter, r *http.Request, a *answer) error {
+	if a.withheld == nil {
+		a.write(w, r)
+		return nil
+	}
+	w.Header().Set("Rootfence-Body-Omitted", "true")
+	if a.status != 0 {
+		w.Header().Set("Rootfence-Upstream-Status", strconv.Itoa(a.status))
+	}
+	return reason.AnswerUnavailable.Errorf("the API got this request, and sending it again with a new key or none "+
+		"would repeat it. Its answer cannot be given: %v", a.withheld)
+}
+
+// explain words an error for an agent that speaks HTTP.
+func (x *exchange) explain(err error, done *apiv1.CommitResponse) error {
+	switch outcome := ident.ParseOutcome(done.GetReceipt().GetOutcome()); {
+	case x.call.refusal != nil && x.attempt != "":
+		return x.call.refusal
+	case errors.Is(err, reason.KeyReused):
+		return errKeyReused
+	case outcome == ident.Read && x.call.keyless:
+		return reason.Unavailable.Errorf("the answer to this read was lost; send it again")
+	case outcome == ident.Refused || outcome == ident.Read || outcome == ident.Open:
+		return reason.AnswerUnavailable.Errorf("the API got this request. Its answer cannot be given: %v", errNotKept)
+	case x.call.keyless && reason.Of(err) == reason.OutcomeUnknown:
+		return reason.OutcomeUnknown.Errorf("the request may have taken effect, and its answer is lost. It had no %s, "+
+			"so sending it again would be another effect; look at the API first", gate.KeyHeader)
+	}
+	return err
+}
+
+func describeReceipt(header http.Header, done *apiv1.CommitResponse) {
+	if done == nil {
+		return
+	}
+	if done.Receipt.Id != "" {
+		header[receiptHeader] = []string{done.Receipt.Id}
+	} else {
+		header[attemptHeader] = []string{done.Receipt.AttemptId}
+	}
+	header[outcomeHeader] = []string{done.Receipt.Outcome}
+	if done.Replayed {
+		header.Set("Rootfence-Replayed", "true")
+	}
+}

@@ -1,0 +1,93 @@
+package httpguard
+
+import (
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// maxTarget bounds the path and query, in bytes.
+	maxTarget = 8 << 10
+	// maxDecodings is how many layers of percent-encoding a path may have.
+	maxDecodings = 3
+)
+
+var (
+	// dotSegment also takes what some servers strip from a segment, or end it at.
+	dotSegment = regexp.MustCompile(`[/\\] *\.[. ]*($|[/\\;?#])`)
+	escape     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+
+	errPath = reason.Invalid.Errorf(`the path has a "." or ".." segment, a control character, bad UTF-8 ` +
+		`or too many layers of encoding; send a plain path`)
+)
+
+func checkRequestLine(r *http.Request) error {
+	switch method := strings.ToUpper(r.Method); {
+	case method == http.MethodConnect || method == http.MethodTrace || method == "TRACK",
+		strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		return reason.Invalid.Errorf("a tunnel or a WebSocket cannot be fenced, " +
+			"and a trace would show the credential; send a plain request")
+	case r.URL.Scheme != "" || !strings.HasPrefix(r.URL.Path, "/"):
+		return reason.Invalid.Errorf("the request's target is not a path; " +
+			"use this address as the API's base URL, not as a forward proxy")
+	case len(r.RequestURI) > maxTarget:
+		return limits.Count("bytes of path and query", len(r.RequestURI), maxTarget)
+	case strings.Contains(r.RequestURI, "#"):
+		return reason.Invalid.Errorf(`the target has a "#", which servers read in different ways; write it as %%23`)
+	case r.URL.Path == outsidePath:
+		return errOutside
+	}
+	return checkPath(r.URL.Path)
+}
+
+// checkPath refuses a decoded path that any server might resolve to a parent. Cleaning
+// it instead would send a request that the agent did not make.
+func checkPath(path string) error {
+	for range maxDecodings {
+		climbs := strings.Contains(path, ".") && dotSegment.MatchString(path)
+		if climbs || !utf8.ValidString(path) || strings.ContainsFunc(path, unicode.IsControl) {
+			break
+		}
+		if !strings.Contains(path, "%") || !escape.MatchString(path) {
+			return nil
+		}
+		path = escape.ReplaceAllStringFunc(path, func(code string) string {
+			decoded, _ := url.PathUnescape(code)
+			return decoded
+		})
+	}
+	return errPath
+}
+
+// spelledPath returns a parsed URL's path as it was written. EscapedPath would encode
+// a path with a character such as "|" anew, and turn its %2F into a slash.
+func spelledPath(u *url.URL) string {
+	if decoded, err := url.PathUnescape(u.RawPath); err == nil && u.RawPath != "" && decoded == u.Path {
+		return u.RawPath
+	}
+	return u.EscapedPath()
+}
+
+// below returns the target under the base, spelled as the agent spelled it.
+func below(base, target *url.URL) (*url.URL, error) {
+	joined := *base
+	joined.Path = strings.TrimSuffix(base.Path, "/") + target.Path
+	joined.RawPath = strings.TrimSuffix(base.EscapedPath(), "/") + spelledPath(target)
+	joined.RawQuery, joined.ForceQuery = target.RawQuery, target.ForceQuery
+	if joined.EscapedPath() != joined.RawPath {
+		// net/http sends Opaque as it is, unless it looks like a host.
+		if strings.HasPrefix(joined.RawPath, "//") {
+			return nil, reason.Invalid.Errorf(`the path begins with "//" and has characters that URLs do not allow; ` +
+				"percent-encode them")
+		}
+		joined.Opaque = joined.RawPath
+	}
+	return &joined, nil
+}
