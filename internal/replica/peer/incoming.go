@@ -19,8 +19,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// maxHandshakes bounds the connections that have not yet proved who they are.
-const maxHandshakes = 512
+const defaultHandshakes = 512
 
 // buffered is a socket that reads ahead, since crypto/tls asks for one record at a time.
 type buffered struct {
@@ -31,7 +30,7 @@ type buffered struct {
 func (b *buffered) Read(p []byte) (int, error) { return b.reader.Read(p) }
 
 func (t *Transport) accept(listener net.Listener, receive func(topology.NodeID, []byte)) {
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := make(chan struct{}, t.maxHandshakes)
 	complaints := rate.Sometimes{Interval: time.Second}
 	for t.ctx.Err() == nil {
 		socket, err := listener.Accept()

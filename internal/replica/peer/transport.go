@@ -11,6 +11,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -40,7 +41,9 @@ type Config struct {
 	// Proxy is the address of an HTTP CONNECT proxy for every dial, or empty.
 	Proxy string
 	Moved []Move
-	Log   *slog.Logger
+	// MaxHandshakes bounds the connections that have not yet proved who they are. It defaults to 512.
+	MaxHandshakes int
+	Log           *slog.Logger
 }
 
 // Move says where a node is while the map still has its old address. The control
@@ -53,12 +56,13 @@ type Move struct {
 
 // Transport is a replica.Network. It is safe for concurrent use.
 type Transport struct {
-	self       topology.NodeID
-	proxy      string
-	moved      []Move
-	tls        *tls.Config
-	log        *slog.Logger
-	clusterMap atomic.Pointer[topology.Map]
+	self          topology.NodeID
+	proxy         string
+	moved         []Move
+	maxHandshakes int
+	tls           *tls.Config
+	log           *slog.Logger
+	clusterMap    atomic.Pointer[topology.Map]
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -82,7 +86,8 @@ type route struct {
 func New(c Config) *Transport {
 	t := &Transport{
 		self: c.Self, proxy: c.Proxy, moved: c.Moved, tls: newTLSConfig(c), log: c.Log,
-		links: map[route]*link{}, incoming: map[*tls.Conn]*identity{},
+		maxHandshakes: cmp.Or(c.MaxHandshakes, defaultHandshakes),
+		links:         map[route]*link{}, incoming: map[*tls.Conn]*identity{},
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.clusterMap.Store(c.Map)

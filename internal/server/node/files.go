@@ -17,23 +17,31 @@ const (
 	// the files that it is writing. A snapshot on its way is a second store.
 	filesPerStore = 12
 	// filesPerPeer is a connection each way on every lane.
-	filesPerPeer = 2 * replica.Lanes
-	raiseLimit   = "raise it with `ulimit -n`, or LimitNOFILE under systemd, and start the node again"
+	filesPerPeer  = 2 * replica.Lanes
+	maxTables     = 1 << 16
+	maxHandshakes = 512
+	raiseLimit    = "raise it with `ulimit -n`, or LimitNOFILE under systemd, and start the node again"
 )
 
-// budgetOpenFiles returns how many tables the stores may keep open, or an error if the limit is too low to run.
-// Clients get at most half of the limit, and the tables an eighth.
-func budgetOpenFiles(c *config.Node, m *topology.Map) (tables int, err error) {
+// fileBudget shares out the limit on open files. Clients' connections get at most half of it,
+// and what the groups and peers always need at most a quarter.
+type fileBudget struct {
+	// tables are the stores' cached files, and handshakes the connections to the peer port that have proved nothing.
+	tables, handshakes int
+}
+
+// budgetOpenFiles returns an error if the limit is too low to run.
+func budgetOpenFiles(c *config.Node, m *topology.Map) (fileBudget, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, err
+		return fileBudget{}, err
 	}
 	fixed := filesPerStore*len(c.Groups(m)) + filesPerPeer*len(m.Proto.Nodes)
-	if needed := uint64(max(minOpenFiles, 3*fixed)); limit.Cur < needed {
-		return 0, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s",
+	if needed := uint64(max(minOpenFiles, 4*fixed)); limit.Cur < needed {
+		return fileBudget{}, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s",
 			needed, limit.Cur, raiseLimit)
 	}
-	return int(min(limit.Cur/8, 1<<16)), nil
+	return fileBudget{tables: int(min(limit.Cur/8, maxTables)), handshakes: int(min(limit.Cur/16, maxHandshakes))}, nil
 }
 
 // explainFailure adds the next step to the error that stopped the replicas.

@@ -53,6 +53,7 @@ type node struct {
 	lock   *guard.Lock
 
 	certificates *certificates
+	files        fileBudget
 
 	stopping atomic.Bool
 }
@@ -90,13 +91,16 @@ func (n *node) startPeers() (err error) {
 	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
 		return err
 	}
+	if n.files, err = budgetOpenFiles(c, n.cache.Map()); err != nil {
+		return err
+	}
 	identity, authorities, err := c.Keys.TLS()
 	if err != nil {
 		return err
 	}
 	n.peers = peer.New(peer.Config{
 		Self: c.ID, Map: n.cache.Map(), Certificate: identity, Authorities: authorities,
-		Proxy: c.PeerProxy, Moved: c.MovedPeers, Log: n.log,
+		Proxy: c.PeerProxy, Moved: c.MovedPeers, MaxHandshakes: n.files.handshakes, Log: n.log,
 	})
 	return nil
 }
@@ -109,13 +113,9 @@ func (n *node) startHost(services Services) (err error) {
 		leafSigners[name] = signers[active]
 	}
 	_, activeSigner := c.Keys.Signers(certificate.Authority)
-	tables, err := budgetOpenFiles(c, n.cache.Map())
-	if err != nil {
-		return err
-	}
 	n.host, err = host.Start(host.Config{
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
-		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: tables},
+		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: n.files.tables},
 		Open: map[string]replica.Open{
 			topology.KindControl:   control.Open(c.State),
 			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner}),
