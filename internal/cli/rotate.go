@@ -32,7 +32,8 @@ the rotation is refused, for replays too, so retire once those carriers have end
 		config.StepUse: "Older tokens work until you run `rootfence rotate token retire`.",
 	},
 }, {
-	name: "signing", short: "Rotate the keys that certificates and leaves are signed with", take: (*config.Plan).RotateSigning,
+	name: "signing", short: "Rotate the keys that certificates and leaves are signed with",
+	take: (*config.Plan).RotateSigning,
 	long: `Retire destroys the old private keys. Their public halves stay in trust.json, and old
 certificates keep their bytes. It is refused until the cluster has stored their signatures.`,
 	checkRetire: checkSignaturesStored,
@@ -45,7 +46,8 @@ certificates keep their bytes. It is refused until the cluster has stored their 
 	name: "tls", short: "Rotate the CA, and every node's certificate", take: (*config.Plan).RotateTLS,
 	long: "After retire, a certificate of the old CA, such as a removed node's, opens no connection.",
 	then: map[config.Step]string{
-		config.StepAdd:    "Give the new ca.pem to clients that use it, and restart them. Then run `rootfence rotate tls use`.",
+		config.StepAdd: "Give the new ca.pem to clients that use it, " +
+			"and restart them. Then run `rootfence rotate tls use`.",
 		config.StepUse:    "Then run `rootfence rotate tls retire`.",
 		config.StepRetire: "Give the new ca.pem to clients that use it.",
 	},
@@ -75,7 +77,8 @@ func newRotateCommand() *cobra.Command {
 	for _, r := range rotations {
 		command.AddCommand(&cobra.Command{
 			Use: r.name + " STEP", Short: r.short, Long: r.short + ". " + rotateSteps + "\n\n" + r.long,
-			Example:   fmt.Sprintf("  rootfence rotate %[1]s add\n  # copy the keys, and restart each node in turn\n  rootfence rotate %[1]s use", r.name),
+			Example: fmt.Sprintf("  rootfence rotate %[1]s add\n  # copy the keys, "+
+				"and restart each node in turn\n  rootfence rotate %[1]s use", r.name),
 			Args:      cobra.ExactArgs(1),
 			ValidArgs: []string{string(config.StepAdd), string(config.StepUse), string(config.StepRetire)},
 			RunE: func(command *cobra.Command, args []string) error {
@@ -84,7 +87,9 @@ func newRotateCommand() *cobra.Command {
 					if err != nil {
 						return err
 					}
-					return output.print(command, result, func(w io.Writer) error { return result.write(w, r.then[config.Step(args[0])]) })
+					return output.print(command, result, func(w io.Writer) error {
+						return result.write(w, r.then[config.Step(args[0])])
+					})
 				})
 			},
 		})
@@ -109,13 +114,15 @@ func (r rotation) step(
 	}
 	for _, n := range health.Nodes {
 		if n.Status.GetSecretsRevision() > plan.Secrets.Revision {
-			return nil, fmt.Errorf("%s runs with newer secrets than %s has; use the directory in which the last rotation was made", n.Node.Name, dir)
+			return nil, fmt.Errorf("%s runs with newer secrets than %s has; "+
+				"use the directory in which the last rotation was made", n.Node.Name, dir)
 		}
 	}
 	if changed {
 		// A key that nobody uses yet can harm no node, so adding one never has to wait.
 		if late := behind(health, plan.Secrets.Revision); len(late) > 0 && step != config.StepAdd {
-			return nil, fmt.Errorf("not every node is known to run with revision %d of the secrets; give these their keys.json and restart them first: %s",
+			return nil, fmt.Errorf("not every node is known to run with revision %d of the secrets; "+
+				"give these their keys.json and restart them first: %s",
 				plan.Secrets.Revision, strings.Join(late, ", "))
 		}
 		if step == config.StepRetire && r.checkRetire != nil {
@@ -131,7 +138,11 @@ func (r rotation) step(
 			return nil, err
 		}
 	}
-	result := &rotated{Changed: changed, Revision: plan.Secrets.Revision, Restart: behind(health, plan.Secrets.Revision)}
+	result := &rotated{
+		Changed:  changed,
+		Revision: plan.Secrets.Revision,
+		Restart:  behind(health, plan.Secrets.Revision),
+	}
 	if len(result.Restart) == 0 {
 		return result, nil
 	}
@@ -142,7 +153,9 @@ func (r rotation) step(
 // checkSignaturesStored refuses to destroy a key without which a final certificate could not be served.
 func checkSignaturesStored(plan *config.Plan, health *apiv1.Health) error {
 	for _, g := range health.Groups {
-		needsOld := slices.ContainsFunc(g.SigningKeysNeeded, func(id string) bool { return id != plan.ActiveAuthorityKey() })
+		needsOld := slices.ContainsFunc(g.SigningKeysNeeded, func(id string) bool {
+			return id != plan.ActiveAuthorityKey()
+		})
 		if g.Kind == topology.KindAuthority && (needsOld || !g.SigningKeysKnown) {
 			return fmt.Errorf("%s is not known to have stored the signature of every certificate of the older keys; "+
 				"its leader does so by itself, so check `rootfence status` and run this again in a minute", g.Name)
@@ -160,7 +173,8 @@ func retireInCluster(ctx context.Context, cluster *clusterFlags, plan *config.Pl
 	request := &apiv1.RetireSecretsRequest{Retire: retired}
 	change, err := callCluster(ctx, cluster, apiv1.ClusterClient.RetireSecrets, request)
 	if err == nil && len(change.Unconfirmed) > 0 {
-		return fmt.Errorf("these nodes have not confirmed, and may accept the old keys until they hear from the authority: "+
+		return fmt.Errorf("these nodes have not confirmed, "+
+			"and may accept the old keys until they hear from the authority: "+
 			"%s; run this again once they answer", strings.Join(change.Unconfirmed, ", "))
 	}
 	return err
@@ -183,7 +197,8 @@ func (r *rotated) write(w io.Writer, then string) error {
 		say(w, "This step had nothing to change. The secrets are at revision %d.", r.Revision)
 	}
 	if len(r.Restart) > 0 {
-		say(w, "Give each of these its nodes/NAME/keys.json, and restart it once `rootfence node safe-to-restart` agrees:")
+		say(w, "Give each of these its nodes/NAME/keys.json, "+
+			"and restart it once `rootfence node safe-to-restart` agrees:")
 		writeList(w, r.Restart)
 	}
 	if then != "" {

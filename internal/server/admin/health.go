@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// maxLag, in log entries, is several seconds of a busy group. Nodes answer at slightly different moments, so less may be noise.
+	// maxLag, in log entries, is several seconds of a busy group. Nodes answer at slightly different moments,
+	// so less may be noise.
 	maxLag = 5_000
 	// slowRevoke is far beyond a failover.
 	slowRevoke = 10 * time.Second
@@ -42,7 +43,8 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	asking.Wait()
 
 	health := &apiv1.Health{
-		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.ClusterVersion()), Groups: c.groups,
+		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.ClusterVersion()),
+		Groups: c.groups,
 	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {
@@ -136,7 +138,8 @@ func (c *cluster) nodeProblems(name string) []string {
 	case status.LowOnDisk:
 		return []string{fmt.Sprintf("node %s is low on disk, so its groups refuse new effects and spawns", name)}
 	case !status.KeysCurrent:
-		return []string{fmt.Sprintf("node %s has not heard from the control group lately, so it refuses API keys", name)}
+		return []string{fmt.Sprintf("node %s has not heard from the control group lately, so it refuses API keys",
+			name)}
 	}
 	return nil
 }
@@ -197,13 +200,16 @@ func gaugeProblems(g *apiv1.GroupHealth) (problems []string) {
 		problems = append(problems, fmt.Sprintf("%s is led by %s, which does not serve it yet", g.Name, g.Leader))
 	}
 	if g.Measured && g.Kind == topology.KindSink && !g.ViewCurrent {
-		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects", g.Name))
+		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects",
+			g.Name))
 	}
 	if g.OverduePermits > 0 {
-		problems = append(problems, fmt.Sprintf("%s has %d overdue permits, which would hold up a revoke", g.Name, g.OverduePermits))
+		problems = append(problems, fmt.Sprintf("%s has %d overdue permits, which would hold up a revoke",
+			g.Name, g.OverduePermits))
 	}
 	if oldest := time.Duration(g.OldestPendingMs) * time.Millisecond; oldest > slowRevoke {
-		problems = append(problems, fmt.Sprintf("%s has %d pending revokes, the oldest for %s", g.Name, g.PendingRevokes, oldest.Round(time.Second)))
+		problems = append(problems, fmt.Sprintf("%s has %d pending revokes, the oldest for %s",
+			g.Name, g.PendingRevokes, oldest.Round(time.Second)))
 	}
 	return problems
 }

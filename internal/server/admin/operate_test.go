@@ -52,7 +52,11 @@ func TestEveryNodeIsReplacedUnderTraffic(t *testing.T) {
 	r.awaitHealthy()
 	finish()
 
-	want := []string{"operator replace-node authority-0", "operator replace-node authority-1", "operator replace-node authority-2"}
+	want := []string{
+		"operator replace-node authority-0",
+		"operator replace-node authority-1",
+		"operator replace-node authority-2",
+	}
 	if got := r.actions("--action replace-node"); !slices.Equal(got, want) {
 		t.Errorf("the audit log has %q", got)
 	}
@@ -75,7 +79,8 @@ func TestAWipedNodeRepairsItselfAndRevivesNoKey(t *testing.T) {
 	if _, err := stale.ListKeys(r.ctx(), &apiv1.ListKeysRequest{}); !errors.Is(err, reason.StaleView) {
 		t.Errorf("the wiped node answered a revoked key with %v", err)
 	}
-	if _, err := stale.Vouch(r.ctx(), &apiv1.VouchRequest{Node: "authority-0", Note: "trust me"}); err == nil || !strings.Contains(err.Error(), "reaches no other") {
+	if _, err := stale.Vouch(r.ctx(), &apiv1.VouchRequest{Node: "authority-0", Note: "trust me"}); err == nil ||
+		!strings.Contains(err.Error(), "reaches no other") {
 		t.Errorf("the wiped node answered a revoked key's vouching with %v", err)
 	}
 
@@ -98,10 +103,17 @@ func TestVouchingEndsTheWaitForADeadMember(t *testing.T) {
 	r.must(r.Restart("authority-1"))
 	r.await("status", "control on authority-1 waits to hear from authority-2")
 	stranger := r.connect("rfk_unknown").Cluster(client.Options{Node: "authority-1"})
-	if _, err := stranger.Vouch(r.ctx(), &apiv1.VouchRequest{Node: "authority-1", Note: "n"}); !errors.Is(err, reason.Unauthenticated) {
+	if _, err := stranger.Vouch(
+		r.ctx(),
+		&apiv1.VouchRequest{Node: "authority-1", Note: "n"},
+	); !errors.Is(
+		err,
+		reason.Unauthenticated,
+	) {
 		t.Errorf("vouching with an unknown key gave %v", err)
 	}
-	if said := r.run("node vouch authority-1 --note clean-reboot"); !strings.Contains(said, "control") || !strings.Contains(said, "tickets.0") {
+	if said := r.run("node vouch authority-1 --note clean-reboot"); !strings.Contains(said, "control") ||
+		!strings.Contains(said, "tickets.0") {
 		t.Errorf("vouching said %q", said)
 	}
 	finish()
@@ -133,7 +145,14 @@ func TestRotatingTokenKeys(t *testing.T) {
 	r.run("rotate token retire")
 	r.rollingRestart()
 	for token, want := range map[string]error{old: reason.Unauthenticated, fresh: nil} {
-		if _, err := r.client.Commit(r.ctx(), "tickets", &apiv1.CommitRequest{Token: token, Key: "k"}); !errors.Is(err, want) {
+		if _, err := r.client.Commit(
+			r.ctx(),
+			"tickets",
+			&apiv1.CommitRequest{Token: token, Key: "k"},
+		); !errors.Is(
+			err,
+			want,
+		) {
 			t.Errorf("after the old key was retired an effect gave %v, want %v", err, want)
 		}
 	}
@@ -145,7 +164,10 @@ func TestRotatingSigningKeys(t *testing.T) {
 	r.carrier("before", "tickets")
 	before := r.certify("before")
 	r.carrier("unasked", "tickets")
-	_, err := r.client.RevokeAndWait(r.ctx(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "unasked", Epoch: 1}}})
+	_, err := r.client.RevokeAndWait(
+		r.ctx(),
+		&apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "unasked", Epoch: 1}}},
+	)
 	r.must(err)
 	oldKeys := must.Get(config.ReadPlan(r.dir)).Secrets.Signing
 	for _, step := range []string{"add", "use", "retire"} {
@@ -167,7 +189,10 @@ func TestRotatingSigningKeys(t *testing.T) {
 		t.Errorf("the old certificate changed from\n%s\nto\n%s", before, again)
 	}
 	r.carrier("after", "tickets")
-	if after := r.certify("after"); !strings.Contains(before, `"authority-1"`) || !strings.Contains(after, `"authority-2"`) {
+	if after := r.certify(
+		"after",
+	); !strings.Contains(before, `"authority-1"`) ||
+		!strings.Contains(after, `"authority-2"`) {
 		t.Errorf("the new certificate is not signed with the new key:\n%s", after)
 	}
 }
@@ -206,8 +231,12 @@ func TestAddingAService(t *testing.T) {
 	r.refused("service add notes", "--external")
 	r.refused("service add notes --external --handler generic", "--external")
 	r.refused("service add notes --handler generic --host 127.0.0.1", "3 zones")
-	onOldNodes := &apiv1.AddServiceRequest{Service: &apiv1.Service{Name: "notes"}, Nodes: []string{"authority-0", "authority-1", "authority-2"}}
-	if _, err := r.client.Cluster(client.Options{}).AddService(r.ctx(), onOldNodes); !errors.Is(err, reason.Invalid) || !strings.Contains(err.Error(), "lacks the configuration") {
+	onOldNodes := &apiv1.AddServiceRequest{
+		Service: &apiv1.Service{Name: "notes"},
+		Nodes:   []string{"authority-0", "authority-1", "authority-2"},
+	}
+	if _, err := r.client.Cluster(client.Options{}).AddService(r.ctx(), onOldNodes); !errors.Is(err, reason.Invalid) ||
+		!strings.Contains(err.Error(), "lacks the configuration") {
 		t.Fatalf("adding a service on nodes that cannot run it: %v", err)
 	}
 	r.run("service add notes --handler generic --partitions 2")
@@ -251,7 +280,12 @@ func TestKeysActOnEveryNodeAndTheAuditLogSurvivesACrash(t *testing.T) {
 	onEveryNode := func(want error) {
 		t.Helper()
 		for _, n := range r.File.Nodes {
-			_, err := auditor.Cluster(client.Options{Node: n.Name, Once: true}).ListKeys(r.ctx(), &apiv1.ListKeysRequest{})
+			_, err := auditor.Cluster(
+				client.Options{Node: n.Name, Once: true},
+			).ListKeys(
+				r.ctx(),
+				&apiv1.ListKeysRequest{},
+			)
 			if !errors.Is(err, want) {
 				t.Errorf("%s answered %v, want %v", n.Name, err, want)
 			}
@@ -259,7 +293,13 @@ func TestKeysActOnEveryNodeAndTheAuditLogSurvivesACrash(t *testing.T) {
 	}
 	onEveryNode(nil)
 	r.refused("key create more --role operator --key "+secret, "FORBIDDEN")
-	if _, err := auditor.CreateRoot(r.ctx(), &apiv1.CreateRootRequest{Root: "r", Services: []string{"tickets"}}); !errors.Is(err, reason.Forbidden) {
+	if _, err := auditor.CreateRoot(
+		r.ctx(),
+		&apiv1.CreateRootRequest{Root: "r", Services: []string{"tickets"}},
+	); !errors.Is(
+		err,
+		reason.Forbidden,
+	) {
 		t.Errorf("an auditor's CreateRoot gave %v", err)
 	}
 	r.carrier("r", "tickets")
@@ -281,7 +321,10 @@ func TestKeysActOnEveryNodeAndTheAuditLogSurvivesACrash(t *testing.T) {
 	if after := r.actions(""); !slices.Equal(after, before) {
 		t.Errorf("after a crash the audit log has %q, and it had %q", after, before)
 	}
-	if listed := r.run("key list --json"); strings.Contains(listed, secret) || !strings.Contains(listed, `"revokedBy":"operator"`) {
+	if listed := r.run(
+		"key list --json",
+	); strings.Contains(listed, secret) ||
+		!strings.Contains(listed, `"revokedBy":"operator"`) {
 		t.Errorf("the keys are listed as %s", listed)
 	}
 }

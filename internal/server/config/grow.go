@@ -66,17 +66,24 @@ func (p *Plan) AddLike(name, like string, site Site) (Newcomer, error) {
 
 // AddService plans the nodes of a new service, one on each host, with ports from firstPort if that is set.
 func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) ([]Newcomer, error) {
-	if err := errors.Join(limits.NewService(s.Name), checkRange("partitions", s.Partitions, 1, limits.PartitionsPerService)); err != nil {
+	if err := errors.Join(
+		limits.NewService(s.Name),
+		checkRange("partitions", s.Partitions, 1, limits.PartitionsPerService),
+	); err != nil {
 		return nil, err
 	}
 	if len(hosts) == 0 {
 		hosts = p.authorityHosts()
 	}
 	s.Nodes = len(hosts)
-	if at := slices.IndexFunc(p.Description.Services, func(old ServiceDescription) bool { return old.Name == s.Name }); at < 0 {
+	if at := slices.IndexFunc(
+		p.Description.Services,
+		func(old ServiceDescription) bool { return old.Name == s.Name },
+	); at < 0 {
 		p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
 		p.Description.Services = append(p.Description.Services, s)
-	} else if !reflect.DeepEqual(p.Description.Services[at], s) || p.Node(s.Name+"-0") == nil {
+	} else if !reflect.DeepEqual(p.Description.Services[at], s) ||
+		p.Node(s.Name+"-0") == nil {
 		return nil, fmt.Errorf("the service %q exists; choose another name", s.Name)
 	}
 
@@ -101,7 +108,8 @@ func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) (
 		nodes, zones[node.Entry.Zone] = append(nodes, node), true
 	}
 	if len(nodes) < Replicas || len(p.Description.Machines) > 1 && len(zones) < Replicas {
-		return nil, fmt.Errorf("a service needs %[1]d nodes, in %[1]d zones unless the cluster has one machine, and these hosts give %[2]d in %[3]d; name a host for each node", Replicas, len(nodes), len(zones))
+		return nil, fmt.Errorf("a service needs %[1]d nodes, in %[1]d zones unless the cluster has one machine, "+
+			"and these hosts give %[2]d in %[3]d; name a host for each node", Replicas, len(nodes), len(zones))
 	}
 	return nodes, nil
 }
@@ -121,8 +129,10 @@ func (p *Plan) authorityHosts() []string {
 func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, error) {
 	if old := p.Node(name); old != nil {
 		entry, err := control.FindNode(p.Map, name)
-		if err != nil || old.Host != site.Host || old.Authority != model.Authority || !slices.EqualFunc(old.Services, model.Services, sameService) {
-			return Newcomer{}, fmt.Errorf("a node named %q exists, on another host or with other services; choose another name", name)
+		if err != nil || old.Host != site.Host || old.Authority != model.Authority ||
+			!slices.EqualFunc(old.Services, model.Services, sameService) {
+			return Newcomer{}, fmt.Errorf("a node named %q exists, on another host or with other services; "+
+				"choose another name", name)
 		}
 		return Newcomer{old, entry}, nil
 	}
@@ -222,7 +232,10 @@ func (p *Plan) relist(dir string) error {
 	}
 	planned := p.ClusterFile(dir)
 	for i, n := range planned.Nodes {
-		if at := slices.IndexFunc(file.Nodes, func(old client.ClusterNode) bool { return old.Name == n.Name }); at >= 0 {
+		if at := slices.IndexFunc(
+			file.Nodes,
+			func(old client.ClusterNode) bool { return old.Name == n.Name },
+		); at >= 0 {
 			planned.Nodes[i] = file.Nodes[at]
 		}
 	}

@@ -107,7 +107,9 @@ func (p *Plan) Retired(before []string) (*apiv1.RetiredSecrets, error) {
 	return &apiv1.RetiredSecrets{
 		Revision:       p.Secrets.Revision,
 		OldestTokenKey: uint32(slices.Min(slices.Collect(maps.Keys(p.Secrets.Tokens.Keys)))),
-		Authorities:    slices.DeleteFunc(slices.Clone(before), func(ca string) bool { return slices.Contains(kept, ca) }),
+		Authorities: slices.DeleteFunc(slices.Clone(before), func(ca string) bool {
+			return slices.Contains(kept, ca)
+		}),
 	}, err
 }
 
