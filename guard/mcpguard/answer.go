@@ -2,122 +2,150 @@ package mcpguard
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
-	"github.com/modelcontextprotocol/go-sdk/mcp"
-
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
 )
 
-const storedVersion = 1
+const (
+	storedVersion = 1
+	// codeRefused is the JSON-RPC code of the gateway's own errors. It is outside the range that JSON-RPC reserves.
+	codeRefused = -31000
+	// maxQuoted bounds how much of an answer that is not MCP is shown to the agent.
+	maxQuoted = 8 << 10
+)
 
-// finishedCodes are the protocol's errors that show a server to be done with a call.
-// Any other may be a timeout in front of a tool that still runs.
-var finishedCodes = []int64{
-	jsonrpc.CodeParseError, jsonrpc.CodeInvalidRequest, jsonrpc.CodeMethodNotFound, jsonrpc.CodeInvalidParams,
-	mcp.CodeMissingRequiredClientCapabilities, mcp.CodeURLElicitationRequired,
-}
-
-// object is JSON whose values stay as they were written. The SDK's types would round large numbers.
-type object map[string]json.RawMessage
-
-func (o object) is(name, value string) bool { return string(o[name]) == value }
-
-// answer is the tool server's last word on a call, as a receipt holds it.
+// answer is the tool server's answer to a call, as a receipt holds it. It has a Result, an Error or a Text.
 type answer struct {
-	Version int            `json:"v"`
-	Result  object         `json:"result,omitempty"`
-	Error   *jsonrpc.Error `json:"error,omitempty"`
-	// Omitted says that a note stands in for the server's result.
+	Version int             `json:"v"`
+	Result  json.RawMessage `json:"result,omitempty"`
+	Error   json.RawMessage `json:"error,omitempty"`
+	// Others has the response's members that JSON-RPC does not define.
+	Others mcpwire.Object `json:"others,omitempty"`
+	// Text describes an answer that is no JSON-RPC response, and Status is its HTTP status.
+	Text   string `json:"text,omitempty"`
+	Status int    `json:"status,omitempty"`
+	// Reason is what the agent may conclude from such an answer, unless that is a plain refusal.
+	Reason reason.Reason `json:"reason,omitempty"`
+	// Omitted says that the server's answer cannot be given, and Text says why.
 	Omitted bool `json:"omitted,omitempty"`
 }
 
-// readAnswer returns an error unless the response shows that the server is done.
-func readAnswer(response *jsonrpc.Response) (*answer, error) {
-	if refused, ok := errors.AsType[*jsonrpc.Error](response.Error); ok {
-		if !slices.Contains(finishedCodes, refused.Code) {
-			return nil, fmt.Errorf("it answered with error %d, %.200q", refused.Code, refused.Message)
-		}
-		return &answer{Version: storedVersion, Error: refused}, nil
-	}
+func newAnswer(reply toolserver.Reply, kind guard.Kind) *answer {
 	a := &answer{Version: storedVersion}
 	switch {
-	case json.Unmarshal(response.Result, &a.Result) != nil || a.Result == nil:
-		return nil, errors.New("it gave no result")
-	case a.Result.is("resultType", `"input_required"`):
-		return note("The tool asked for more input, which the gateway does not pass on.", true), nil
-	case a.Result["task"] != nil || a.Result["resultType"] != nil && !a.Result.is("resultType", `"complete"`):
-		return nil, errors.New("it answered that the work goes on")
+	case reply.Text.TooLarge():
+		return omitted(fmt.Sprintf("it has %d bytes, and the limit is %d", reply.Text.Size, mcpwire.MaxMessage))
+	case reply.Withheld != nil:
+		return omitted(reply.Withheld.Error())
+	case reply.SessionLost:
+		a.Reason, a.Status = reason.Unavailable, reply.Status
+		a.Text = "the tool server had lost this agent's session, and did not run the call; try again"
+	case reply.Response.Has("error"):
+		a.Error = reply.Response["error"]
+	case kind != guard.NoAnswer && reply.Response.Has("result") && reply.Status < 300:
+		a.Result = reply.Response["result"]
+	default:
+		body := strings.TrimSpace(string(reply.Text.Bytes[:min(len(reply.Text.Bytes), maxQuoted)]))
+		a.Status, a.Text = reply.Status, fmt.Sprintf("the tool server gave no MCP answer, but %q", body)
+		if reply.Status != 0 {
+			a.Text = fmt.Sprintf("the tool server answered with HTTP status %d and the body %q", reply.Status, body)
+		}
+		if kind != guard.Refusal {
+			a.Reason = reason.OutcomeUnknown
+		}
 	}
-	return a, nil
-}
-
-func note(text string, isError bool) *answer {
-	// Text always encodes.
-	content, _ := json.Marshal([]mcp.Content{&mcp.TextContent{Text: text}})
-	return &answer{Version: storedVersion, Omitted: true, Result: object{"content": content, "isError": fmt.Append(nil, isError)}}
-}
-
-func (a *answer) stored() []byte {
-	var text strings.Builder
-	encoder := json.NewEncoder(&text)
-	// Escaping would make markup count six times towards the limit.
-	encoder.SetEscapeHTML(false)
-	if encoder.Encode(a) != nil || text.Len() > guard.MaxResult {
-		return note("This call was already made, and its result was too large to keep.", a.Error != nil || a.Result.is("isError", "true")).stored()
-	}
-	return []byte(text.String())
-}
-
-func restore(stored []byte) *answer {
-	a := new(answer)
-	if json.Unmarshal(stored, a) != nil || a.Version != storedVersion || a.Result == nil && a.Error == nil {
-		return note("This call was already made, and its result was not kept.", false)
+	a.Others = reply.Response.With(nil)
+	for _, name := range []string{"jsonrpc", "id", "result", "error"} {
+		delete(a.Others, name)
 	}
 	return a
 }
 
-// forAgent returns the answer with the gateway's part of _meta, which the server cannot forge.
-func (a *answer) forAgent(meta mcp.Meta) (mcp.Result, error) {
-	if a.Error != nil {
-		return nil, a.Error
-	}
-	if a.Omitted {
-		meta[metaOmitted] = true
-	}
-	var theirs object
-	if json.Unmarshal(a.Result["_meta"], &theirs) == nil {
-		for name, value := range theirs {
-			if !strings.HasPrefix(name, metaPrefix) {
-				meta[name] = value
-			}
+func omitted(why string) *answer { return &answer{Version: storedVersion, Omitted: true, Text: why} }
+
+func (a *answer) stored() []byte {
+	if len(a.Result)+len(a.Error) <= 2*guard.MaxResult {
+		if text := mcpwire.Encode(a); len(text) <= guard.MaxResult {
+			return text
 		}
 	}
-	return &result{mcp.ResultBase{Meta: meta}, a.Result}, nil
+	return mcpwire.Encode(omitted("it was too large to keep for a replay"))
 }
 
-// refusal is a tool's error and not the protocol's, so that the model gets to read it.
-func refusal(err error, meta mcp.Meta) mcp.Result {
+func restore(stored []byte) *answer {
+	a := new(answer)
+	if json.Unmarshal(stored, a) != nil || a.Version != storedVersion || a.Omitted && a.Text == "" {
+		return omitted("it was not kept")
+	}
+	return a
+}
+
+// mayHaveHappened is advice for a model, which cannot set a key.
+func mayHaveHappened(keyless bool) string {
+	if keyless {
+		return "this call may have happened, and it had no key, so calling again may do it twice; " +
+			"find out whether it happened first"
+	}
+	return "this call may have happened; try again only with the same key"
+}
+
+// forAgent returns the response, with the gateway's part of _meta, which the server cannot forge.
+func (a *answer) forAgent(q *request, meta mcpwire.Fields, keyless bool) mcpwire.Object {
+	if a.Status != 0 {
+		meta[metaStatus] = a.Status
+	}
+	result := mcpwire.AsObject(a.Result)
+	switch {
+	case a.Omitted:
+		meta[metaOmitted] = true
+		return refusal(q, reason.AnswerUnavailable.Errorf("the tool server has answered this call, so do not make it again, "+
+			"but the answer cannot be given: %s", a.Text), meta)
+	case a.Error != nil:
+		return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "error": a.Error})
+	case a.Reason == reason.OutcomeUnknown:
+		return refusal(q, a.Reason.Errorf("%s; %s", a.Text, mayHaveHappened(keyless)), meta)
+	case a.Reason != "":
+		return refusal(q, a.Reason.Errorf("%s", a.Text), meta)
+	case result == nil:
+		return failure(q, a.Text, meta)
+	case !q.stateless() && result.Has("resultType") && result.Text("resultType") != "complete":
+		// An older client would take it for a finished call with no content.
+		return failure(q, fmt.Sprintf("the tool server answered %s, which needs a client of MCP %s: %.*s",
+			result["resultType"], mcpwire.Stateless, maxQuoted, a.Result), meta)
+	}
+	m := methods[q.method]
+	if !m.empty {
+		result["_meta"] = mcpwire.Encode(result.Object("_meta").WithoutPrefix(metaPrefix).With(meta))
+	}
+	if q.stateless() {
+		result = result.WithDefaults(mcpwire.Fields{"resultType": "complete"})
+	}
+	if q.stateless() && m.cacheable && result.Text("resultType") == "complete" {
+		result = result.WithDefaults(toolserver.Cacheable)
+	}
+	return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "result": result})
+}
+
+// refusal is the gateway's own error.
+func refusal(q *request, err error, meta mcpwire.Fields) mcpwire.Object {
 	detail := rpc.Detail(err)
 	meta[metaReason] = detail.Reason
-	return &result{mcp.ResultBase{Meta: meta}, note(detail.Reason+": "+detail.Message, true).Result}
+	return failure(q, detail.Reason+": "+detail.Message, meta)
 }
 
-type result struct {
-	mcp.ResultBase
-	fields object
-}
-
-// MarshalJSON always gives resultType, which new versions of the protocol need and old ones ignore.
-func (r *result) MarshalJSON() (_ []byte, err error) {
-	if r.fields["_meta"], err = json.Marshal(r.Meta); err != nil {
-		return nil, err
+// failure is a tool's error where the method has those, so that the model gets to read it.
+func failure(q *request, text string, meta mcpwire.Fields) mcpwire.Object {
+	if q.method != callTool {
+		return mcpwire.Failure(codeRefused, text, meta)
 	}
-	r.fields["resultType"] = json.RawMessage(`"complete"`)
-	return json.Marshal(r.fields)
+	return mcpwire.Success(mcpwire.Fields{
+		"resultType": "complete", "isError": true, "_meta": meta,
+		"content": []mcpwire.Fields{{"type": "text", "text": text}},
+	})
 }

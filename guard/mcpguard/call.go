@@ -1,22 +1,18 @@
 package mcpguard
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"maps"
-	"net/http"
-	"strings"
-
-	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"errors"
+	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
 // The gateway's names in _meta.
@@ -30,96 +26,172 @@ const (
 	metaOutcome  = metaPrefix + "outcome"
 	metaReplayed = metaPrefix + "replayed"
 	metaOmitted  = metaPrefix + "omitted"
+	metaStatus   = metaPrefix + "status"
 )
 
-var errNoToken = reason.Unauthenticated.Errorf("the call has no token; send the carrier's in the %s header or as %s in _meta", gate.TokenHeader, metaToken)
+const callTool = "tools/call"
 
-func (g *Gateway) callTool(request *mcp.CallToolRequest) (mcp.Result, error) {
-	effect, err := readEffect(request.Params, request.Extra.Header)
-	if err != nil {
-		return refusal(err, mcp.Meta{}), nil
+var errNoToken = reason.Unauthenticated.Errorf(
+	"the call has no token; send the carrier's in the %s header or as %s in _meta", gate.TokenHeader, metaToken)
+
+// method is what the gateway knows of a method that it passes on.
+type method struct {
+	// read means that by the protocol it changes nothing but the agent's own session.
+	read bool
+	// ownSession means that in a shared session it would show or change what is another agent's.
+	ownSession bool
+	// cacheable means that the stateless protocol wants a lifetime in its result.
+	cacheable bool
+	// empty means that its result has no members, not even _meta.
+	empty bool
+}
+
+var methods = map[string]method{
+	callTool:                   {},
+	"tools/list":               {read: true, cacheable: true},
+	"prompts/list":             {read: true, cacheable: true},
+	"prompts/get":              {read: true},
+	"resources/list":           {read: true, cacheable: true},
+	"resources/templates/list": {read: true, cacheable: true},
+	"resources/read":           {read: true, cacheable: true},
+	"completion/complete":      {read: true},
+	"resources/subscribe":      {read: true, ownSession: true, empty: true},
+	"resources/unsubscribe":    {read: true, ownSession: true, empty: true},
+	"logging/setLevel":         {read: true, ownSession: true, empty: true},
+	"tasks/list":               {read: true, ownSession: true},
+	"tasks/get":                {read: true},
+	"tasks/result":             {read: true},
+	"tasks/update":             {},
+	"tasks/cancel":             {},
+}
+
+func passes(offer *toolserver.Offer, q *request) bool {
+	m, known := methods[q.method]
+	return known && (!m.ownSession || offer.PrivateSessions && !q.stateless())
+}
+
+// relay makes the request one effect, and meanwhile streams to the agent what the server says about it.
+// The effect goes on if the agent hangs up.
+func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
+	effect, err := q.effect()
+	if err == nil {
+		err = g.checkTaskOwner(q)
 	}
+	if err != nil {
+		out.respond(refusal(q, err, mcpwire.Fields{}))
+		return
+	}
+	talk := &conversation{gateway: g, request: q, agentWaits: ctx}
+	var arrived <-chan struct{}
+	if out.canStream {
+		talk.queue = newQueue()
+		arrived = talk.queue.ready
+	}
+	ended := make(chan mcpwire.Object, 1)
+	go func() { ended <- g.fence(q, effect, talk) }()
+	ticker := time.NewTicker(keepAliveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-arrived:
+			out.events(talk.queue.take())
+		case <-ticker.C:
+			if out.streaming {
+				out.keepAlive()
+			}
+		case response := <-ended:
+			if out.canStream {
+				out.events(talk.queue.take())
+			}
+			out.respond(response)
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// fence runs the effect under a permit, and returns the response for the agent.
+func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcpwire.Object {
 	keyless := effect.Key == ""
 	if keyless {
 		effect.Key = rand.Text()
 	}
 	var first *answer
-	done, err := g.effects.Do(effect, func(ctx context.Context, attempt guard.Attempt, _ []byte) (result guard.Result, err error) {
-		if first, err = g.tools.call(ctx, paramsForServer(request.Params, attempt), attempt); err == nil {
-			result.Body = first.stored()
+	done, err := g.effects.Do(effect, func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+		reply, route, err := g.server.Call(ctx, q.client, talk.attach(q.forServer(attempt.ID)))
+		if errors.Is(err, toolserver.ErrNotSent) {
+			return guard.Result{}, guard.NotDone(err)
 		}
-		return result, err
+		if err != nil {
+			return guard.Result{}, err
+		}
+		seen := observe(reply)
+		first = newAnswer(reply, seen.Kind)
+		if seen.Kind == guard.Started {
+			seen.ExternalRef = g.noteTask(q, reply.Result(), route)
+		}
+		if !keyless {
+			seen.Body = first.stored()
+		}
+		return seen, nil
 	})
-	meta := mcp.Meta{metaKey: effect.Key}
+	meta := mcpwire.Fields{metaKey: effect.Key}
 	if done != nil {
-		meta[metaReceipt], meta[metaOutcome], meta[metaReplayed] = done.Receipt.Id, done.Receipt.Outcome, done.Replayed
+		meta[metaOutcome], meta[metaReplayed] = done.Receipt.Outcome, done.Replayed
+		if done.Receipt.Id != "" {
+			meta[metaReceipt] = done.Receipt.Id
+		}
 	}
 	switch {
+	case first != nil:
+		return first.forAgent(q, meta, keyless)
 	case err != nil && keyless && reason.Of(err).Uncertain():
-		// A model reads this, and cannot set a key.
-		return refusal(reason.OutcomeUnknown.Errorf("this call may have happened, and it had no key, so calling again may do it twice; "+
-			"find out whether it happened first"), meta), nil
+		return refusal(q, reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(keyless)), meta)
 	case err != nil:
-		return refusal(err, meta), nil
-	case done.Replayed:
-		first = restore(done.Receipt.Result)
+		return refusal(q, err, meta)
 	}
-	return first.forAgent(meta)
+	return restore(done.Receipt.Result).forAgent(q, meta, keyless)
 }
 
-// readEffect prefers _meta, which belongs to one call, to the headers, which often belong to a connection.
-func readEffect(params *mcp.CallToolParamsRaw, header http.Header) (effect guard.Effect, err error) {
-	if effect.Token, err = metaText(params.Meta, metaToken); err != nil {
-		return effect, err
+// effect returns the request as the guard admits it. Its Key is "" if the agent gave none.
+func (q *request) effect() (effect guard.Effect, err error) {
+	for _, name := range []string{metaToken, metaKey} {
+		if q.meta.Has(name) && q.meta.Text(name) == "" {
+			return effect, reason.Invalid.Errorf("%s in _meta is empty or not a string; set it to text, or leave it out", name)
+		}
 	}
-	if effect.Token = cmp.Or(effect.Token, header.Get(gate.TokenHeader)); effect.Token == "" {
+	if q.token == "" {
 		return effect, errNoToken
 	}
-	if effect.Key, err = metaText(params.Meta, metaKey); err == nil && effect.Key == "" {
-		effect.Key, err = gate.Key(header)
+	effect = guard.Effect{Token: q.token, Key: q.meta.Text(metaKey), Operation: q.method, Read: methods[q.method].read}
+	// A call that is sent again with the input that the server asked for is the same effect.
+	rest := q.params.With(nil)
+	for _, name := range []string{"_meta", "inputResponses", "requestState", "task"} {
+		delete(rest, name)
 	}
-	if err := cmp.Or(err, limits.Text("the tool's name", params.Name, limits.Operation)); err != nil {
+	if q.method != callTool {
+		// The key's header is not read, since a client cannot always keep it off its other requests.
+		effect.Payload = slices.Concat([]byte("\n"+q.method+"\n"), canonical(rest))
+		return effect, nil
+	}
+	name, arguments := q.params.Text("name"), q.params.Object("arguments")
+	if err := limits.Text("the tool's name", name, limits.Operation); err != nil {
 		return effect, err
 	}
-	arguments, err := canonical(params.Arguments)
-	effect.Operation, effect.Payload = params.Name, append([]byte(params.Name+"\n"), arguments...)
+	if q.params.Has("arguments") && arguments == nil {
+		return effect, reason.Invalid.Errorf("the arguments are not a JSON object; send one")
+	}
+	// Any tool may answer with a task, which the resolver can find.
+	effect.Operation, effect.Voidable = name, true
+	effect.Payload = append([]byte(name+"\n"), canonical(arguments)...)
+	delete(rest, "name")
+	delete(rest, "arguments")
+	if len(rest) > 0 {
+		effect.Payload = append(effect.Payload, canonical(rest)...)
+	}
+	if effect.Key == "" {
+		effect.Key, err = gate.Key(q.header)
+	}
 	return effect, err
-}
-
-func metaText(meta mcp.Meta, name string) (string, error) {
-	text, _ := meta[name].(string)
-	if meta[name] != nil && text == "" {
-		return "", reason.Invalid.Errorf("%s in _meta is empty or not a string; set it to text, or leave it out", name)
-	}
-	return text, nil
-}
-
-// canonical sorts names and drops spaces, so that a retry that was encoded anew is the same effect.
-func canonical(arguments json.RawMessage) ([]byte, error) {
-	var object map[string]any
-	decoder := json.NewDecoder(bytes.NewReader(arguments))
-	decoder.UseNumber()
-	if len(arguments) > 0 && decoder.Decode(&object) != nil {
-		return nil, reason.Invalid.Errorf("the arguments are not a JSON object; send one")
-	}
-	if len(object) == 0 {
-		return []byte("{}"), nil
-	}
-	return json.Marshal(object)
-}
-
-// paramsForServer drops from _meta what is about the agent's own connection or authority.
-func paramsForServer(params *mcp.CallToolParamsRaw, attempt guard.Attempt) *mcp.CallToolParams {
-	sent := &mcp.CallToolParams{Name: params.Name, Meta: mcp.Meta{}}
-	if len(params.Arguments) > 0 && string(params.Arguments) != "null" {
-		sent.Arguments = params.Arguments
-	}
-	maps.Copy(sent.Meta, params.Meta)
-	maps.DeleteFunc(sent.Meta, func(name string, value any) bool {
-		text, _ := value.(string)
-		return name == "progressToken" || strings.HasPrefix(name, "io.modelcontextprotocol/") ||
-			strings.HasPrefix(strings.ToLower(name), metaPrefix) || strings.Contains(text, token.Prefix)
-	})
-	sent.Meta[metaAttempt] = attempt.ID
-	return sent
 }

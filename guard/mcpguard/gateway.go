@@ -1,30 +1,30 @@
-// Package mcpguard is an MCP gateway that makes each tools/call to an unchanged tool server one guarded effect.
+// Package mcpguard is an MCP gateway that makes each request to an unchanged server one guarded effect.
 //
-// Agents can list tools and call them, and nothing else reaches the server. No
-// call is sent without an open permit, and none twice. A permit settles only on
-// an answer that shows the server to be done, or when the call was not
-// dispatched. Cancelling a call settles nothing, so it is never passed on.
+// No request of an agent is sent without an open permit, and none twice. A caller with no token is
+// answered from what the server told the gateway itself. Cancelling a call settles nothing, so it is
+// never passed on. Values pass as they were written, and no agent sees another's messages.
 package mcpguard
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
+	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync"
 	"time"
-
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
-	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 )
 
 // DefaultTimeout is how long the tool server has to answer a call.
 const DefaultTimeout = 5 * time.Minute
-
-var identity = &mcp.Implementation{Name: "rootfence", Version: "1"}
 
 // Config says which tool server a gateway protects. It has either a URL or a Command.
 type Config struct {
@@ -41,61 +41,145 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Gateway serves agents over Streamable HTTP. It keeps no sessions, so several may serve one service.
+// Gateway serves agents over Streamable HTTP. A session's id holds all that a
+// call needs to know of the session, so several gateways may serve one service.
 type Gateway struct {
 	http.Handler
 	effects *gate.Gate
-	tools   *toolServer
+	server  *toolserver.Server
+	timeout time.Duration
+
+	listeners *listeners
+	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
+	questions sync.Map
+	// taskOwners has the birth root that made each task.
+	taskOwners *recent[string]
+	// largeBodies has a slot for each large request that is being read.
+	largeBodies chan struct{}
+
+	streaming     context.Context
+	endStreams    context.CancelFunc
+	stopResolving func()
 }
 
-// New connects to the tool server. ctx bounds only this call.
+// New connects to the tool server, and begins to resolve the service's tasks. ctx bounds only this call.
 func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
-	tools, err := newToolServer(config)
-	if err != nil {
-		return nil, err
+	timeout := cmp.Or(config.Timeout, DefaultTimeout)
+	gateway := &Gateway{
+		effects: gate.New(g, timeout), timeout: timeout, listeners: newListeners(),
+		taskOwners: newRecent[string](), largeBodies: make(chan struct{}, maxLargeBodies),
 	}
-	session, err := tools.session(ctx)
-	if err != nil {
-		tools.close()
-		return nil, err
-	}
-	gateway := &Gateway{effects: gate.New(g, cmp.Or(config.Timeout, DefaultTimeout)), tools: tools}
-	server := mcp.NewServer(identity, &mcp.ServerOptions{
-		Instructions: session.InitializeResult().Instructions,
-		Capabilities: &mcp.ServerCapabilities{Tools: &mcp.ToolCapabilities{}},
+	server, err := toolserver.Connect(ctx, toolserver.Config{
+		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command,
+		Audience: gateway.listeners, Log: cmp.Or(config.Log, slog.Default()),
 	})
-	server.AddReceivingMiddleware(gateway.intercept)
-	gateway.Handler = mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server },
-		&mcp.StreamableHTTPOptions{Stateless: true, JSONResponse: true, MaxRequestBodyBytes: limits.Payload})
+	if err != nil {
+		return nil, err
+	}
+	gateway.server, gateway.Handler = server, http.HandlerFunc(gateway.serve)
+	gateway.streaming, gateway.endStreams = context.WithCancel(context.Background())
+
+	resolving, stop := context.WithCancel(context.Background())
+	var resolver sync.WaitGroup
+	resolver.Go(func() { g.RunResolver(resolving, taskResolver{server}) })
+	gateway.stopResolving = func() {
+		stop()
+		resolver.Wait()
+	}
 	return gateway, nil
 }
 
+// EndStreams ends the requests that only wait for notifications, which would keep an
+// http.Server from shutting down. Give it to RegisterOnShutdown. Calls go on.
+func (g *Gateway) EndStreams() { g.endStreams() }
+
 // Close waits for the calls under way, and then leaves or ends the tool server. Close the guard after it.
 func (g *Gateway) Close() {
+	g.endStreams()
 	g.effects.Close()
-	g.tools.close()
+	g.stopResolving()
+	g.server.Close()
 }
 
-// intercept takes the two methods that go to the tool server. The rest are answered by a server that has nothing.
-func (g *Gateway) intercept(next mcp.MethodHandler) mcp.MethodHandler {
-	return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
-		switch request := request.(type) {
-		case *mcp.CallToolRequest:
-			return g.callTool(request)
-		case *mcp.ListToolsRequest:
-			return g.listTools(ctx, cmp.Or(request.Params, &mcp.ListToolsParams{}).Cursor)
+func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
+	if fromForeignPage(r) {
+		http.Error(w, "the Origin or the Host is not this gateway's; call it from a program, by its own address",
+			http.StatusForbidden)
+		return
+	}
+	client, known := readSession(r.Header)
+	if !known || g.listeners.HasLeft(client.Agent) {
+		http.Error(w, "this session has ended; send initialize again", http.StatusNotFound)
+		return
+	}
+	switch {
+	case r.Method == http.MethodPost:
+		g.post(w, r, client)
+	case r.Method == http.MethodGet && client.Session != "" && r.Header.Get(gate.TokenHeader) != "":
+		g.streamSession(w, r, client)
+	case r.Method == http.MethodDelete && client.Session != "":
+		g.listeners.leave(client.Session)
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		w.Header().Set("Allow", http.MethodPost)
+		http.Error(w, "send messages with POST; GET needs a session and a token", http.StatusMethodNotAllowed)
+	}
+}
+
+// fromForeignPage reports whether a web page of another origin may have made the request. After DNS
+// rebinding the Origin matches the Host, which then is not a name for the loopback address that it reached.
+func fromForeignPage(r *http.Request) bool {
+	for _, origin := range r.Header.Values("Origin") {
+		if page, err := url.Parse(origin); err != nil || !strings.EqualFold(page.Host, r.Host) {
+			return true
 		}
-		return next(ctx, method, request)
 	}
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	if r.TLS != nil || local == nil || !local.IP.IsLoopback() {
+		return false
+	}
+	host := (&url.URL{Host: r.Host}).Hostname()
+	address, _ := netip.ParseAddr(host)
+	return !strings.EqualFold(host, "localhost") && !address.IsLoopback()
 }
 
-func (g *Gateway) listTools(ctx context.Context, cursor string) (mcp.Result, error) {
-	page, err := g.tools.list(ctx, cursor)
-	if err != nil {
-		return nil, err
+func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver.Client) {
+	message, rejected := g.readMessage(w, r)
+	out := newResponder(w, r, message["id"])
+	if rejected != nil {
+		out.reject(rejected)
+		return
 	}
-	// The SDK caches the page, and writes to what is returned.
-	own := *page
-	own.Meta, own.CacheScope = maps.Clone(page.Meta), cmp.Or(page.CacheScope, "private")
-	return &own, nil
+	if !message.IsRequest() {
+		if message.IsResponse() {
+			g.takeResponse(message)
+		}
+		w.WriteHeader(http.StatusAccepted)
+		return
+	}
+	q, rejected := newRequest(message, r.Header, client)
+	if rejected != nil {
+		out.reject(rejected)
+		return
+	}
+	out.stateless = q.stateless()
+	offer := g.server.Offer()
+	switch {
+	case q.method == "initialize" && !q.stateless():
+		result, session := initialize(offer, q.params)
+		w.Header().Set(mcpwire.SessionHeader, session)
+		out.respond(mcpwire.Success(result))
+	case q.method == "ping" && !q.stateless():
+		out.respond(mcpwire.Success(mcpwire.Fields{}))
+	case q.method == "server/discover" && q.stateless():
+		out.respond(mcpwire.Success(discover(offer)))
+	case q.method == "tools/list" && !g.server.HasOwnTools(q.client.Agent):
+		listTools(out, offer, q.params.Text("cursor"))
+	case q.method == "subscriptions/listen" && q.stateless():
+		g.streamChanges(r.Context(), out, q)
+	case passes(offer, q):
+		g.relay(r.Context(), out, q)
+	default:
+		out.respond(mcpwire.Failure(mcpwire.CodeMethodNotFound, "the gateway does not pass this method to this server", nil))
+	}
 }

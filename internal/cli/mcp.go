@@ -119,11 +119,12 @@ func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 	return tls.NewListener(listener, security), "https" + url, nil
 }
 
-func (f *gatewayFlags) serve(ctx context.Context, listener net.Listener, gateway http.Handler) error {
+func (f *gatewayFlags) serve(ctx context.Context, listener net.Listener, gateway *mcpguard.Gateway) error {
 	server := &http.Server{
 		Handler: gateway, MaxHeaderBytes: gatewayHeaderBytes,
 		ReadTimeout: gatewayPatience, WriteTimeout: f.Timeout + 2*gatewayPatience, IdleTimeout: 4 * gatewayPatience,
 	}
+	server.RegisterOnShutdown(gateway.EndStreams)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {

@@ -1,0 +1,68 @@
+package mcpwire
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// EventStream is the media type of server-sent events.
+const EventStream = "text/event-stream"
+
+// Events reads server-sent events from one stream, and from those that resume it.
+type Events struct {
+	// LastID is the id of the last whole event that had one. The stream can be resumed after it.
+	LastID string
+	// Retry is how long the server wants a client to wait before it resumes.
+	Retry time.Duration
+}
+
+// Read gives the data of each whole event to handle, until that returns false or the stream ends.
+// It reports whether handle ended it.
+func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
+	lines := bufio.NewReader(stream)
+	data, id := new(collector), e.LastID
+	for {
+		if skipPrefix(lines, "data:") {
+			if copyLine(data, lines) != nil {
+				return false
+			}
+			continue
+		}
+		line, err := ReadLine(lines)
+		if err != nil {
+			return false
+		}
+		field := strings.TrimRight(string(line.Bytes), "\r\n")
+		name, value, _ := strings.Cut(field, ":")
+		value = strings.TrimPrefix(value, " ")
+		switch {
+		case name == "id":
+			id = value
+		case name == "retry":
+			if ms, err := strconv.ParseUint(value, 10, 31); err == nil {
+				e.Retry = time.Duration(ms) * time.Millisecond
+			}
+		case field == "":
+			text := data.text()
+			e.LastID, data = id, new(collector)
+			if len(bytes.TrimSpace(text.Bytes)) > 0 && !handle(text) {
+				return true
+			}
+		}
+	}
+}
+
+// skipPrefix looks one byte further at a time, so that it never waits for bytes beyond the end of a short line.
+func skipPrefix(r *bufio.Reader, prefix string) bool {
+	for n := 1; n <= len(prefix); n++ {
+		if next, _ := r.Peek(n); string(next) != prefix[:n] {
+			return false
+		}
+	}
+	_, _ = r.Discard(len(prefix))
+	return true
+}

@@ -1,0 +1,245 @@
+package toolserver
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+// noticeTimeout bounds sending a message that gets no response.
+const noticeTimeout = 5 * time.Second
+
+var identity = mcpwire.Fields{"name": "rootfence", "version": "1"}
+
+// Request is one call to the server.
+type Request struct {
+	// Message is the JSON-RPC request. Its id is replaced.
+	Message mcpwire.Object
+	// Attempt is the id of the fenced attempt, if this is one.
+	Attempt string
+	// ParamHeaders has the Mcp-Param headers of a stateless call.
+	ParamHeaders http.Header
+	// Notify gets the notifications that belong to this call, and must not block. It may be nil.
+	Notify func(mcpwire.Object)
+	// Ask returns the agent's response to a request that the server makes during this call. It may be nil.
+	Ask func(context.Context, mcpwire.Object) mcpwire.Object
+}
+
+func ownRequest(method string, params mcpwire.Fields) Request {
+	return Request{Message: mcpwire.Notification(method, params.Object())}
+}
+
+// conn speaks one protocol version over a transport, and decides whom each message of the server is for.
+type conn struct {
+	transport transport
+	version   string
+	// session is empty unless an HTTP server gave one.
+	session string
+	// private means that one agent has this conn to itself, so that every message on it is for that agent.
+	private bool
+	// unrelated gets the notifications that belong to no call.
+	unrelated func(mcpwire.Object)
+
+	mu sync.Mutex
+	// calls are those under way, by the text of their ids.
+	calls map[string]*call
+}
+
+type call struct {
+	Request
+	// progressToken is the agent's own. The server gets the call's id in its place, since agents' tokens collide.
+	progressToken json.RawMessage
+	life          context.Context
+	asking        sync.WaitGroup
+}
+
+// newID returns an id that JavaScript can hold and no agent can guess. An agent
+// might get a server to print a line of its choice, and so answer another's call.
+func newID() json.RawMessage {
+	var random [8]byte
+	rand.Read(random[:])
+	return strconv.AppendUint(nil, binary.BigEndian.Uint64(random[:])>>15, 10)
+}
+
+func (c *conn) header() http.Header {
+	header := http.Header{}
+	if c.version != "" {
+		header.Set(mcpwire.VersionHeader, c.version)
+	}
+	if c.session != "" {
+		header.Set(mcpwire.SessionHeader, c.session)
+	}
+	return header
+}
+
+// call sends a request once. It returns after the last of the agent's responses has been passed on.
+func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
+	id := newID()
+	life, end := context.WithCancel(ctx)
+	running := &call{Request: request, life: life}
+	message, header := c.prepare(running, id)
+	c.mu.Lock()
+	if c.calls == nil {
+		c.calls = map[string]*call{}
+	}
+	c.calls[string(id)] = running
+	c.mu.Unlock()
+
+	reply, err := c.transport.exchange(ctx, message, header, func(related mcpwire.Object) { c.dispatch(related, running) })
+
+	c.mu.Lock()
+	delete(c.calls, string(id))
+	c.mu.Unlock()
+	end()
+	running.asking.Wait()
+	// A response with the request's id shows that the server looked at the request.
+	reply.SessionLost = c.session != "" && reply.Status == http.StatusNotFound && string(reply.Response["id"]) != string(id)
+	return reply, err
+}
+
+// prepare gives a request the _meta and the headers of this conn's protocol version.
+func (c *conn) prepare(running *call, id json.RawMessage) (mcpwire.Object, http.Header) {
+	method, params := running.Message.Method(), running.Message.Object("params").With(nil)
+	meta, header := params.Object("_meta").With(nil), c.header()
+	if meta.Has("progressToken") {
+		running.progressToken, meta["progressToken"] = meta["progressToken"], id
+	}
+	if running.Attempt != "" {
+		header.Set(gate.AttemptHeader, running.Attempt)
+	}
+	if c.version == mcpwire.Stateless {
+		meta = meta.WithDefaults(mcpwire.Fields{mcpwire.MetaCapabilities: mcpwire.Fields{}, mcpwire.MetaClient: identity})
+		meta[mcpwire.MetaVersion] = mcpwire.Encode(c.version)
+		maps.Copy(header, running.ParamHeaders)
+		header.Set(mcpwire.MethodHeader, method)
+		if name, named := mcpwire.Name(method, params); named {
+			header.Set(mcpwire.NameHeader, mcpwire.EncodeHeader(name))
+		}
+	} else {
+		for _, name := range []string{mcpwire.MetaVersion, mcpwire.MetaCapabilities, mcpwire.MetaClient, mcpwire.MetaLogLevel} {
+			delete(meta, name)
+		}
+	}
+	delete(params, "_meta")
+	if len(meta) > 0 {
+		params["_meta"] = mcpwire.Encode(meta)
+	}
+	return running.Message.With(mcpwire.Fields{"id": id, "params": params}), header
+}
+
+// dispatch takes a request or a notification of the server. owner is the call on whose stream it came, or nil.
+func (c *conn) dispatch(message mcpwire.Object, owner *call) {
+	method, params := message.Method(), message.Object("params")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if owner == nil {
+		owner = c.ownerOf(params)
+	}
+	_, listChanged := mcpwire.ListChanges[method]
+	switch {
+	case message.IsRequest():
+		c.answer(message, owner)
+	case method == "notifications/cancelled":
+		// It names one of the server's ids, which agents never see.
+	case method == "notifications/progress":
+		if about := c.calls[string(params["progressToken"])]; about != nil && about.progressToken != nil {
+			params["progressToken"] = about.progressToken
+			about.notify(message.With(mcpwire.Fields{"params": params}))
+		}
+	case owner == nil || listChanged:
+		c.unrelated(message)
+	default:
+		owner.notify(message)
+	}
+}
+
+// ownerOf returns a call whose agent may see a message that came on no call's stream, or nil.
+func (c *conn) ownerOf(params mcpwire.Object) *call {
+	if !c.private {
+		return c.calls[string(params.Object("_meta")[mcpwire.MetaSubscription])]
+	}
+	for _, running := range c.calls {
+		return running
+	}
+	return nil
+}
+
+func (running *call) notify(message mcpwire.Object) {
+	if running.Notify != nil {
+		running.Notify(message)
+	}
+}
+
+// answer responds to a request of the server. Only a call under way can pass one
+// to its agent, so that nothing of the agent's reaches the server without a permit.
+func (c *conn) answer(request mcpwire.Object, owner *call) {
+	header := c.header()
+	respond := func(response mcpwire.Object) {
+		ctx, cancel := context.WithTimeout(context.Background(), noticeTimeout)
+		defer cancel()
+		_ = c.transport.send(ctx, response.With(mcpwire.Fields{"id": request["id"]}), header)
+	}
+	method := request.Method()
+	forAgent := slices.Contains([]string{"sampling/createMessage", "elicitation/create"}, method)
+	switch {
+	case method == "ping":
+		go respond(mcpwire.Success(mcpwire.Fields{}))
+	case forAgent && c.private && owner != nil && owner.Ask != nil:
+		owner.asking.Go(func() { respond(owner.Ask(owner.life, request)) })
+	default:
+		go respond(mcpwire.Failure(mcpwire.CodeMethodNotFound, "the gateway has no agent to pass this request to", nil))
+	}
+}
+
+// initialize begins a session, and returns the server's result. Nothing else may use the conn meanwhile.
+func (c *conn) initialize(ctx context.Context, version string, capabilities mcpwire.Object) (mcpwire.Object, error) {
+	reply, err := c.call(ctx, ownRequest("initialize", mcpwire.Fields{
+		"protocolVersion": version, "capabilities": capabilities.With(nil), "clientInfo": identity,
+	}))
+	result, err := resultOf(reply, err)
+	if err != nil {
+		return nil, err
+	}
+	agreed := result.Text("protocolVersion")
+	if !slices.Contains(mcpwire.SessionVersions, agreed) {
+		return nil, fmt.Errorf("it speaks the protocol version %.40q, which this gateway does not know", agreed)
+	}
+	c.setVersion(agreed, reply.session)
+	return result, c.transport.send(ctx, mcpwire.Notification("notifications/initialized", nil), c.header())
+}
+
+// setVersion is for the handshake, while no call is under way but the server may already send messages.
+func (c *conn) setVersion(version, session string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.version, c.session = version, session
+}
+
+// resultOf returns the result of one of the gateway's own requests.
+func resultOf(reply Reply, err error) (mcpwire.Object, error) {
+	result := reply.Result()
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Withheld != nil:
+		return nil, reply.Withheld
+	case reply.Text.TooLarge():
+		return nil, fmt.Errorf("its answer has %d bytes, and the limit is %d", reply.Text.Size, mcpwire.MaxMessage)
+	case result == nil && reply.Status != 0:
+		return nil, fmt.Errorf("it answered with status %d and %.200q", reply.Status, reply.Text.Bytes)
+	case result == nil:
+		return nil, fmt.Errorf("it answered %.200q", reply.Text.Bytes)
+	}
+	return result, nil
+}

@@ -1,0 +1,200 @@
+package toolserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"mime"
+	"net/http"
+	"time"
+
+	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+const (
+	// maxResumes bounds the tries in a row to resume a stream that bring no new event.
+	maxResumes = 5
+	// The bounds of the wait before a stream is opened again.
+	minReopenDelay, maxReopenDelay = 200 * time.Millisecond, 30 * time.Second
+	// drainPatience is how long a stream has to end after its response, for its connection to be used again.
+	drainPatience = time.Second
+)
+
+// endpoint is a server that speaks Streamable HTTP. It follows no redirect.
+type endpoint struct{ upstream *outbound.Upstream }
+
+func (e *endpoint) do(ctx context.Context, method string, body []byte, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, e.upstream.URL.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, ErrNotSent
+	}
+	request.Header.Set("Accept", "application/json, "+mcpwire.EventStream)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	maps.Copy(request.Header, header)
+	response, err := e.upstream.RoundTrip(request)
+	switch {
+	case errors.Is(err, outbound.ErrNotSent):
+		return nil, ErrNotSent
+	case err != nil:
+		return nil, ErrNoAnswer
+	}
+	return response, nil
+}
+
+func isStream(response *http.Response) bool {
+	mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
+	return mediaType == mcpwire.EventStream
+}
+
+// answers reports whether a message is the response to a request. Over HTTP an error need not have an id.
+func answers(message, request mcpwire.Object) bool {
+	return message.IsResponse() && (bytes.Equal(message["id"], request["id"]) || !message.Has("id") && message.Has("error"))
+}
+
+func (e *endpoint) exchange(
+	ctx context.Context, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
+) (Reply, error) {
+	if ctx.Err() != nil {
+		return Reply{}, ErrNotSent
+	}
+	// The request outlives ctx only while the end of its stream is drained.
+	posting, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, hangUp)()
+	response, err := e.do(posting, http.MethodPost, mcpwire.Encode(request), header) //nolint:bodyclose // drain closes it.
+	if err != nil {
+		hangUp()
+		return Reply{}, err
+	}
+	defer func() { go drain(response.Body, hangUp) }()
+	reply := Reply{Status: response.StatusCode, session: response.Header.Get(mcpwire.SessionHeader)}
+	handle := func(text mcpwire.Text) (more bool) {
+		withheld := e.upstream.MaskSecrets(text.Bytes)
+		switch message := text.Message(); {
+		case answers(message, request):
+			reply.Response, reply.Text, reply.Withheld = message, text, withheld
+		case message.Has("method") && !text.TooLarge() && withheld == nil:
+			related(message)
+		}
+		return reply.Response == nil
+	}
+	if isStream(response) {
+		var events mcpwire.Events
+		if !events.Read(response.Body, handle) && !e.resume(ctx, &events, header, handle) {
+			return Reply{}, ErrNoAnswer
+		}
+		return reply, nil
+	}
+	// A body that only the closing of its connection ends may have been cut off.
+	delimited := response.ContentLength >= 0 || len(response.TransferEncoding) > 0
+	reply.Text, err = mcpwire.ReadAll(response.Body)
+	handle(reply.Text)
+	if err != nil || reply.Response == nil && !delimited {
+		return Reply{}, ErrNoAnswer
+	}
+	return reply, nil
+}
+
+func drain(body io.ReadCloser, hangUp func()) {
+	defer hangUp()
+	defer body.Close()
+	defer time.AfterFunc(drainPatience, hangUp).Stop()
+	_, _ = io.Copy(io.Discard, body)
+}
+
+// resume reads the rest of a stream that ended before its response, and reports whether that came.
+func (e *endpoint) resume(
+	ctx context.Context, events *mcpwire.Events, header http.Header, handle func(mcpwire.Text) bool,
+) bool {
+	if events.LastID == "" || header.Get(mcpwire.VersionHeader) == mcpwire.Stateless {
+		return false
+	}
+	for fruitless := 0; fruitless < maxResumes && pause(ctx, events.Retry, fruitless); fruitless++ {
+		before := events.LastID
+		stream, _ := e.openStream(ctx, events, header)
+		if stream == nil {
+			continue
+		}
+		answered := events.Read(stream, handle)
+		stream.Close()
+		if answered {
+			return true
+		}
+		if events.LastID != before {
+			fruitless = -1
+		}
+	}
+	return false
+}
+
+// openStream makes a GET request. refused means that the server answered, and has no such stream.
+func (e *endpoint) openStream(
+	ctx context.Context, events *mcpwire.Events, header http.Header,
+) (stream io.ReadCloser, refused bool) {
+	header = header.Clone()
+	header.Set("Accept", mcpwire.EventStream)
+	if events.LastID != "" {
+		header.Set("Last-Event-Id", events.LastID)
+	}
+	response, err := e.do(ctx, http.MethodGet, nil, header)
+	if err != nil {
+		return nil, false
+	}
+	if response.StatusCode != http.StatusOK || !isStream(response) {
+		response.Body.Close()
+		return nil, response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusConflict
+	}
+	return response.Body, false
+}
+
+// listen reads the messages of a session that belong to no request, until ctx ends or the server refuses.
+// It calls tried after each try to open the stream.
+func (e *endpoint) listen(ctx context.Context, header http.Header, tried func(), unrelated func(mcpwire.Object)) {
+	var events mcpwire.Events
+	for failures := 0; ; failures++ {
+		stream, refused := e.openStream(ctx, &events, header)
+		tried()
+		if stream != nil {
+			events.Read(stream, func(text mcpwire.Text) bool {
+				withheld := e.upstream.MaskSecrets(text.Bytes)
+				if message := text.Message(); message.Has("method") && !text.TooLarge() && withheld == nil {
+					failures = 0
+					unrelated(message)
+				}
+				return true
+			})
+			stream.Close()
+		}
+		if refused || !pause(ctx, events.Retry, failures) {
+			return
+		}
+	}
+}
+
+// pause waits as long as the server asked, or longer after failures, and reports whether ctx is still live.
+func pause(ctx context.Context, asked time.Duration, failures int) bool {
+	select {
+	case <-time.After(min(max(asked, minReopenDelay<<min(failures, 10)), maxReopenDelay)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (e *endpoint) send(ctx context.Context, message mcpwire.Object, header http.Header) error {
+	response, err := e.do(ctx, http.MethodPost, mcpwire.Encode(message), header)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// endSession tells the server that a session is over. It may not care.
+func (e *endpoint) endSession(ctx context.Context, header http.Header) {
+	if response, err := e.do(ctx, http.MethodDelete, nil, header); err == nil {
+		response.Body.Close()
+	}
+}

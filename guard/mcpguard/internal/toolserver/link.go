@@ -1,0 +1,169 @@
+package toolserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+// discoverPatience is how long to wait for an older server, which may ignore server/discover.
+const discoverPatience = 5 * time.Second
+
+// link is the gateway's own connection to the server: one run of a command, or the handshakes with a URL.
+type link struct {
+	// process is nil for a URL.
+	process *process
+	// run tells one process from another.
+	run string
+	// stateless and session are nil if the server does not speak such a version. A process has just one of them.
+	stateless, session *conn
+	// greeted is the offer without its tools.
+	greeted Offer
+
+	end      context.CancelFunc
+	watching sync.WaitGroup
+}
+
+// own returns the conn for the gateway's own requests.
+func (l *link) own() *conn { return cmp.Or(l.stateless, l.session) }
+
+func (l *link) broken() bool { return l.process != nil && l.process.hasEnded() }
+
+// discover asks whether the server speaks the stateless protocol, and returns its result if so.
+func discover(ctx context.Context, c *conn) mcpwire.Object {
+	ctx, cancel := context.WithTimeout(ctx, discoverPatience)
+	defer cancel()
+	result, _ := resultOf(c.call(ctx, ownRequest("server/discover", nil)))
+	var versions []string
+	if json.Unmarshal(result["supportedVersions"], &versions) != nil || !slices.Contains(versions, mcpwire.Stateless) {
+		return nil
+	}
+	return result
+}
+
+// dialURL tries both kinds of protocol version, so that each agent can be served in its own.
+func (s *Server) dialURL(ctx context.Context) (*link, error) {
+	l := &link{
+		stateless: &conn{transport: s.endpoint, version: mcpwire.Stateless, unrelated: s.notice},
+		session:   &conn{transport: s.endpoint, unrelated: s.notice},
+	}
+	l.greeted.Discovered = discover(ctx, l.stateless)
+	if l.greeted.Discovered == nil {
+		l.stateless = nil
+	}
+	initialized, err := l.session.initialize(ctx, mcpwire.SessionVersions[0], nil)
+	switch {
+	case err == nil:
+		l.greeted.Initialized, l.greeted.PrivateSessions = initialized, true
+	case l.stateless == nil:
+		return nil, err
+	default:
+		l.session = nil
+	}
+	return l, nil
+}
+
+// dialCommand starts the server, in the stateless protocol if it has that.
+func (s *Server) dialCommand(ctx context.Context, tryStateless bool) (*link, error) {
+	p, output, err := startProcess(s.command, s.log)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{process: p, run: rand.Text(), greeted: Offer{Stdio: true}}
+	c := &conn{transport: p, unrelated: s.notice}
+	go p.read(output, func(message mcpwire.Object) { c.dispatch(message, nil) })
+	discovered := func() bool {
+		c.setVersion(mcpwire.Stateless, "")
+		l.greeted.Discovered = discover(ctx, c)
+		return l.greeted.Discovered != nil
+	}
+	if tryStateless && discovered() {
+		l.stateless = c
+		return l, nil
+	}
+	c.setVersion("", "")
+	l.greeted.Initialized, err = c.initialize(ctx, mcpwire.SessionVersions[0], nil)
+	switch {
+	case err == nil:
+		l.session = c
+		return l, nil
+	case discovered():
+		// It was too slow to start for the first try.
+		l.stateless = c
+		return l, nil
+	}
+	ended := p.hasEnded() || errors.Is(err, ErrNotSent)
+	p.stop()
+	if tryStateless && ended {
+		// Some servers end when their first request is not initialize.
+		return s.dialCommand(ctx, false)
+	}
+	return nil, err
+}
+
+// watch hears of changes to the server's lists until the link is closed.
+func (s *Server) watch(l *link) {
+	ctx, end := context.WithCancel(s.life)
+	l.end = end
+	switch {
+	case l.stateless != nil:
+		l.watching.Go(func() { subscribe(ctx, l.stateless, l.greeted.Discovered.Object("capabilities")) })
+	case l.process == nil:
+		l.watching.Go(func() {
+			s.endpoint.listen(ctx, l.session.header(), func() {}, func(m mcpwire.Object) { l.session.dispatch(m, nil) })
+		})
+	}
+}
+
+// ListsThatChange returns the filter of subscriptions/listen for the lists whose changes a server announces.
+func ListsThatChange(capabilities mcpwire.Object) mcpwire.Fields {
+	filter := mcpwire.Fields{}
+	for _, list := range []string{"tools", "prompts", "resources"} {
+		if capabilities.Object(list).True("listChanged") {
+			filter[list+"ListChanged"] = true
+		}
+	}
+	return filter
+}
+
+func subscribe(ctx context.Context, c *conn, capabilities mcpwire.Object) {
+	filter := ListsThatChange(capabilities)
+	for failures := 0; len(filter) > 0; failures++ {
+		began := time.Now()
+		reply, _ := c.call(ctx, ownRequest("subscriptions/listen", mcpwire.Fields{"notifications": filter}))
+		if time.Since(began) > maxReopenDelay {
+			failures = 0
+		}
+		if reply.Response.Object("error").Int("code") == mcpwire.CodeMethodNotFound || !pause(ctx, 0, failures) {
+			return
+		}
+	}
+}
+
+func (s *Server) closeLink(l *link) {
+	if l.end != nil {
+		l.end()
+	}
+	l.watching.Wait()
+	if l.process != nil {
+		l.process.stop()
+	} else if l.session != nil {
+		s.endSession(l.session)
+	}
+}
+
+func (s *Server) endSession(c *conn) {
+	if c.session == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), noticeTimeout)
+	defer cancel()
+	s.endpoint.endSession(ctx, c.header())
+}

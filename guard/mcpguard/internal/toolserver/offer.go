@@ -1,0 +1,63 @@
+package toolserver
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+// maxPages bounds the list of tools, which is also bounded in bytes by mcpwire.MaxMessage.
+const maxPages = 1000
+
+// Offer is what the server last said about itself. The gateway answers callers
+// with no token from it, so that they never reach the server. It is not changed once made.
+type Offer struct {
+	// Discovered and Initialized are the results of server/discover and initialize. One of them may be nil.
+	Discovered, Initialized mcpwire.Object
+	// PrivateSessions means that each agent of a session-based protocol version gets a session of its own.
+	PrivateSessions bool
+	// Stdio means that all agents share one process, whose log messages are for none of them.
+	Stdio bool
+	// Pages has the results of tools/list by their cursors, the first under "". It is nil if the server has no tools.
+	Pages map[string]json.RawMessage
+
+	// schemas has each tool's input schema.
+	schemas map[string]json.RawMessage
+}
+
+// Cacheable has the fields that the stateless protocol wants in lists and resources, for a server that gave none.
+var Cacheable = mcpwire.Fields{"resultType": "complete", "ttlMs": 0, "cacheScope": "private"}
+
+// withTools returns the offer with the server's present list of tools.
+func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
+	o.Pages, o.schemas = map[string]json.RawMessage{}, map[string]json.RawMessage{}
+	params, cursor, size := mcpwire.Fields{}, "", 0
+	for len(o.Pages) < maxPages && size <= mcpwire.MaxMessage && o.Pages[cursor] == nil {
+		reply, err := c.call(ctx, ownRequest("tools/list", params))
+		if cursor == "" && reply.Response.Object("error").Int("code") == mcpwire.CodeMethodNotFound {
+			o.Pages = nil
+			return &o, nil
+		}
+		page, err := resultOf(reply, err)
+		if err != nil {
+			return nil, fmt.Errorf("listing its tools: %w", err)
+		}
+		var tools []mcpwire.Object
+		if json.Unmarshal(page["tools"], &tools) != nil {
+			return nil, fmt.Errorf("its list of tools is %.200q", reply.Text.Bytes)
+		}
+		for _, tool := range tools {
+			o.schemas[tool.Text("name")] = tool["inputSchema"]
+		}
+		o.Pages[cursor] = mcpwire.Encode(page.WithDefaults(Cacheable))
+		size += len(o.Pages[cursor])
+		cursor = page.Text("nextCursor")
+		if cursor == "" {
+			return &o, nil
+		}
+		params["cursor"] = cursor
+	}
+	return nil, fmt.Errorf("its list of tools does not end within %d pages and %d bytes", maxPages, mcpwire.MaxMessage)
+}

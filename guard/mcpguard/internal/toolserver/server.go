@@ -1,0 +1,322 @@
+// Package toolserver is the MCP gateway's client of one unchanged server, over stdio or Streamable HTTP.
+//
+// A request is sent at most once, and its error says whether it may have arrived. One
+// call's failure never costs another its answer. A message of the server goes to an
+// agent only if it is known to be for that agent.
+package toolserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+const (
+	// connectTimeout bounds a handshake, which may start a program, and listing the tools.
+	connectTimeout = time.Minute
+	// refreshInterval is how often the tools are listed for a server that announces no changes.
+	refreshInterval = time.Minute
+)
+
+// Audience is the agents that listen for notifications. Its methods must not block.
+type Audience interface {
+	// TellAll announces that one of the server's lists has changed.
+	TellAll(method string)
+	// TellOne passes on a notification from an agent's own session.
+	TellOne(agent Agent, message mcpwire.Object)
+	// Listening reports whether the agent has a stream open, and HasLeft whether it has ended its session.
+	Listening(agent Agent) bool
+	HasLeft(agent Agent) bool
+}
+
+// Config has either a URL or a Command.
+type Config struct {
+	URL, CredentialFile string
+	Command             []string
+	Audience            Audience
+	Log                 *slog.Logger
+}
+
+// Server is one tool server. It is safe for concurrent use.
+type Server struct {
+	command []string
+	// endpoint is nil for a command.
+	endpoint *endpoint
+	audience Audience
+	log      *slog.Logger
+
+	link       atomic.Pointer[link]
+	offer      atomic.Pointer[Offer]
+	connecting singleflight.Group
+	sessions   sessions
+	// toolsChanged asks for the tools to be listed again.
+	toolsChanged chan struct{}
+
+	life    context.Context
+	end     context.CancelFunc
+	workers sync.WaitGroup
+	// replacing is held while the link is replaced or closed.
+	replacing sync.Mutex
+}
+
+// Connect starts or reaches the server, and lists its tools. ctx bounds only this call.
+func Connect(ctx context.Context, config Config) (*Server, error) {
+	s := &Server{command: config.Command, audience: config.Audience, log: config.Log, toolsChanged: make(chan struct{}, 1)}
+	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
+	switch {
+	case (config.URL == "") == (len(config.Command) == 0):
+		return nil, errors.New("the tool server needs either a URL or a command; give one")
+	case config.URL != "":
+		upstream, err := outbound.New(config.URL, config.CredentialFile, s.log)
+		if err != nil {
+			return nil, fmt.Errorf("the tool server: %w", err)
+		}
+		s.endpoint = &endpoint{upstream}
+	case config.CredentialFile != "":
+		return nil, errors.New("a credential file is for a URL; give a command its credentials in the environment")
+	}
+	s.life, s.end = context.WithCancel(context.Background())
+	if _, err := s.replace(ctx, nil); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("connecting to the tool server: %w; check that it runs and speaks MCP", err)
+	}
+	s.workers.Go(s.maintain)
+	return s, nil
+}
+
+// Offer returns what the server last said about itself, without asking it.
+func (s *Server) Offer() *Offer { return s.offer.Load() }
+
+// HasOwnTools reports whether the agent's session may have other tools than Offer lists.
+func (s *Server) HasOwnTools(agent Agent) bool { return s.sessions.hasOwnTools(agent) }
+
+// Close ends every session, and the server if it is a command. No call may be under way.
+func (s *Server) Close() {
+	s.end()
+	s.sessions.sweep(func(Agent, time.Duration) bool { return true })
+	s.workers.Wait()
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	if l := s.link.Load(); l != nil {
+		s.closeLink(l)
+	}
+}
+
+// current returns the link, and first starts a command again if it has ended.
+func (s *Server) current(ctx context.Context) (*link, error) {
+	l := s.link.Load()
+	if !l.broken() {
+		return l, nil
+	}
+	return s.replace(ctx, l)
+}
+
+// replace connects anew, unless another caller has already replaced the old link.
+func (s *Server) replace(ctx context.Context, old *link) (*link, error) {
+	select {
+	case made := <-s.connecting.DoChan("", func() (any, error) { return s.connect(old) }):
+		return made.Val.(*link), made.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Server) connect(old *link) (l *link, err error) {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	if present := s.link.Load(); present != old || s.life.Err() != nil {
+		return present, s.life.Err()
+	}
+	ctx, cancel := context.WithTimeout(s.life, connectTimeout)
+	defer cancel()
+	if s.endpoint != nil {
+		l, err = s.dialURL(ctx)
+	} else {
+		if old != nil {
+			s.log.Warn("the tool server has ended; starting it again")
+			old.process.stop()
+		}
+		l, err = s.dialCommand(ctx, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.watch(l)
+	offer, err := l.greeted.withTools(ctx, l.own())
+	if err != nil {
+		s.closeLink(l)
+		return nil, err
+	}
+	s.offer.Store(offer)
+	s.link.Store(l)
+	if old != nil {
+		s.closeLink(old)
+	}
+	return l, nil
+}
+
+// notice takes a notification that is for no agent in particular.
+func (s *Server) notice(message mcpwire.Object) {
+	method := message.Method()
+	switch _, listChanged := mcpwire.ListChanges[method]; {
+	case method == mcpwire.ToolsChanged:
+		s.askToRefresh()
+	case listChanged:
+		s.audience.TellAll(method)
+	case method == "notifications/message":
+		s.log.Info("the tool server logged a message", "params", fmt.Sprintf("%.*s", maxLoggedLine, message["params"]))
+	}
+}
+
+func (s *Server) askToRefresh() {
+	select {
+	case s.toolsChanged <- struct{}{}:
+	default:
+	}
+}
+
+// maintain keeps the offer current, and ends the sessions that nobody uses.
+func (s *Server) maintain() {
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	for {
+		announced := false
+		select {
+		case <-s.life.Done():
+			return
+		case <-s.toolsChanged:
+			announced = true
+		case <-ticker.C:
+			s.sessions.sweep(func(agent Agent, idle time.Duration) bool {
+				return s.audience.HasLeft(agent) || idle > maxSessionIdle && !s.audience.Listening(agent)
+			})
+		}
+		if err := s.refresh(); err != nil && s.life.Err() == nil {
+			s.log.Warn("could not list the server's tools, so agents get the last list", "error", err)
+		}
+		if announced {
+			s.audience.TellAll(mcpwire.ToolsChanged)
+		}
+	}
+}
+
+func (s *Server) refresh() error {
+	ctx, cancel := context.WithTimeout(s.life, connectTimeout)
+	defer cancel()
+	l, err := s.current(ctx)
+	if err != nil {
+		return err
+	}
+	offer, err := l.greeted.withTools(ctx, l.own())
+	if err == nil {
+		s.offer.Store(offer)
+	} else if l.process == nil {
+		// The server may have been restarted, and as another version.
+		_, err = s.replace(ctx, l)
+	}
+	return err
+}
+
+// Client is an agent, with the way in which it speaks MCP.
+type Client struct {
+	Agent
+	// Version is the protocol version that it has agreed with the gateway.
+	Version string
+	// Capabilities are those of its session.
+	Capabilities mcpwire.Object
+}
+
+// Route says how to reach the conn that a call was made on, also from another process.
+type Route struct {
+	Version string `json:"version"`
+	Session string `json:"session,omitempty"`
+	// Run names the process of a stdio server.
+	Run string `json:"run,omitempty"`
+}
+
+// Call sends an agent's request once, in the agent's own protocol version if the server has it.
+// The error is ErrNotSent or ErrNoAnswer.
+func (s *Server) Call(ctx context.Context, client Client, request Request) (Reply, Route, error) {
+	l, err := s.current(ctx)
+	if err != nil {
+		return Reply{}, Route{}, s.unreachable(err)
+	}
+	c := cmp.Or(l.session, l.stateless)
+	if client.Version == mcpwire.Stateless {
+		c = l.own()
+	}
+	if l.process == nil && c == l.session {
+		return s.callInSession(ctx, client, request)
+	}
+	if client.Version != c.version && request.Message.Method() == "tools/call" {
+		// The agent's protocol version has no such headers.
+		params := request.Message.Object("params")
+		request.ParamHeaders = http.Header{}
+		schema := mcpwire.AsObject(s.Offer().schemas[params.Text("name")])
+		mcpwire.SetParamHeaders(request.ParamHeaders, schema, params.Object("arguments"))
+	}
+	reply, err := c.call(ctx, request)
+	return reply, Route{Version: c.version, Run: l.run}, err
+}
+
+func (s *Server) unreachable(cause error) error {
+	s.log.Warn(ErrNotSent.Error(), "error", cause)
+	return ErrNotSent
+}
+
+func (s *Server) callInSession(ctx context.Context, client Client, request Request) (Reply, Route, error) {
+	own, err := s.sessions.take(ctx, client)
+	defer s.sessions.release(own)
+	if err != nil {
+		return Reply{}, Route{}, s.unreachable(err)
+	}
+	reply, err := own.conn.call(ctx, request)
+	if reply.Result().Has("task") {
+		own.madeTask.Store(true)
+	}
+	if reply.SessionLost || sessionSeemsLost(ctx, own.conn, reply) {
+		s.sessions.forget(client.Agent, own)
+	}
+	return reply, Route{Version: own.conn.version, Session: own.conn.session}, err
+}
+
+// sessionSeemsLost is for servers that answer 400 or 401 to a session that they do not know. A tool
+// can cause those too, so they say nothing about the call, but the next one needs a session that works.
+func sessionSeemsLost(ctx context.Context, c *conn, reply Reply) bool {
+	if c.session == "" || reply.Status != http.StatusBadRequest && reply.Status != http.StatusUnauthorized {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	pong, _ := c.call(ctx, ownRequest("ping", nil))
+	return pong.Status == reply.Status
+}
+
+// IsAnotherProcess reports whether the route leads to another run of a stdio server than the present one.
+func (s *Server) IsAnotherProcess(route Route) bool { return route.Run != s.link.Load().run }
+
+// AskAboutTask sends tasks/get or tasks/result along the route of the call that made the task.
+func (s *Server) AskAboutTask(ctx context.Context, route Route, method, task string) (Reply, error) {
+	l, err := s.current(ctx)
+	if err != nil {
+		return Reply{}, err
+	}
+	c := l.own()
+	if l.process == nil {
+		c = &conn{transport: s.endpoint, version: route.Version, session: route.Session, unrelated: func(mcpwire.Object) {}}
+	}
+	return c.call(ctx, ownRequest(method, mcpwire.Fields{"taskId": task, "_meta": mcpwire.Fields{
+		mcpwire.MetaCapabilities: mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}},
+	}}))
+}

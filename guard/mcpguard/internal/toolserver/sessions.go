@@ -1,0 +1,190 @@
+package toolserver
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
+)
+
+const (
+	// maxSessions is at least the number of calls under way, so that a full table has an idle session.
+	maxSessions = 4096
+	// maxSessionsPerRoot makes a root that opens many sessions lose its own before another's.
+	maxSessionsPerRoot = maxSessions / 4
+	// maxSessionIdle is how long a session is kept with no call.
+	maxSessionIdle = time.Hour
+	// streamPatience is how long a session's first call waits for the stream on which the server may ask for input.
+	streamPatience = time.Second
+)
+
+// Agent is one client of one carrier.
+type Agent struct {
+	Carrier ident.Carrier
+	// Session is the client's session with the gateway, or "" if it has none.
+	Session string
+}
+
+// session is one agent's own session with an HTTP server.
+type session struct {
+	conn *conn
+	// ready is closed when the handshake has ended, with err.
+	ready chan struct{}
+	err   error
+	// life bounds the session's stream.
+	life context.Context
+	end  context.CancelFunc
+	// ownTools means that the server has told this session of a change to its tools.
+	ownTools atomic.Bool
+	// madeTask means that ending the session at the server could lose a task that a resolver has to find.
+	madeTask atomic.Bool
+
+	// The table's lock guards the rest.
+	users    int
+	lastUsed time.Time
+}
+
+// sessions is the table of agents' sessions. Only an admitted call adds to it.
+type sessions struct {
+	server *Server
+
+	mu      sync.Mutex
+	byAgent map[Agent]*session
+}
+
+// take returns the agent's session, which it begins if there is none. Give it back with release, even after an error.
+func (t *sessions) take(ctx context.Context, client Client) (*session, error) {
+	t.mu.Lock()
+	s, found := t.byAgent[client.Agent]
+	if !found {
+		t.makeRoom(client.Carrier)
+		s = t.newSession(client.Agent)
+		t.byAgent[client.Agent] = s
+	}
+	s.users++
+	t.mu.Unlock()
+	if !found {
+		s.err = t.begin(ctx, s, client)
+		if s.err != nil {
+			t.forget(client.Agent, s)
+		}
+		close(s.ready)
+	}
+	select {
+	case <-s.ready:
+		return s, s.err
+	case <-ctx.Done():
+		return s, ctx.Err()
+	}
+}
+
+func (t *sessions) newSession(agent Agent) *session {
+	s := &session{ready: make(chan struct{})}
+	s.life, s.end = context.WithCancel(t.server.life)
+	s.conn = &conn{transport: t.server.endpoint, private: true, unrelated: func(message mcpwire.Object) {
+		if message.Method() == mcpwire.ToolsChanged {
+			s.ownTools.Store(true)
+		}
+		t.server.audience.TellOne(agent, message)
+	}}
+	return s
+}
+
+func (t *sessions) begin(ctx context.Context, s *session, client Client) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	version := client.Version
+	if version == mcpwire.Stateless {
+		version = mcpwire.SessionVersions[0]
+	}
+	if _, err := s.conn.initialize(ctx, version, client.Capabilities); err != nil {
+		return err
+	}
+	if s.conn.session == "" || client.Session == "" {
+		return nil
+	}
+	tried := make(chan struct{})
+	t.server.workers.Go(func() {
+		t.server.endpoint.listen(s.life, s.conn.header(), sync.OnceFunc(func() { close(tried) }),
+			func(message mcpwire.Object) { s.conn.dispatch(message, nil) })
+	})
+	select {
+	case <-tried:
+	case <-time.After(streamPatience):
+	}
+	return nil
+}
+
+func (t *sessions) release(s *session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.users--
+	s.lastUsed = time.Now()
+}
+
+// forget makes the agent's next call begin a new session.
+func (t *sessions) forget(agent Agent, s *session) {
+	s.end()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byAgent[agent] == s {
+		delete(t.byAgent, agent)
+	}
+}
+
+func (t *sessions) hasOwnTools(agent Agent) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.byAgent[agent]
+	return s != nil && s.ownTools.Load()
+}
+
+// makeRoom ends the session that has been idle longest, if the table or the carrier's root is at its limit.
+func (t *sessions) makeRoom(carrier ident.Carrier) {
+	if len(t.byAgent) < maxSessionsPerRoot {
+		return
+	}
+	ofRoot := 0
+	for agent := range t.byAgent {
+		if agent.Carrier.Birth == carrier.Birth {
+			ofRoot++
+		}
+	}
+	rootIsFull := ofRoot >= maxSessionsPerRoot
+	if !rootIsFull && len(t.byAgent) < maxSessions {
+		return
+	}
+	var victim Agent
+	var oldest *session
+	for agent, s := range t.byAgent {
+		eligible := s.users == 0 && (!rootIsFull || agent.Carrier.Birth == carrier.Birth)
+		if eligible && (oldest == nil || s.lastUsed.Before(oldest.lastUsed)) {
+			victim, oldest = agent, s
+		}
+	}
+	if oldest != nil {
+		t.remove(victim, oldest)
+	}
+}
+
+// sweep ends the idle sessions that over selects.
+func (t *sessions) sweep(over func(agent Agent, idle time.Duration) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for agent, s := range t.byAgent {
+		if s.users == 0 && over(agent, time.Since(s.lastUsed)) {
+			t.remove(agent, s)
+		}
+	}
+}
+
+func (t *sessions) remove(agent Agent, s *session) {
+	delete(t.byAgent, agent)
+	s.end()
+	if !s.madeTask.Load() {
+		t.server.workers.Go(func() { t.server.endSession(s.conn) })
+	}
+}

@@ -1,0 +1,174 @@
+package toolserver
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+const (
+	// exitPatience is how long a server has to end after its input is closed, and again after SIGTERM.
+	exitPatience  = 5 * time.Second
+	maxLoggedLine = 1 << 10
+)
+
+// process is a server that speaks on its standard input and output.
+type process struct {
+	command *exec.Cmd
+	input   *os.File
+	log     *slog.Logger
+	// writing has room for one writer, so that messages do not mix.
+	writing chan struct{}
+	// waiting maps the text of a request's id to a chan Reply.
+	waiting sync.Map
+	// ended is closed once all of the output has been read, and exited once the process is gone.
+	ended, exited chan struct{}
+}
+
+// startProcess runs a command. Call read next.
+func startProcess(arguments []string, log *slog.Logger) (_ *process, output *os.File, _ error) {
+	theirInput, input, inputErr := os.Pipe()
+	output, theirOutput, outputErr := os.Pipe()
+	defer theirInput.Close()
+	defer theirOutput.Close()
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = theirInput, theirOutput, os.Stderr
+	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "ROOTFENCE_") })
+	// Ctrl-C goes to the whole group, and must not end the server before its calls have.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	err := errors.Join(inputErr, outputErr)
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		input.Close()
+		output.Close()
+		return nil, nil, err
+	}
+	p := &process{
+		command: command, input: input, log: log,
+		writing: make(chan struct{}, 1), ended: make(chan struct{}), exited: make(chan struct{}),
+	}
+	go func() {
+		defer close(p.exited)
+		_ = command.Wait()
+		// A child of the server may keep its output open.
+		_ = output.SetReadDeadline(time.Now().Add(exitPatience))
+	}()
+	return p, output, nil
+}
+
+// read gives each response to its caller and every other message to unrelated, until the output ends.
+func (p *process) read(output *os.File, unrelated func(mcpwire.Object)) {
+	defer close(p.ended)
+	defer output.Close()
+	lines := bufio.NewReaderSize(output, 64<<10)
+	for {
+		text, err := mcpwire.ReadLine(lines)
+		switch message := text.Message(); {
+		case message.IsResponse():
+			if caller, ok := p.waiting.LoadAndDelete(string(message["id"])); ok {
+				caller.(chan Reply) <- Reply{Response: message, Text: text}
+			}
+		case message.Has("method") && !text.TooLarge():
+			unrelated(message)
+		case len(bytes.TrimSpace(text.Bytes)) > 0:
+			line := bytes.TrimSpace(text.Bytes[:min(len(text.Bytes), maxLoggedLine)])
+			p.log.Info("the tool server printed a line that is no message", "line", string(line))
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (p *process) hasEnded() bool {
+	select {
+	case <-p.ended:
+	case <-p.exited:
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *process) exchange(
+	ctx context.Context, request mcpwire.Object, _ http.Header, _ func(mcpwire.Object),
+) (Reply, error) {
+	id, answered := string(request["id"]), make(chan Reply, 1)
+	p.waiting.Store(id, answered)
+	defer p.waiting.Delete(id)
+	if err := p.send(ctx, request, nil); err != nil {
+		return Reply{}, err
+	}
+	select {
+	case reply := <-answered:
+		return reply, nil
+	case <-p.ended:
+	case <-ctx.Done():
+	}
+	if len(answered) > 0 {
+		return <-answered, nil
+	}
+	return Reply{}, ErrNoAnswer
+}
+
+func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Header) error {
+	line := append(mcpwire.Encode(message), '\n')
+	select {
+	case p.writing <- struct{}{}:
+	case <-p.ended:
+		return ErrNotSent
+	case <-ctx.Done():
+		return ErrNotSent
+	}
+	if ctx.Err() != nil || p.hasEnded() {
+		<-p.writing
+		return ErrNotSent
+	}
+	// A line that was begun is finished even if its caller gives up, or it would spoil the next one.
+	written := make(chan error, 1)
+	go func() {
+		defer func() { <-p.writing }()
+		switch n, err := p.input.Write(line); {
+		case err == nil:
+			written <- nil
+		case n == 0:
+			written <- ErrNotSent
+		default:
+			written <- ErrNoAnswer
+		}
+	}()
+	select {
+	case err := <-written:
+		return err
+	case <-ctx.Done():
+		return ErrNoAnswer
+	}
+}
+
+// stop closes the server's input, and uses signals if that does not end it.
+func (p *process) stop() {
+	p.input.Close()
+	for _, signal := range []os.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		select {
+		case <-p.exited:
+			return
+		case <-time.After(exitPatience):
+			_ = p.command.Process.Signal(signal)
+		}
+	}
+	<-p.exited
+}

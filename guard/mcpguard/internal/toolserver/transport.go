@@ -1,0 +1,46 @@
+package toolserver
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+// The errors of a call. They name neither the server's address nor its credential, since agents read them.
+var (
+	// ErrNotSent means that no byte of the request left this process.
+	ErrNotSent = errors.New("the tool server cannot be reached")
+	// ErrNoAnswer means that the request may have arrived.
+	ErrNoAnswer = errors.New("the tool server ended, broke the connection or took too long")
+)
+
+// Reply is a whole answer to one request.
+type Reply struct {
+	// Status is the HTTP status, and 0 from a stdio server.
+	Status int
+	// Response is nil if the answer was no JSON-RPC response to the request.
+	Response mcpwire.Object
+	// Text is the answer as it came.
+	Text mcpwire.Text
+	// SessionLost means that the server no longer knew the session, and so did not look at the request.
+	SessionLost bool
+	// Withheld says why no agent may be given the answer, or is nil.
+	Withheld error
+
+	// session is the id that the server gave in its answer to initialize.
+	session string
+}
+
+// Result returns the response's result, or nil.
+func (r Reply) Result() mcpwire.Object { return r.Response.Object("result") }
+
+// transport carries messages to a server. It never sends one twice.
+type transport interface {
+	// exchange sends a request and waits for its answer. related gets the messages that are known to belong to it.
+	// The error is ErrNotSent or ErrNoAnswer.
+	exchange(ctx context.Context, request mcpwire.Object, header http.Header, related func(mcpwire.Object)) (Reply, error)
+	// send sends a notification or a response.
+	send(ctx context.Context, message mcpwire.Object, header http.Header) error
+}

@@ -1,0 +1,71 @@
+package mcpguard
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+)
+
+const (
+	codeResourceNotFound = -32002
+	codeURLElicitation   = -32042
+)
+
+// refusalCodes are the errors by which MCP says no to a request, as HTTP does with a 4xx.
+// Any other counts as an internal error: SDKs and relays report a timeout under many codes.
+var refusalCodes = []int64{
+	mcpwire.CodeParseError, mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
+	mcpwire.CodeHeaderMismatch, mcpwire.CodeMissingCapability, mcpwire.CodeUnsupportedVersion,
+	codeResourceNotFound, codeURLElicitation,
+}
+
+// observe names a whole answer in the terms of guard.Classify, which decides what it means for the permit.
+func observe(reply toolserver.Reply) guard.Result {
+	byStatus := guard.Result{Kind: guard.KindOfStatus(reply.Status), Status: reply.Status}
+	if byStatus.Kind == guard.SendAgain {
+		// MCP gives these statuses no such meaning, and a tool can cause one after it has acted.
+		byStatus.Kind = guard.Refusal
+	}
+	failure := reply.Response.Object("error")
+	internalError := byStatus.Kind == guard.Refusal && failure.Int("code") == mcpwire.CodeInternalError
+	switch {
+	case reply.SessionLost:
+		return guard.Result{Kind: guard.SendAgain}
+	case reply.Status >= http.StatusMultipleChoices && !internalError:
+		return byStatus
+	case failure != nil:
+		return observeError(failure, reply.Status == 0)
+	case byStatus.Kind == guard.Started && kindOfResult(reply.Result()) != guard.Started:
+		return byStatus
+	}
+	return guard.Result{Kind: kindOfResult(reply.Result())}
+}
+
+// observeError takes a JSON-RPC error. lastWord means that nothing in front of the handler can have sent it.
+func observeError(failure mcpwire.Object, lastWord bool) guard.Result {
+	switch {
+	case slices.Contains(refusalCodes, failure.Int("code")):
+		return guard.Result{Kind: guard.Refusal}
+	case lastWord:
+		return guard.Result{Kind: guard.FinalFailure}
+	}
+	return guard.Result{Kind: guard.DoubtfulFailure, Status: mcpwire.CodeInternalError}
+}
+
+func kindOfResult(result mcpwire.Object) guard.Kind {
+	switch resultType := result.Text("resultType"); {
+	case result == nil:
+		return guard.NoAnswer
+	case resultType == "input_required":
+		return guard.SendAgain
+	case result.Has("resultType") && resultType != "complete", result.Object("task") != nil:
+		// A type that a later version adds may also mean that the work goes on.
+		return guard.Started
+	case result.True("isError"):
+		return guard.Refusal
+	}
+	return guard.Done
+}

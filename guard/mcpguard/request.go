@@ -1,0 +1,194 @@
+package mcpguard
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/token"
+)
+
+// The bounds on what callers can make the gateway hold before their tokens are checked.
+const (
+	// smallBody is how much of a request is read without a slot.
+	smallBody      = 16 << 10
+	maxLargeBodies = 16
+	// slotPatience is how long a large request waits for a slot, and then how long it has to arrive.
+	slotPatience = 10 * time.Second
+	maxID        = 256
+)
+
+// rejection is the answer to a message that is not valid MCP.
+type rejection struct {
+	status   int
+	response mcpwire.Object
+}
+
+func rejectf(status int, code int64, format string, args ...any) *rejection {
+	return &rejection{status, mcpwire.Failure(code, fmt.Sprintf(format, args...), nil)}
+}
+
+func (g *Gateway) readMessage(w http.ResponseWriter, r *http.Request) (mcpwire.Object, *rejection) {
+	if mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); mediaType != "application/json" {
+		return nil, rejectf(http.StatusUnsupportedMediaType, mcpwire.CodeInvalidRequest,
+			"the Content-Type is not application/json; set it so")
+	}
+	rest := http.MaxBytesReader(w, r.Body, limits.Payload)
+	var body bytes.Buffer
+	_, err := body.ReadFrom(io.LimitReader(rest, smallBody))
+	if err == nil && body.Len() == smallBody {
+		select {
+		case g.largeBodies <- struct{}{}:
+			defer func() { <-g.largeBodies }()
+		case <-time.After(slotPatience):
+			return nil, rejectf(http.StatusServiceUnavailable, codeRefused,
+				"OVERLOADED: too many large requests are arriving; try again")
+		}
+		control := http.NewResponseController(w)
+		_ = control.SetReadDeadline(time.Now().Add(slotPatience))
+		_, err = body.ReadFrom(rest)
+		if err == nil {
+			_ = control.SetReadDeadline(time.Time{})
+		}
+	}
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, rejectf(http.StatusRequestEntityTooLarge, mcpwire.CodeInvalidRequest,
+			"TOO_LARGE: the request has over %d bytes; send less", limits.Payload)
+	}
+	// A server could read a repeated name or broken Unicode otherwise than the key's digest does.
+	if err != nil || !jsontext.Value(body.Bytes()).IsValid() {
+		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeParseError,
+			"the body is not whole JSON, repeats a name in an object, or is not valid Unicode; send valid JSON")
+	}
+	message := mcpwire.AsObject(body.Bytes())
+	id := message["id"]
+	validID := id == nil || len(id) <= maxID && strings.ContainsRune(`"-0123456789`, rune(id[0]))
+	if message.Text("jsonrpc") != "2.0" || !validID || message.Method() == "" && !message.IsResponse() {
+		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidRequest,
+			"the body is not one JSON-RPC 2.0 message with an id of at most %d bytes; send one at a time", maxID)
+	}
+	return message, nil
+}
+
+// request is an agent's JSON-RPC request. Nothing in it is verified.
+type request struct {
+	message, params, meta mcpwire.Object
+	method                string
+	header                http.Header
+	// token is "" if the request has none.
+	token  string
+	client toolserver.Client
+}
+
+func (q *request) stateless() bool { return q.client.Version == mcpwire.Stateless }
+
+func newRequest(message mcpwire.Object, header http.Header, client toolserver.Client) (*request, *rejection) {
+	q := &request{message: message, method: message.Method(), params: message.Object("params"), header: header}
+	q.meta, q.client = q.params.Object("_meta"), client
+	if message.Has("params") && q.params == nil || q.params.Has("_meta") && q.meta == nil {
+		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidParams, "params or _meta is no object; send one")
+	}
+	if name := cmp.Or(wrongCase(message), wrongCase(q.params)); name != "" {
+		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidParams,
+			"the name %q has the wrong case; write it as MCP does", name)
+	}
+	// _meta belongs to one call, and the headers often to a connection.
+	q.token = cmp.Or(q.meta.Text(metaToken), header.Get(gate.TokenHeader))
+	if parsed, err := token.Parse(q.token); err == nil {
+		q.client.Carrier = parsed.Carrier
+	}
+	version := cmp.Or(q.meta.Text(mcpwire.MetaVersion), header.Get(mcpwire.VersionHeader), client.Version)
+	if slices.Contains(mcpwire.SessionVersions, version) {
+		return q, nil
+	}
+	q.client = toolserver.Client{Agent: toolserver.Agent{Carrier: q.client.Carrier}, Version: mcpwire.Stateless}
+	return q, q.checkStateless(version)
+}
+
+// wrongCase returns a name that a server which ignores case would take for one that the gateway goes by.
+func wrongCase(o mcpwire.Object) string {
+	for name := range o {
+		for _, known := range []string{"id", "method", "params", "name", "uri", "arguments", "_meta", "taskId"} {
+			if name != known && strings.EqualFold(name, known) {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// checkStateless checks what the stateless protocol wants of every request.
+func (q *request) checkStateless(version string) *rejection {
+	mismatch := func(header string) *rejection {
+		return rejectf(http.StatusBadRequest, mcpwire.CodeHeaderMismatch,
+			"the %s header is missing or differs from the body; make them agree", header)
+	}
+	name, named := mcpwire.Name(q.method, q.params)
+	switch {
+	case q.meta.Has(mcpwire.MetaVersion) && q.header.Get(mcpwire.VersionHeader) != version:
+		return mismatch(mcpwire.VersionHeader)
+	case version != mcpwire.Stateless:
+		return &rejection{http.StatusBadRequest, mcpwire.Failure(mcpwire.CodeUnsupportedVersion,
+			"the gateway does not speak this protocol version; use one that it supports",
+			mcpwire.Fields{"supported": supportedVersions, "requested": fmt.Sprintf("%.64s", version)})}
+	case q.meta.Text(mcpwire.MetaVersion) == "" || q.meta.Object(mcpwire.MetaCapabilities) == nil:
+		return rejectf(http.StatusBadRequest, mcpwire.CodeInvalidParams,
+			"_meta lacks %s or %s; send both", mcpwire.MetaVersion, mcpwire.MetaCapabilities)
+	case q.header.Get(mcpwire.MethodHeader) != q.method:
+		return mismatch(mcpwire.MethodHeader)
+	case named && !mcpwire.HeaderIs(q.header.Get(mcpwire.NameHeader), name):
+		return mismatch(mcpwire.NameHeader)
+	}
+	return nil
+}
+
+// forServer returns the message without the agent's authority, and with the attempt's id.
+func (q *request) forServer(attempt string) toolserver.Request {
+	meta := q.meta.WithoutPrefix(metaPrefix)
+	for name := range meta {
+		if strings.Contains(meta.Text(name), token.Prefix) {
+			delete(meta, name)
+		}
+	}
+	meta[metaAttempt] = mcpwire.Encode(attempt)
+	params := q.params.With(mcpwire.Fields{"_meta": meta})
+	if !params.Has("arguments") {
+		delete(params, "arguments")
+	}
+	sent := toolserver.Request{Message: q.message.With(mcpwire.Fields{"params": params}), Attempt: attempt}
+	if q.stateless() {
+		sent.ParamHeaders = http.Header{}
+		for name, values := range q.header {
+			if strings.HasPrefix(name, mcpwire.ParamHeaderPrefix) {
+				sent.ParamHeaders[name] = values
+			}
+		}
+	}
+	return sent
+}
+
+// canonical sorts names and drops spaces, so that a retry that was encoded anew is the same effect.
+// Ledgers hold digests of what it returns, so that must not change.
+func canonical(object mcpwire.Object) []byte {
+	decoder := json.NewDecoder(bytes.NewReader(mcpwire.Encode(object.With(nil))))
+	decoder.UseNumber()
+	var value any
+	// What was parsed once decodes and encodes again.
+	_ = decoder.Decode(&value)
+	text, _ := json.Marshal(value)
+	return text
+}

@@ -1,0 +1,99 @@
+package mcpguard
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// taskRef is the external reference of a permit whose call became a task. With it any gateway can ask about the task.
+type taskRef struct {
+	Task      string `json:"task"`
+	CreatedAt string `json:"createdAt,omitempty"`
+	toolserver.Route
+}
+
+// noteTask records whose task a result announces, and returns its reference, or "" if it names none.
+func (g *Gateway) noteTask(q *request, result mcpwire.Object, route toolserver.Route) string {
+	task := result.Object("task")
+	if task == nil {
+		task = result
+	}
+	ref := taskRef{task.Text("taskId"), task.Text("createdAt"), route}
+	if ref.Task == "" {
+		return ""
+	}
+	if route.Session == "" {
+		g.taskOwners.put(ref.Task, string(q.client.Carrier.Birth))
+	}
+	return string(mcpwire.Encode(ref))
+}
+
+// checkTaskOwner keeps a root from another's task at a server that sees them as one client.
+func (g *Gateway) checkTaskOwner(q *request) error {
+	if !strings.HasPrefix(q.method, "tasks/") {
+		return nil
+	}
+	owner, known := g.taskOwners.get(q.params.Text("taskId"))
+	if known && owner != string(q.client.Carrier.Birth) {
+		return reason.NotFound.Errorf("no carrier of this root made that task; use an id that a call of yours returned")
+	}
+	return nil
+}
+
+// taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
+type taskResolver struct{ server *toolserver.Server }
+
+func (r taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
+	if attempt.VoidScope == checkScope {
+		return guard.Resolution{Outcome: ident.Failed}, nil
+	}
+	var ref taskRef
+	_ = json.Unmarshal([]byte(attempt.ExternalRef), &ref)
+	if ref.Task == "" {
+		return guard.Resolution{Outcome: ident.Open}, nil
+	}
+	kind, err := r.kindOfTask(ctx, ref)
+	return guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: kind}, nil).Outcome}, err
+}
+
+// kindOfTask returns the kind of the task's final answer, or Started.
+func (r taskResolver) kindOfTask(ctx context.Context, ref taskRef) (guard.Kind, error) {
+	reply, err := r.server.AskAboutTask(ctx, ref.Route, "tasks/get", ref.Task)
+	task := reply.Result()
+	switch status := task.Text("status"); {
+	case err != nil:
+		return guard.NoAnswer, err
+	case task == nil:
+		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with status %d and %.200q", reply.Status, reply.Text.Bytes)
+	case r.server.IsAnotherProcess(ref.Route) && task.Text("createdAt") != ref.CreatedAt:
+		return guard.NoAnswer, fmt.Errorf("this run of the tool server has another task with the id %q", ref.Task)
+	case status != "completed" && status != "failed":
+		// A task that is cancelled may still be running.
+		return guard.Started, nil
+	}
+	// The stateless protocol has the final answer in the task, and the older one has a method for it.
+	final := task
+	if ref.Version != mcpwire.Stateless {
+		reply, err = r.server.AskAboutTask(ctx, ref.Route, "tasks/result", ref.Task)
+		if err != nil {
+			return guard.NoAnswer, err
+		}
+		final = reply.Response
+	}
+	switch kind := kindOfResult(final.Object("result")); {
+	case kind == guard.Done || kind == guard.Refusal:
+		return kind, nil
+	case task.Text("status") == "failed":
+		return observeError(task.Object("error"), true).Kind, nil
+	}
+	// It is over, and the server does not say how it ended.
+	return guard.FinalFailure, nil
+}
