@@ -2,26 +2,38 @@
 import { createInterface } from "node:readline";
 import { connect } from "../../../examples/mcp/connect.mjs";
 
-const clients = new Map();
+/**
+ * @typedef {Awaited<ReturnType<typeof connect>>} Client
+ * @typedef {object} Call
+ * @property {number} id
+ * @property {string} url
+ * @property {string} [version]
+ * @property {Record<string, string>} [headers]
+ * @property {Parameters<Client["callTool"]>[0]} [params]
+ */
 
-function clientFor({ url, headers, version }) {
-  const name = JSON.stringify([url, headers, version]);
-  if (!clients.has(name)) {
-    const client = connect(url, headers ?? {}, version ? { pin: version } : "legacy");
-    client.catch(() => clients.delete(name));
-    clients.set(name, client);
-  }
-  return clients.get(name);
+/** @param {Call} call */
+async function begin({ url, headers, version }) {
+  const client = await connect(url, headers ?? {}, version ? { pin: version } : "legacy");
+  // Listing first makes the client hold results against the tools' output schemas.
+  return { client, listed: await client.listTools() };
 }
 
+/** @type {Map<string, ReturnType<typeof begin>>} */
+const clients = new Map();
+
+/** @param {Call} call */
 async function answer(call) {
-  const client = await clientFor(call);
-  // Listing first makes the client hold results against the tools' output schemas.
-  client.listed ??= await client.listTools();
-  return call.params ? client.callTool(call.params) : client.listed;
+  const name = JSON.stringify([call.url, call.headers, call.version]);
+  const begun = clients.get(name) ?? begin(call);
+  clients.set(name, begun);
+  begun.catch(() => clients.delete(name));
+  const { client, listed } = await begun;
+  return call.params ? client.callTool(call.params) : listed;
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
+  /** @type {Call} */
   const call = JSON.parse(line);
   answer(call)
     .catch((error) => ({ error: String(error) }))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -22,6 +23,12 @@ import (
 )
 
 func TestTheGuide(t *testing.T) { guides.Run(t, "docs/guides/mcp.md") }
+
+func TestTheScriptsAreWellTyped(t *testing.T) {
+	if output, err := exec.Command("node_modules/.bin/tsc").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
 
 func TestTheOfficialClientInBothVersions(t *testing.T) {
 	r := newRig(t)

@@ -67,11 +67,18 @@ type gateway struct {
 	url, dir string
 }
 
+// startGateway starts a gateway to the file server.
 func (r *rig) startGateway(t *testing.T) *gateway {
 	const watched = `echo $$ >"$0/pid"; env >"$0/env"; exec "$@" < <(tee -a "$0/input")`
-	g := &gateway{dir: t.TempDir()}
-	g.Cmd = exec.Command(r.binary, "mcp", "--service", service, "--listen", "127.0.0.1:0", "--",
-		"bash", "-c", watched, g.dir, filepath.Join(guides.Root(t), "examples/mcp/node_modules/.bin/mcp-server-filesystem"), r.files)
+	dir, server := t.TempDir(), filepath.Join(guides.Root(t), "examples/mcp/node_modules/.bin/mcp-server-filesystem")
+	g := r.runGateway(t, "--", "bash", "-c", watched, dir, server, r.files)
+	g.dir = dir
+	return g
+}
+
+func (r *rig) runGateway(t *testing.T, target ...string) *gateway {
+	arguments := append([]string{"mcp", "--service", service, "--listen", "127.0.0.1:0"}, target...)
+	g := &gateway{Cmd: exec.Command(r.binary, arguments...)}
 	g.Env, g.Stderr = append(os.Environ(), "ROOTFENCE_CLUSTER="+r.Path, "ROOTFENCE_KEY="+r.File.OperatorKey), os.Stderr
 	output, err := g.StdoutPipe()
 	must.Do(t, errors.Join(err, g.Start()))

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the official TypeScript client and file server.
+# Installs the official TypeScript client and file server, MCP's conformance suite and the type checker.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -12,3 +12,13 @@ if [ "$(node -p 'parseInt(process.versions.node)')" -lt 20 ]; then
   exit 1
 fi
 npm ci --prefix ../../../examples/mcp --no-audit --no-fund
+npm ci --ignore-scripts --no-audit --no-fund --loglevel error
+
+# The conformance suite needs Node.js 22. The test looks for it here first.
+if [ "$(node -p 'parseInt(process.versions.node)')" -lt 22 ]; then
+  if ! command -v micromamba >/dev/null; then
+    echo "MCP's conformance suite needs Node.js 22; put it, or micromamba to install it, on PATH." >&2
+    exit 1
+  fi
+  micromamba create --quiet --yes --prefix "$PWD/node_modules/.node" --channel conda-forge nodejs=22
+fi
