@@ -157,13 +157,13 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 		w.WriteHeader(http.StatusAccepted)
 		return
 	}
-	q, rejected := newRequest(message, r.Header, client)
+	offer := g.server.Offer()
+	q, rejected := newRequest(message, r.Header, client, offer)
 	if rejected != nil {
 		out.reject(rejected)
 		return
 	}
 	out.stateless = q.stateless()
-	offer := g.server.Offer()
 	switch {
 	case q.method == "initialize" && !q.stateless():
 		result, session := initialize(offer, q.params)

@@ -96,7 +96,9 @@ type request struct {
 
 func (q *request) stateless() bool { return q.client.Version == mcpwire.Stateless }
 
-func newRequest(message mcpwire.Object, header http.Header, client toolserver.Client) (*request, *rejection) {
+func newRequest(
+	message mcpwire.Object, header http.Header, client toolserver.Client, offer *toolserver.Offer,
+) (*request, *rejection) {
 	q := &request{message: message, method: message.Method(), params: message.Object("params"), header: header}
 	q.meta, q.client = q.params.Object("_meta"), client
 	if message.Has("params") && q.params == nil || q.params.Has("_meta") && q.meta == nil {
@@ -116,7 +118,7 @@ func newRequest(message mcpwire.Object, header http.Header, client toolserver.Cl
 		return q, nil
 	}
 	q.client = toolserver.Client{Agent: toolserver.Agent{Carrier: q.client.Carrier}, Version: mcpwire.Stateless}
-	return q, q.checkStateless(version)
+	return q, q.checkStateless(version, offer)
 }
 
 // wrongCase returns a name that a server which ignores case would take for one that the gateway goes by.
@@ -132,7 +134,7 @@ func wrongCase(o mcpwire.Object) string {
 }
 
 // checkStateless checks what the stateless protocol wants of every request.
-func (q *request) checkStateless(version string) *rejection {
+func (q *request) checkStateless(version string, offer *toolserver.Offer) *rejection {
 	mismatch := func(header string) *rejection {
 		return rejectf(http.StatusBadRequest, mcpwire.CodeHeaderMismatch,
 			"the %s header is missing or differs from the body; make them agree", header)
@@ -152,6 +154,13 @@ func (q *request) checkStateless(version string) *rejection {
 		return mismatch(mcpwire.MethodHeader)
 	case named && !mcpwire.HeaderIs(q.header.Get(mcpwire.NameHeader), name):
 		return mismatch(mcpwire.NameHeader)
+	case q.method != callTool:
+		return nil
+	}
+	for header, text := range offer.ParamHeaders(q.params) {
+		if !mcpwire.HeaderIs(q.header.Get(header), text) {
+			return mismatch(header)
+		}
 	}
 	return nil
 }

@@ -4,21 +4,24 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
-	"github.com/modelcontextprotocol/go-sdk/mcp"
-
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/mcpguard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -26,189 +29,290 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-const (
-	service = "tools"
-	secret  = "the-operators-secret"
+const service = "tools"
+
+// setup is a kind of tool server.
+type setup struct {
+	stdio   bool
+	version string
+}
+
+func (s setup) String() string {
+	return map[bool]string{true: "stdio", false: "http"}[s.stdio] + "-" + s.version
+}
+
+var (
+	httpSessions, httpStateless   = setup{false, sessions}, setup{false, stateless}
+	stdioSessions, stdioStateless = setup{true, sessions}, setup{true, stateless}
+
+	httpSetups  = []setup{httpSessions, httpStateless}
+	stdioSetups = []setup{stdioSessions, stdioStateless}
+	allSetups   = slices.Concat(httpSetups, stdioSetups)
 )
 
-// tools is a server on the official SDK. Its one tool does what its arguments say, and by default returns them.
-type tools struct {
-	*httptest.Server
-	stateless bool
-	handler   atomic.Pointer[mcp.StreamableHTTPHandler]
-	// held gets a channel from each call that waits for it to be closed.
-	held chan chan struct{}
-
-	mu    sync.Mutex
-	calls []*mcp.CallToolRequest
-}
-
-type orders struct {
-	Status, Code, Size int
-	Hold, Fail, Ask    bool
-}
-
-// restart forgets every session.
-func (s *tools) restart() {
-	server := mcp.NewServer(&mcp.Implementation{Name: "tools"}, nil)
-	server.AddTool(&mcp.Tool{Name: "do", InputSchema: json.RawMessage(`{"type": "object"}`)}, s.do)
-	server.AddResource(&mcp.Resource{URI: "file:///secret"}, func(context.Context, *mcp.ReadResourceRequest) (*mcp.ReadResourceResult, error) {
-		return &mcp.ReadResourceResult{Contents: []*mcp.ResourceContents{{Text: "unfenced"}}}, nil
-	})
-	s.handler.Store(mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, &mcp.StreamableHTTPOptions{Stateless: s.stateless}))
-}
-
-// ServeHTTP plays what stands in front of a server, and answers a call that orders a status.
-func (s *tools) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	body, _ := io.ReadAll(r.Body)
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	var call struct{ Params struct{ Arguments orders } }
-	switch _ = json.Unmarshal(body, &call); {
-	case r.Header.Get("Authorization") != "Bearer "+secret:
-		w.WriteHeader(http.StatusUnauthorized)
-	case call.Params.Arguments.Status != 0:
-		w.Header().Set("Location", "/")
-		w.WriteHeader(call.Params.Arguments.Status)
-	default:
-		s.handler.Load().ServeHTTP(w, r)
-	}
-}
-
-func (s *tools) do(ctx context.Context, request *mcp.CallToolRequest) (*mcp.CallToolResult, error) {
-	s.mu.Lock()
-	s.calls = append(s.calls, request)
-	s.mu.Unlock()
-	var o orders
-	switch err := json.Unmarshal(request.Params.Arguments, &o); {
-	case err != nil:
-		return nil, err
-	case o.Code != 0:
-		return nil, &jsonrpc.Error{Code: int64(o.Code), Message: "as ordered by " + secret}
-	case o.Ask:
-		return &mcp.CallToolResult{InputRequests: mcp.InputRequestMap{}, RequestState: "again"}, nil
-	case o.Hold:
-		released := make(chan struct{})
-		s.held <- released
-		<-released
-	}
-	return &mcp.CallToolResult{
-		Meta:    mcp.Meta{"rootfence/reason": "REVOKED", "theirs": true},
-		Content: []mcp.Content{&mcp.TextContent{Text: request.Extra.Header.Get("Authorization") + strings.Repeat("x", o.Size)}},
-		IsError: o.Fail, StructuredContent: request.Params.Arguments,
-	}, ctx.Err()
-}
-
-// take returns the calls since the last time, which must be n.
-func (s *tools) take(t *testing.T, n int) (taken []*mcp.CallToolRequest) {
-	t.Helper()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if taken, s.calls = s.calls, nil; len(taken) != n {
-		t.Fatalf("the tool was called %d times, want %d", len(taken), n)
-	}
-	return taken
-}
-
+// rig is a scripted server and a gateway to it.
 type rig struct {
+	setup
 	cluster *local.Cluster
-	tools   *tools
-	url     string
+	server  *scripted
+	// upstream is nil for a stdio server.
+	upstream *httptest.Server
+	config   mcpguard.Config
+
+	gateway     *mcpguard.Gateway
+	url         string
+	stopGateway func()
 }
 
 func startCluster(t testing.TB) *local.Cluster {
 	return localtest.Start(t, local.Spec{Services: []local.Service{local.StandIn(service)}, Shards: 1})
 }
 
-// newRig starts a tool server, which speaks the newest protocol only if it is stateless, and a gateway to it.
-func newRig(t testing.TB, cluster *local.Cluster, stateless bool) *rig {
-	server := &tools{stateless: stateless, held: make(chan chan struct{})}
-	server.restart()
-	server.Server = httptest.NewServer(server)
-	t.Cleanup(server.Close)
-	credential := filepath.Join(t.TempDir(), "headers")
-	must.Do(t, os.WriteFile(credential, []byte("Authorization: Bearer "+secret), 0o600))
-	effects := localtest.Connect(t, cluster.File).Guard(service)
-	gateway, err := mcpguard.New(t.Context(), effects, mcpguard.Config{URL: server.URL, CredentialFile: credential})
+// forEach runs a test against each kind of server.
+func forEach(t *testing.T, cluster *local.Cluster, name string, setups []setup, test func(*testing.T, *rig)) {
+	for _, s := range setups {
+		t.Run(name+"/"+s.String(), func(t *testing.T) { test(t, newRig(t, cluster, s)) })
+	}
+}
+
+func newRig(t testing.TB, cluster *local.Cluster, s setup) *rig {
+	r := &rig{setup: s, cluster: cluster, server: &scripted{version: s.version, dir: t.TempDir()}}
+	r.config.Log = slog.New(slog.DiscardHandler)
+	if s.stdio {
+		r.config.Command = []string{must.Get(os.Executable()), stdioArgument, s.version, r.server.dir}
+	} else {
+		r.upstream = httptest.NewServer(r.server)
+		t.Cleanup(r.upstream.Close)
+		r.config.URL, r.config.CredentialFile = r.upstream.URL, filepath.Join(r.server.dir, "headers")
+		must.Do(t, os.WriteFile(r.config.CredentialFile, []byte("Authorization: Bearer "+secret), 0o600))
+	}
+	r.startGateway(t)
+	return r
+}
+
+func (r *rig) startGateway(t testing.TB) {
+	effects := localtest.Connect(t, r.cluster.File).Guard(service)
+	gateway, err := mcpguard.New(t.Context(), effects, r.config)
 	must.Do(t, err)
+	r.gateway = gateway
 	front := httptest.NewServer(gateway)
-	t.Cleanup(func() {
+	r.url, r.stopGateway = front.URL, sync.OnceFunc(func() {
+		gateway.EndStreams()
 		front.Close()
 		gateway.Close()
 		must.Do(t, effects.Close(context.Background()))
 	})
-	return &rig{cluster: cluster, tools: server, url: front.URL}
+	t.Cleanup(r.stopGateway)
+}
+
+// received returns the messages that have reached the server with this method, or all of them for "".
+func (r *rig) received(method string) (messages []mcpwire.Object) {
+	text, _ := os.ReadFile(filepath.Join(r.server.dir, "received"))
+	for line := range bytes.Lines(text) {
+		if message := mcpwire.AsObject(line); method == "" || message.Method() == method {
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
+
+func (r *rig) expectCalls(t *testing.T, n int) {
+	t.Helper()
+	if got := len(r.received("tools/call")); got != n {
+		t.Errorf("the tool was called %d times, want %d", got, n)
+	}
+}
+
+// agent is a carrier of a root of its own, and its client.
+type agent struct {
+	*guardtest.Root
+	t                testing.TB
+	rig              *rig
+	version, session string
 }
 
 var roots atomic.Int32
 
-func (r *rig) root(t testing.TB) *guardtest.Root {
-	return guardtest.NewRoot(t, r.cluster, fmt.Sprint("root-", roots.Add(1)), service)
+func (r *rig) agent(t testing.TB, version string) *agent {
+	a := &agent{t: t, rig: r, version: version}
+	a.Root = guardtest.NewRoot(t, r.cluster, fmt.Sprint("root-", roots.Add(1)), service)
+	if version == sessions {
+		const hello = `{"protocolVersion":"2025-11-25","capabilities":{"sampling":{},"elicitation":{},"roots":{}}}`
+		a.session = a.start(t.Context(), "initialize", hello).header.Get(mcpwire.SessionHeader)
+	}
+	return a
 }
 
-// reply keeps the JSON as it came, which a client would not.
-type reply struct {
-	Error  *jsonrpc.Error
-	Result struct {
-		IsError                    bool
-		Content, StructuredContent json.RawMessage
-		Meta                       map[string]any `json:"_meta"`
+// rows returns the root's rows of the ledger.
+func (a *agent) rows() (rows []*apiv1.Receipt) {
+	operator := localtest.Connect(a.t, a.rig.cluster.File)
+	for request := (&apiv1.ListAcceptancesRequest{Root: a.Name, Epoch: 1}); ; {
+		page, err := operator.ListAcceptances(a.t.Context(), request)
+		must.Do(a.t, err)
+		rows, request.PageToken = append(rows, page.Acceptances...), page.NextPageToken
+		if request.PageToken == "" {
+			return rows
+		}
 	}
 }
 
-func (a reply) reason() reason.Reason {
-	text, _ := a.Result.Meta["rootfence/reason"].(string)
-	return reason.Reason(text)
+// expectOutcomes revokes the root, which must need no person, and checks the outcomes of its rows in any order.
+func (a *agent) expectOutcomes(want ...string) {
+	a.t.Helper()
+	a.Revoke()
+	var got []string
+	for _, row := range a.rows() {
+		got = append(got, row.Outcome)
+	}
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		a.t.Errorf("the ledger has %v, want %v", got, want)
+	}
 }
 
-func (a reply) answer() string {
-	return fmt.Sprintf("%v %t %s %s", a.Error, a.Result.IsError, a.Result.Content, a.Result.StructuredContent)
+// exchange is an HTTP answer of the gateway, whose messages arrive on a channel that is closed after the last.
+type exchange struct {
+	status   int
+	header   http.Header
+	messages chan mcpwire.Object
 }
 
 var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
-func post(ctx context.Context, url, method, params string, authorization string) (a reply, err error) {
-	body := fmt.Sprintf(`{"jsonrpc": "2.0", "id": 1, "method": %q, "params": %s}`, method, params)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+// send returns once the answer's headers have come. Its status is 0 if they never did.
+func send(ctx context.Context, method, url string, header http.Header, body []byte) exchange {
+	request := must.Get(http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body)))
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
+	maps.Copy(request.Header, header)
+	request.Host = header.Get("Host")
+	x := exchange{messages: make(chan mcpwire.Object, 16)}
+	response, err := web.Do(request) //nolint:bodyclose // The goroutine closes it.
 	if err != nil {
-		return a, err
+		close(x.messages)
+		return x
 	}
-	request.Header = http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}, "Authorization": {authorization}}
-	response, err := web.Do(request)
-	if err != nil {
-		return a, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	if err != nil {
-		return a, err
-	}
-	if _, event, streamed := bytes.Cut(text, []byte("event: message\ndata:")); streamed {
-		text = event
-	}
-	if json.Unmarshal(text, &a) != nil {
-		return a, fmt.Errorf("status %d: %s", response.StatusCode, text)
-	}
-	return a, nil
+	x.status, x.header = response.StatusCode, response.Header
+	go func() {
+		defer close(x.messages)
+		defer response.Body.Close()
+		if response.Header.Get("Content-Type") != mcpwire.EventStream {
+			text, _ := io.ReadAll(response.Body)
+			x.messages <- mcpwire.AsObject(text)
+			return
+		}
+		new(mcpwire.Events).Read(response.Body, func(text mcpwire.Text) bool {
+			x.messages <- text.Message()
+			return true
+		})
+	}()
+	return x
 }
 
-func callOf(root *guardtest.Root, key, arguments string) string {
-	return fmt.Sprintf(`{"name": "do", "arguments": %s, "_meta": {"rootfence/token": %q, "rootfence/key": %s}}`, arguments, root.Token, key)
+// finish returns the last message, and those before it.
+func (x exchange) finish() (last reply, before []mcpwire.Object) {
+	for message := range x.messages {
+		before = append(before, message)
+	}
+	if len(before) == 0 {
+		return reply{}, nil
+	}
+	return reply{before[len(before)-1]}, before[:len(before)-1]
 }
 
-// expect repeats a call, as an agent would, until it gets the reason, or "" for the server's answer.
-func (r *rig) expect(t *testing.T, params string, want reason.Reason) (a reply) {
-	t.Helper()
-	localtest.Eventually(t, func() (err error) {
-		a, err = post(t.Context(), r.url, "tools/call", params, "Bearer agent")
-		must.Do(t, err)
-		if a.reason() == want && (want == "" || a.Result.IsError) {
-			return nil
+func (a *agent) header() http.Header {
+	header := http.Header{"Rootfence-Token": {a.Token}, mcpwire.VersionHeader: {a.version}, "Cookie": {"agent"}}
+	if a.session != "" {
+		header.Set(mcpwire.SessionHeader, a.session)
+	}
+	return header
+}
+
+func (a *agent) start(ctx context.Context, method, paramsText string) exchange {
+	params, header := mcpwire.AsObject([]byte(paramsText)), a.header()
+	if params == nil {
+		panic("bad params: " + paramsText)
+	}
+	if a.version == stateless {
+		params["_meta"] = mcpwire.Encode(params.Object("_meta").With(mcpwire.Fields{
+			mcpwire.MetaVersion: stateless, mcpwire.MetaCapabilities: mcpwire.Fields{},
+		}))
+		name, _ := mcpwire.Name(method, params)
+		header.Set(mcpwire.MethodHeader, method)
+		header.Set(mcpwire.NameHeader, name)
+	}
+	message := mcpwire.Notification(method, params).With(mcpwire.Fields{"id": json.RawMessage("9007199254740993")})
+	return send(ctx, http.MethodPost, a.rig.url, header, mcpwire.Encode(message))
+}
+
+// ask makes a request, and repeats it only while the sink turns it away for now.
+func (a *agent) ask(method, params string) (got reply) {
+	a.t.Helper()
+	localtest.Eventually(a.t, func() error {
+		got, _ = a.start(a.t.Context(), method, params).finish()
+		if got.reason().Temporary() && !strings.Contains(got.String(), "tool server") {
+			return errors.New(got.String())
 		}
-		err = fmt.Errorf("%.80s got %.300s, want %q", params, a.answer(), string(want))
-		if !a.reason().Temporary() && !a.reason().Uncertain() {
-			t.Fatal(err)
-		}
-		return err
+		return nil
 	})
+	return got
+}
+
+// toolCall returns the params of a call. With an empty key it has none.
+func toolCall(key, arguments string) string {
+	if key == "" {
+		return fmt.Sprintf(`{"name":"do","arguments":%s,"_meta":{"progressToken":7}}`, arguments)
+	}
+	return fmt.Sprintf(`{"name":"do","arguments":%s,"_meta":{"progressToken":7,"rootfence/key":%q}}`, arguments, key)
+}
+
+// call calls the tool, and checks the gateway's reason, which is "" for the server's own answer.
+func (a *agent) call(key, arguments string, want reason.Reason) reply {
+	a.t.Helper()
+	return a.ask("tools/call", toolCall(key, arguments)).expect(a.t, want)
+}
+
+// warm returns once the sink admits the agent's calls, for a test that cannot repeat one. It leaves one row.
+func (a *agent) warm() *agent {
+	a.call("", "{}", "")
 	return a
+}
+
+type reply struct{ message mcpwire.Object }
+
+func (r reply) String() string { return string(mcpwire.Encode(r.message)) }
+
+func (r reply) result() mcpwire.Object { return r.message.Object("result") }
+
+// meta has the gateway's names, of a result or of its own error.
+func (r reply) meta() mcpwire.Object {
+	if r.message.Has("error") {
+		return r.message.Object("error").Object("data")
+	}
+	return r.result().Object("_meta")
+}
+
+func (r reply) reason() reason.Reason { return reason.Reason(r.meta().Text("rootfence/reason")) }
+
+// answer is the response without what differs between a first answer and its replay.
+func (r reply) answer() string {
+	result := r.result().With(mcpwire.Fields{"_meta": r.meta().WithoutPrefix("rootfence/")})
+	return fmt.Sprintf("%s %s", r.message["error"], mcpwire.Encode(result))
+}
+
+func (r reply) expect(t testing.TB, want reason.Reason) reply {
+	t.Helper()
+	isError := r.message.Has("error") || r.result().True("isError")
+	if string(r.message["id"]) != "9007199254740993" || r.reason() != want || want != "" && !isError {
+		t.Fatalf("got %.500s, want the reason %q", r, string(want))
+	}
+	return r
+}
+
+func (r reply) says(t testing.TB, texts ...string) reply {
+	t.Helper()
+	for _, text := range texts {
+		if !strings.Contains(r.String(), text) {
+			t.Errorf("%.500s lacks %s", r, text)
+		}
+	}
+	return r
 }

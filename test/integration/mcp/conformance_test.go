@@ -34,14 +34,20 @@ func TestConformance(t *testing.T) {
 	for _, c := range []struct {
 		name, version string
 		stdio         bool
-		// direct is how many checks pass without the gateway, and lost names the scenarios in which some do not with it.
-		direct int
-		lost   []string
+		// direct checks pass without the gateway, and through of those with it. lost names the others' scenarios.
+		direct, through int
+		lost            []string
 	}{
-		{name: "sessions over HTTP", version: "2025-11-25", direct: 82},
-		{name: "stateless over HTTP", version: "2026-07-28", direct: 153},
-		{name: "sessions over stdio", version: "2025-11-25", stdio: true, direct: 82},
-		{name: "stateless over stdio", version: "2026-07-28", stdio: true, direct: 153},
+		// In server-sse-polling the server closes its stream with no event to resume after, so the answer is lost.
+		{name: "sessions over HTTP", version: "2025-11-25", direct: 82, through: 81, lost: []string{"server-sse-polling"}},
+		{name: "stateless over HTTP", version: "2026-07-28", direct: 153, through: 153},
+		// On stdio nothing says which agent a log message or a question is for, and agents would share subscriptions.
+		{name: "sessions over stdio", version: "2025-11-25", stdio: true, direct: 82, through: 65, lost: []string{
+			"elicitation-sep1034-defaults", "elicitation-sep1330-enums", "logging-set-level", "resources-subscribe",
+			"resources-unsubscribe", "server-sse-polling", "tools-call-elicitation", "tools-call-sampling",
+			"tools-call-with-logging",
+		}},
+		{name: "stateless over stdio", version: "2026-07-28", stdio: true, direct: 153, through: 153},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			direct := passedChecks(t, serveHTTP(t, server, c.version), c.version)
@@ -60,8 +66,8 @@ func TestConformance(t *testing.T) {
 				}
 			}
 			t.Logf("%d checks pass directly, and %d of them through the gateway; the rest are %v", total, kept, lost)
-			if total != c.direct || !slices.Equal(slices.Sorted(maps.Keys(lost)), c.lost) {
-				t.Errorf("want %d to pass directly, and losses only in %v", c.direct, c.lost)
+			if total != c.direct || kept != c.through || !slices.Equal(slices.Sorted(maps.Keys(lost)), c.lost) {
+				t.Errorf("want %d and %d, with the rest in %v", c.direct, c.through, c.lost)
 			}
 		})
 	}

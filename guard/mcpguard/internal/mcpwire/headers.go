@@ -2,7 +2,8 @@ package mcpwire
 
 import (
 	"encoding/base64"
-	"net/http"
+	"maps"
+	"strconv"
 	"strings"
 )
 
@@ -52,20 +53,31 @@ func HeaderIs(value, text string) bool {
 	return err == nil && string(decoded) == text
 }
 
-// SetParamHeaders repeats in headers the arguments that a tool's input schema marks with x-mcp-header.
-func SetParamHeaders(header http.Header, schema, arguments Object) {
-	properties := schema.Object("properties")
+// ParamHeaders returns the text of the arguments that a tool's input schema marks with x-mcp-header, by header.
+func ParamHeaders(schema, arguments Object) map[string]string {
+	texts, properties := map[string]string{}, schema.Object("properties")
 	for name, value := range arguments {
 		property := properties.Object(name)
 		suffix := property.Text("x-mcp-header")
 		switch {
+		case property == nil:
 		case value[0] == '{':
-			SetParamHeaders(header, property, AsObject(value))
+			maps.Copy(texts, ParamHeaders(property, AsObject(value)))
 		case suffix == "" || !arguments.Has(name):
 		case value[0] == '"':
-			header.Set(ParamHeaderPrefix+suffix, EncodeHeader(arguments.Text(name)))
+			texts[ParamHeaderPrefix+suffix] = arguments.Text(name)
 		default:
-			header.Set(ParamHeaderPrefix+suffix, EncodeHeader(string(value)))
+			texts[ParamHeaderPrefix+suffix] = decimal(string(value))
 		}
 	}
+	return texts
+}
+
+// decimal writes 42.0 and 4.2e1 as 42, which is how a header has them, and leaves other text alone.
+func decimal(text string) string {
+	number, err := strconv.ParseFloat(text, 64)
+	if err != nil || !strings.ContainsAny(text, ".eE") {
+		return text
+	}
+	return strconv.FormatFloat(number, 'f', -1, 64)
 }

@@ -1,6 +1,7 @@
 package toolserver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,16 +24,25 @@ type Offer struct {
 	// Pages has the results of tools/list by their cursors, the first under "". It is nil if the server has no tools.
 	Pages map[string]json.RawMessage
 
-	// schemas has each tool's input schema.
-	schemas map[string]json.RawMessage
+	// schemas has the input schemas that want arguments in headers, by their tools' names.
+	schemas map[string]mcpwire.Object
 }
 
 // Cacheable has the fields that the stateless protocol wants in lists and resources, for a server that gave none.
 var Cacheable = mcpwire.Fields{"resultType": "complete", "ttlMs": 0, "cacheScope": "private"}
 
+// ParamHeaders returns the text of each header that the params of a stateless tools/call are repeated in.
+func (o *Offer) ParamHeaders(params mcpwire.Object) map[string]string {
+	schema := o.schemas[params.Text("name")]
+	if schema == nil {
+		return nil
+	}
+	return mcpwire.ParamHeaders(schema, params.Object("arguments"))
+}
+
 // withTools returns the offer with the server's present list of tools.
 func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
-	o.Pages, o.schemas = map[string]json.RawMessage{}, map[string]json.RawMessage{}
+	o.Pages, o.schemas = map[string]json.RawMessage{}, map[string]mcpwire.Object{}
 	params, cursor, size := mcpwire.Fields{}, "", 0
 	for len(o.Pages) < maxPages && size <= mcpwire.MaxMessage && o.Pages[cursor] == nil {
 		reply, err := c.call(ctx, ownRequest("tools/list", params))
@@ -49,7 +59,9 @@ func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
 			return nil, fmt.Errorf("its list of tools is %.200q", reply.Text.Bytes)
 		}
 		for _, tool := range tools {
-			o.schemas[tool.Text("name")] = tool["inputSchema"]
+			if bytes.Contains(tool["inputSchema"], []byte("x-mcp-header")) {
+				o.schemas[tool.Text("name")] = tool.Object("inputSchema")
+			}
 		}
 		o.Pages[cursor] = mcpwire.Encode(page.WithDefaults(Cacheable))
 		size += len(o.Pages[cursor])

@@ -261,10 +261,10 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 	}
 	if client.Version != c.version && request.Message.Method() == "tools/call" {
 		// The agent's protocol version has no such headers.
-		params := request.Message.Object("params")
 		request.ParamHeaders = http.Header{}
-		schema := mcpwire.AsObject(s.Offer().schemas[params.Text("name")])
-		mcpwire.SetParamHeaders(request.ParamHeaders, schema, params.Object("arguments"))
+		for name, text := range s.Offer().ParamHeaders(request.Message.Object("params")) {
+			request.ParamHeaders.Set(name, mcpwire.EncodeHeader(text))
+		}
 	}
 	reply, err := c.call(ctx, request)
 	return reply, Route{Version: c.version, Run: l.run}, err

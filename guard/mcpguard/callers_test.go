@@ -1,0 +1,181 @@
+package mcpguard_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/rootfence/rootfence/guard/mcpguard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/measure"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestCallers(t *testing.T) {
+	cluster := startCluster(t)
+	forEach(t, cluster, "no token reaches no server", allSetups, noToken)
+	forEach(t, cluster, "slow readers share one list", []setup{httpStateless}, slowReaders)
+	forEach(t, cluster, "a foreign page is forbidden", []setup{httpStateless}, foreignPages)
+	forEach(t, cluster, "bad messages are refused", []setup{httpStateless}, badMessages)
+	forEach(t, cluster, "a session works at another gateway", []setup{httpSessions}, sessionMoves)
+}
+
+func noToken(t *testing.T, r *rig) {
+	before := len(r.received(""))
+	for _, version := range []string{sessions, stateless} {
+		a := r.agent(t, version)
+		for _, a.Token = range []string{"", "rft1_x"} {
+			a.ask("tools/list", "{}").says(t, `"name":"do"`)
+			a.ask("tools/list", `{"cursor":"second"}`).says(t, `"name":"long"`)
+			a.ask("tools/list", `{"cursor":"'; DROP TABLE tools"}`).says(t, "-32602")
+			for _, method := range []string{"tools/call", "prompts/list", "resources/read", "tasks/get", "tasks/cancel"} {
+				a.ask(method, `{"name":"do"}`).expect(t, reason.Unauthenticated)
+			}
+			for _, method := range []string{"ping", "server/discover", "subscriptions/listen", "logging/setLevel"} {
+				a.ask(method, "{}")
+			}
+			for _, text := range []string{`"method":"notifications/initialized"`, `"id":1,"result":{}`} {
+				send(t.Context(), http.MethodPost, r.url, a.header(), []byte(`{"jsonrpc":"2.0",`+text+`}`)).finish()
+			}
+			send(t.Context(), http.MethodGet, r.url, a.header(), nil).finish()
+		}
+		send(t.Context(), http.MethodDelete, r.url, a.header(), nil).finish()
+	}
+	for _, message := range r.received("")[before:] {
+		// The gateway's own handshake may still have been on its way.
+		if message.Method() != "notifications/initialized" || !r.stdio {
+			t.Errorf("the server got %s", message)
+		}
+	}
+}
+
+func heapInUse() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// slowReaders each send 500 kB with no token, ask for a page of 1 MiB, and read one byte of it.
+func slowReaders(t *testing.T, r *rig) {
+	const callers = 300
+	body := `{"jsonrpc":"2.0","id":1,"method":"tools/list","params":{"cursor":"second","pad":"` +
+		strings.Repeat("x", 500_000) + `"}}`
+	front := httptest.NewUnstartedServer(r.gateway)
+	front.Config.ConnState = func(conn net.Conn, _ http.ConnState) { _ = conn.(*net.TCPConn).SetWriteBuffer(4096) }
+	front.Start()
+	defer front.Close()
+	before := heapInUse()
+	for range callers {
+		conn := must.Get(net.Dial("tcp", front.Listener.Addr().String()))
+		defer conn.Close()
+		_, err := fmt.Fprintf(conn, "POST /mcp HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"+
+			"Content-Length: %d\r\n\r\n%s", len(body), body)
+		must.Do(t, err)
+		must.Get(io.ReadFull(conn, make([]byte, 1)))
+	}
+	held := heapInUse() - before
+	if t.Logf("%d callers hold %d KiB", callers, held>>10); held > 16<<20 {
+		t.Error("that is over 16 MiB")
+	}
+}
+
+func foreignPages(t *testing.T, r *rig) {
+	const ping = `{"jsonrpc":"2.0","id":1,"method":"ping"}`
+	for _, c := range []struct {
+		header http.Header
+		want   int
+	}{
+		{http.Header{"Origin": {r.url}}, http.StatusOK},
+		{http.Header{"Origin": {"https://evil.example"}}, http.StatusForbidden},
+		{http.Header{"Origin": {"http://127.0.0.1:1"}}, http.StatusForbidden},
+		{http.Header{"Origin": {"null"}}, http.StatusForbidden},
+		{http.Header{"Origin": {"http://evil.example"}, "Host": {"evil.example"}}, http.StatusForbidden},
+	} {
+		if got := send(t.Context(), http.MethodPost, r.url, c.header, []byte(ping)).status; got != c.want {
+			t.Errorf("%v got status %d, want %d", c.header, got, c.want)
+		}
+	}
+}
+
+func badMessages(t *testing.T, r *rig) {
+	a := r.agent(t, sessions)
+	for params, want := range map[string]reason.Reason{
+		`{"name":"do","_meta":{"rootfence/token":1}}`: reason.Invalid,
+		`{"name":"do","_meta":{"rootfence/key":7}}`:   reason.Invalid,
+		`{"name":"do","_meta":{"rootfence/key":""}}`:  reason.Invalid,
+		`{"name":7}`:                             reason.Invalid,
+		toolCall("k", "[]"):                      reason.Invalid,
+		toolCall(strings.Repeat("k", 257), "{}"): reason.TooLarge,
+	} {
+		a.ask("tools/call", params).expect(t, want)
+	}
+	call := func(params string) string {
+		return `{"jsonrpc":"2.0","id":1,"method":"tools/call","params":` + params + `}`
+	}
+	for body, want := range map[string]int{
+		call(toolCall("k", `{"to":"a","to":"b"}`)):                    http.StatusBadRequest,
+		call(toolCall("k", `{"to":"\ud800"}`)):                        http.StatusBadRequest,
+		call(toolCall("k", "{\"to\":\"\xff\"}")):                      http.StatusBadRequest,
+		call(`{"name":"do","Name":"other"}`):                          http.StatusBadRequest,
+		call(`[]`):                                                    http.StatusBadRequest,
+		"[" + call(toolCall("k", "{}")) + "]":                         http.StatusBadRequest,
+		`{"jsonrpc":"2.0","id":null,"method":"tools/call"}`:           http.StatusBadRequest,
+		call(toolCall("k", `{"a":"`+strings.Repeat("a", 1<<20)+`"}`)): http.StatusRequestEntityTooLarge,
+	} {
+		x := send(t.Context(), http.MethodPost, r.url, a.header(), []byte(body))
+		if got, _ := x.finish(); x.status != want || !got.message.Has("error") {
+			t.Errorf("%.100s got status %d and %s, want %d", body, x.status, got, want)
+		}
+	}
+	r.expectCalls(t, 0)
+}
+
+func sessionMoves(t *testing.T, r *rig) {
+	a := r.agent(t, sessions)
+	r.startGateway(t)
+	a.call("", "{}", "")
+	begun := r.received("initialize")
+	reply{begun[len(begun)-1]}.says(t, `"capabilities":{"elicitation":{},"sampling":{}}`)
+	send(t.Context(), http.MethodDelete, r.url, a.header(), nil).finish()
+	if got := a.start(t.Context(), "ping", "{}").status; got != http.StatusNotFound {
+		t.Errorf("an ended session got status %d", got)
+	}
+}
+
+// BenchmarkGateway calls a tool of the official SDK that answers at once, directly and through a gateway.
+func BenchmarkGateway(b *testing.B) {
+	server := mcp.NewServer(&mcp.Implementation{Name: "tools"}, nil)
+	mcp.AddTool(server, &mcp.Tool{Name: "do"},
+		func(context.Context, *mcp.CallToolRequest, struct{}) (*mcp.CallToolResult, any, error) {
+			return &mcp.CallToolResult{}, nil, nil
+		})
+	upstream := httptest.NewServer(mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server },
+		&mcp.StreamableHTTPOptions{Stateless: true}))
+	b.Cleanup(upstream.Close)
+	r := &rig{cluster: startCluster(b), config: mcpguard.Config{URL: upstream.URL}}
+	r.startGateway(b)
+	a := r.agent(b, mcpwire.Stateless).warm()
+	for _, load := range []measure.Load{{Name: "one-caller", Callers: 1}, {Name: "64-callers", Callers: 64}} {
+		for _, target := range [][2]string{{"direct", upstream.URL}, {"gateway", r.url}} {
+			b.Run(load.Name+"/"+target[0], func(b *testing.B) {
+				a.rig = &rig{url: target[1]}
+				load.Run(b, func(int) bool {
+					got, _ := a.start(b.Context(), "tools/call", toolCall(rand.Text(), "{}")).finish()
+					return got.result() != nil && !got.result().True("isError")
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,287 @@
+package mcpguard_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestOutcomes(t *testing.T) {
+	cluster := startCluster(t)
+	forEach(t, cluster, "a whole answer is replayed", allSetups, wholeAnswers)
+	forEach(t, cluster, "a status after the tool acted", httpSetups, statusesAfterActing)
+	forEach(t, cluster, "a doubtful answer holds the revoke", httpSetups, doubtfulAnswers)
+	forEach(t, cluster, "a stdio server's error is its last word", stdioSetups, lastWords)
+	forEach(t, cluster, "a stdio server ends", stdioSetups, serverEnds)
+	forEach(t, cluster, "input is required", []setup{httpStateless, stdioStateless}, inputRequired)
+	forEach(t, cluster, "the session is lost", []setup{httpSessions}, lostSession)
+	forEach(t, cluster, "the server is down", httpSetups, serverDown)
+	forEach(t, cluster, "a call outlasts its caller", allSetups, outlastsCaller)
+	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
+	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
+	forEach(t, cluster, "another run has a task of the same id", stdioSetups, taskOfAnotherRun)
+	// This comes last, since declarations stay.
+	forEach(t, cluster, "declarations", []setup{httpStateless}, declarations)
+}
+
+func rpcError(code int) string { return fmt.Sprintf(`{"code":%d,"message":"the disk is full"}`, code) }
+
+// twice makes a call and repeats it, which must give the same answer.
+func (a *agent) twice(arguments string, want reason.Reason) reply {
+	a.t.Helper()
+	first, again := a.call(arguments, arguments, want), a.call(arguments, arguments, want)
+	if first.answer() != again.answer() {
+		a.t.Errorf("the replay is %.300s, and the first answer was %.300s", again, first)
+	}
+	return first
+}
+
+func wholeAnswers(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	first := a.twice(`{"id":9007199254740993,"a":1.10}`, "")
+	a.twice(`{"result":{"isError":true}}`, "").says(t, `"rootfence/outcome":"refused"`)
+	a.twice(`{"error":`+rpcError(-32602)+`}`, "").says(t, rpcError(-32602))
+	a.call("", `{"result":{"secret":"no replay needs it"}}`, "")
+	a.expectOutcomes("committed", "refused", "refused", "committed")
+	a.CheckCertified(2)
+
+	key := first.meta().Text("rootfence/key")
+	if again := a.call(key, `{"a": 1.10, "id": 9007199254740993}`, ""); again.answer() != first.answer() {
+		t.Errorf("after the revoke the replay is %s", again)
+	}
+	a.call(key, `{"a":1.10,"id":9007199254740992}`, reason.KeyReused)
+	a.call("", "{}", reason.Revoked)
+	r.expectCalls(t, 4)
+
+	b := r.agent(t, r.version)
+	made := b.call("", "{}", "").meta().Text("rootfence/key")
+	b.call(made, "{}", reason.AnswerUnavailable).says(t, "not kept", `"rootfence/receipt"`, `"committed"`)
+}
+
+func statusesAfterActing(t *testing.T, r *rig) {
+	a, want := r.agent(t, r.version), []string{"refused"}
+	a.twice(`{"status":400,"error":`+rpcError(-32022)+`}`, "").says(t, rpcError(-32022))
+	for _, status := range []int{307, 400, 401, 403, 409, 413, 425, 429} {
+		a.twice(fmt.Sprintf(`{"status":%d,"body":"over quota"}`, status), "").says(t, fmt.Sprint(status), "over quota")
+		a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32000)), "").says(t, rpcError(-32000))
+		want = append(want, "refused", "refused")
+	}
+	// In a session too, a 404 that answers the request is no lost session.
+	a.twice(`{"status":404,"error":`+rpcError(-32601)+`}`, "")
+	a.twice(`{"status":501,"body":"not built"}`, reason.OutcomeUnknown).says(t, "not built")
+	a.expectOutcomes(append(want, "refused", "unknown")...)
+	r.expectCalls(t, len(want)+2)
+}
+
+func doubtfulAnswers(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	for _, arguments := range []string{`{"status":200}`, `{"status":408}`, `{"status":502}`, `{"status":400,"break":true}`} {
+		a.call(arguments, arguments, reason.OutcomeUnknown)
+		a.call(arguments, arguments, reason.InProgress)
+	}
+	for _, status := range []int{200, 400, 500} {
+		arguments := fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32603))
+		a.call(arguments, arguments, "").says(t, rpcError(-32603))
+		a.call(arguments, arguments, reason.InProgress)
+	}
+	a.call("timeout", `{"error":`+rpcError(-32001)+`}`, "").says(t, rpcError(-32001))
+	a.twice(`{"status":202}`, reason.OutcomeUnknown).says(t, "202")
+	a.call("", `{"status":500,"body":"try later"}`, reason.OutcomeUnknown).says(t, "try later", "twice", "rootfence/key")
+	if open := len(a.OpenPermits()); open != 10 {
+		t.Errorf("%d permits are open, want 10", open)
+	}
+	a.Force()
+	r.expectCalls(t, 10)
+}
+
+func lastWords(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	a.twice(`{"error":`+rpcError(-32603)+`}`, "").says(t, rpcError(-32603))
+	a.call("", `{"error":`+rpcError(1)+`}`, "").says(t, rpcError(1))
+	a.expectOutcomes("unknown", "unknown")
+	r.expectCalls(t, 2)
+}
+
+func serverEnds(t *testing.T, r *rig) {
+	a, b := r.agent(t, r.version), r.agent(t, r.version)
+	a.call("k", `{"exit":true}`, reason.OutcomeUnknown)
+	b.call("k", "{}", "")
+	a.call("k", `{"exit":true}`, reason.InProgress)
+	a.Force()
+	r.expectCalls(t, 2)
+}
+
+func inputRequired(t *testing.T, r *rig) {
+	const asks = `{"result":{"resultType":"input_required","requestState":"s1"}}`
+	a := r.agent(t, stateless)
+	a.call("k", asks, "").says(t, `"resultType":"input_required"`, `"requestState":"s1"`)
+	a.ask("tools/call", `{"name":"do","arguments":`+asks+
+		`,"requestState":"s1","inputResponses":{"n":1.10},"_meta":{"rootfence/key":"k"}}`).expect(t, "")
+	a.expectOutcomes("not_processed", "not_processed")
+	a.call("k", asks, reason.Revoked)
+	r.expectCalls(t, 2)
+	reply{r.received("tools/call")[1]}.says(t, `"inputResponses":{"n":1.10}`, `"requestState":"s1"`)
+
+	r.agent(t, sessions).call("k", asks, "").says(t, `"isError":true`, "needs a client of MCP 2026-07-28")
+}
+
+func lostSession(t *testing.T, r *rig) {
+	a := r.agent(t, sessions).warm()
+	r.server.sessions.Clear()
+	a.call("k", "{}", reason.Unavailable).says(t, "did not run the call")
+	a.call("k", "{}", "")
+
+	// A 400 proves nothing about the call, but the next one gets a new session.
+	r.server.lostStatus.Store(http.StatusBadRequest)
+	r.server.sessions.Clear()
+	a.twice(`{"n":2}`, "").says(t, "status 400")
+	a.call("", "{}", "").says(t, `"committed"`)
+	a.expectOutcomes("committed", "not_processed", "committed", "refused", "committed")
+	r.expectCalls(t, 3)
+}
+
+func serverDown(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.upstream.Listener.Close()
+	r.upstream.CloseClientConnections()
+	// Another root's calls meet any connection whose closing the gateway has not yet seen.
+	other := r.agent(t, r.version)
+	localtest.Eventually(t, func() error {
+		if got := other.ask("tools/call", toolCall("", "{}")); got.reason() != reason.Unavailable {
+			return fmt.Errorf("got %s", got)
+		}
+		return nil
+	})
+	a.call("k", "{}", reason.Unavailable)
+	a.expectOutcomes()
+}
+
+const progress = `{"jsonrpc":"2.0","method":"notifications/progress","params":{"progressToken":"$TOKEN","progress":0.10}}`
+
+// hold returns a call that the server is working on, until release.
+func (a *agent) hold(ctx context.Context, name string) exchange {
+	x := a.start(ctx, "tools/call", toolCall(name, holdOrders(name)))
+	reply{<-x.messages}.says(a.t, `"progressToken":7`, `"progress":0.10`)
+	return x
+}
+
+func holdOrders(name string) string { return fmt.Sprintf(`{"say":[%s],"wait":%q}`, progress, name) }
+
+func (a *agent) release(name string) { a.call("", fmt.Sprintf(`{"release":%q}`, name), "") }
+
+func outlastsCaller(t *testing.T, r *rig) {
+	a, other := r.agent(t, r.version).warm(), r.agent(t, r.version)
+	ctx, hangUp := context.WithCancel(t.Context())
+	a.hold(ctx, "held")
+	hangUp()
+	cancel := mcpwire.Notification("notifications/cancelled", mcpwire.Fields{"requestId": 9007199254740993}.Object())
+	send(t.Context(), http.MethodPost, r.url, a.header(), mcpwire.Encode(cancel)).finish()
+	a.call("held", holdOrders("held"), reason.InProgress)
+	a.RevokeAndBeHeldUp()
+	other.release("held")
+	a.expectOutcomes("committed", "committed")
+	a.call("held", holdOrders("held"), "").says(t, `"rootfence/replayed":true`)
+	if got := r.received("notifications/cancelled"); len(got) > 0 {
+		t.Errorf("the server got %s", got[0])
+	}
+}
+
+// setTask sets what the server says of every task.
+func (r *rig) setTask(t *testing.T, state string) {
+	next := filepath.Join(r.server.dir, "next")
+	must.Do(t, os.WriteFile(next, []byte(`{"taskId":"t1",`+state+`}`), 0o600))
+	must.Do(t, os.Rename(next, filepath.Join(r.server.dir, "task")))
+}
+
+func (r *rig) taskOrders() string {
+	const task = `"taskId":"t1","status":"working","createdAt":"noon"`
+	if r.version == stateless {
+		return `{"result":{"resultType":"task",` + task + `}}`
+	}
+	return `{"result":{"task":{` + task + `}}}`
+}
+
+// awaitPolls returns once the resolver has acted on an answer to tasks/get that the server gave from now on.
+func (r *rig) awaitPolls(t *testing.T) {
+	before := len(r.received("tasks/get"))
+	localtest.Eventually(t, func() error {
+		if n := len(r.received("tasks/get")) - before; n < 2 {
+			return fmt.Errorf("only %d polls", n)
+		}
+		return nil
+	})
+}
+
+func tasksEnd(t *testing.T, r *rig) {
+	for end, outcome := range map[string]string{
+		`"status":"completed","result":{"content":[]}`:   "committed",
+		`"status":"completed","result":{"isError":true}`: "refused",
+		`"status":"failed","error":` + rpcError(-32603):  "unknown",
+	} {
+		a := r.agent(t, r.version)
+		r.setTask(t, `"status":"working"`)
+		a.twice(r.taskOrders(), "").says(t, `"taskId":"t1"`, `"rootfence/outcome":"open"`)
+		a.ask("tasks/get", `{"taskId":"t1"}`).says(t, `"status":"working"`)
+		if r.setup != httpSessions {
+			r.agent(t, r.version).ask("tasks/get", `{"taskId":"t1"}`).expect(t, reason.NotFound)
+		}
+		a.RevokeAndBeHeldUp()
+		r.setTask(t, `"status":"cancelled"`)
+		r.awaitPolls(t)
+		a.RevokeAndBeHeldUp()
+		r.setTask(t, end)
+		a.expectOutcomes(outcome, "committed")
+		a.call(r.taskOrders(), r.taskOrders(), "").says(t, `"taskId":"t1"`)
+	}
+	r.expectCalls(t, 3)
+}
+
+func taskOutlastsGateway(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.call("", r.taskOrders(), "")
+	r.stopGateway()
+	r.setTask(t, `"status":"completed","createdAt":"noon","result":{}`)
+	a.RevokeAndBeHeldUp()
+	r.startGateway(t)
+	a.expectOutcomes("committed")
+}
+
+func taskOfAnotherRun(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.call("", r.taskOrders(), "")
+	r.stopGateway()
+	r.setTask(t, `"status":"completed","createdAt":"dusk","result":{}`)
+	r.startGateway(t)
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	a.Force()
+}
+
+func declarations(t *testing.T, r *rig) {
+	_, err := localtest.Connect(t, r.cluster.File).Declare(t.Context(), &apiv1.DeclareRequest{
+		Service: service, Declarations: &apiv1.Declarations{FinalStatuses: []int32{-32603}, ReadsHaveNoEffects: true},
+	})
+	must.Do(t, err)
+	probe := r.agent(t, stateless)
+	localtest.Eventually(t, func() error {
+		if got := probe.ask("prompts/list", "{}"); got.meta().Text("rootfence/outcome") != "read" {
+			return fmt.Errorf("got %s", got)
+		}
+		return nil
+	})
+	a := r.agent(t, stateless)
+	a.twice(`{"error":`+rpcError(-32603)+`}`, "").says(t, rpcError(-32603))
+	a.ask("resources/read", `{"uri":"file:///a"}`).expect(t, "")
+	a.expectOutcomes("unknown", "read")
+}

@@ -1,0 +1,226 @@
+package mcpguard_test
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+const (
+	secret = "the-operators-secret"
+	// stdioArgument makes the test binary a tool server.
+	stdioArgument = "serve-stdio"
+)
+
+// The protocol versions that a scripted server speaks.
+const (
+	sessions  = "2025-11-25"
+	stateless = mcpwire.Stateless
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == stdioArgument {
+		(&scripted{version: os.Args[2], dir: os.Args[3]}).serveStdio()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// scripted is a tool server whose one tool does what its arguments order, and by default returns its params.
+// It appends what it receives to the file "received" in dir, and takes a task's state from the file "task".
+type scripted struct {
+	version, dir string
+	// sessions has those that it knows, signals the channels that calls wait on, and streams each session's GET stream.
+	sessions, signals, streams sync.Map
+	// lostStatus is its answer to a session that it does not know, or 0 for 404.
+	lostStatus atomic.Int32
+}
+
+type orders struct {
+	// Wait holds the call until another has the same Release.
+	Wait, Release string
+	// Say is sent first. $TOKEN in it is the call's progress token.
+	Say []json.RawMessage
+	// Ask is the method of a request, whose response becomes the result.
+	Ask string
+	// Status and Body are the whole HTTP answer, if there is no Error.
+	Status int
+	Body   string
+	// Result or Error is returned, with so many bytes of content as Size says.
+	Result, Error json.RawMessage
+	Size          int
+	// Exit ends a stdio server, and Break an HTTP connection in mid-answer.
+	Exit, Break bool
+}
+
+func ordersOf(request mcpwire.Object) (o orders) {
+	_ = json.Unmarshal(request.Object("params")["arguments"], &o)
+	return o
+}
+
+func (s *scripted) record(message mcpwire.Object, header http.Header) {
+	file, err := os.OpenFile(filepath.Join(s.dir, "received"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	if err == nil {
+		_, _ = file.Write(append(mcpwire.Encode(message.With(mcpwire.Fields{"header": header})), '\n'))
+		file.Close()
+	}
+}
+
+func (s *scripted) signal(name string) chan mcpwire.Object {
+	signal, _ := s.signals.LoadOrStore(name, make(chan mcpwire.Object, 1))
+	return signal.(chan mcpwire.Object)
+}
+
+// handle returns the response to a request, and nil for any other message.
+func (s *scripted) handle(message mcpwire.Object, say func([]byte)) mcpwire.Object {
+	if message.IsResponse() {
+		s.signal(message.Text("id")) <- message
+	}
+	if !message.IsRequest() {
+		return nil
+	}
+	return s.respond(message, say).With(mcpwire.Fields{"id": message["id"]})
+}
+
+const (
+	offered = `{"tools":{},"prompts":{},"resources":{"subscribe":true},"completions":{},"logging":{}}`
+	toolDo  = `{"name":"do","x-unknown":1.10,"inputSchema":{"type":"object","maximum":9007199254740993,` +
+		`"properties":{"region":{"type":"string","x-mcp-header":"Region"}}}}`
+)
+
+func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Object {
+	params, raw := request.Object("params"), func(text string) mcpwire.Object {
+		return mcpwire.Success(json.RawMessage(text))
+	}
+	task, _ := os.ReadFile(filepath.Join(s.dir, "task"))
+	switch method := request.Method(); {
+	case method == "server/discover" && s.version == stateless:
+		return raw(`{"supportedVersions":["2026-07-28"],"capabilities":` + offered + `}`)
+	case method == "initialize" && s.version == sessions:
+		return raw(`{"protocolVersion":"2025-11-25","capabilities":` + offered + `}`)
+	case method == "server/discover" || method == "initialize":
+		return mcpwire.Failure(mcpwire.CodeMethodNotFound, "another version", nil)
+	case method == "tools/list" && !params.Has("cursor"):
+		return raw(`{"tools":[` + toolDo + `],"nextCursor":"second"}`)
+	case method == "tools/list":
+		return raw(`{"tools":[{"name":"long","inputSchema":{},"description":"` + strings.Repeat("x", 1<<20) + `"}]}`)
+	case method == "tasks/get" && task != nil:
+		return raw(string(task))
+	case method == "tasks/result":
+		return mcpwire.AsObject(task).Only("result", "error").With(mcpwire.Fields{"jsonrpc": "2.0"})
+	}
+	o := ordersOf(request)
+	for _, message := range o.Say {
+		say(bytes.ReplaceAll(mcpwire.Encode(message), []byte(`"$TOKEN"`), params.Object("_meta")["progressToken"]))
+	}
+	if o.Release != "" {
+		close(s.signal(o.Release))
+	}
+	if o.Wait != "" {
+		<-s.signal(o.Wait)
+	}
+	switch {
+	case o.Exit:
+		os.Exit(1)
+	case o.Ask != "":
+		id := rand.Text()
+		say(mcpwire.Encode(mcpwire.Notification(o.Ask, nil).With(mcpwire.Fields{"id": id})))
+		return mcpwire.Success(mcpwire.Fields{"response": <-s.signal(id)})
+	case o.Error != nil:
+		return mcpwire.Fields{"jsonrpc": "2.0", "error": o.Error}.Object()
+	case o.Size > 0:
+		content := []mcpwire.Fields{{"type": "text", "text": strings.Repeat(`"x`, o.Size/3)}}
+		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"content": content}))
+	case o.Result != nil:
+		return mcpwire.Success(o.Result)
+	}
+	return mcpwire.Success(mcpwire.Fields{"params": params})
+}
+
+func (s *scripted) serveStdio() {
+	var writing sync.Mutex
+	say := func(line []byte) {
+		writing.Lock()
+		defer writing.Unlock()
+		fmt.Printf("%s\r\n", line)
+	}
+	say([]byte("Tools 1.0 is listening\n"))
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, 2<<20)
+	for lines.Scan() {
+		message := mcpwire.AsObject(lines.Bytes())
+		s.record(message, nil)
+		say(fmt.Appendf(nil, "[info] got a message\n"+`{"level":"info","id":%s,"result":"logged"}`, message["id"]))
+		go func() {
+			if response := s.handle(message, say); response != nil {
+				say(mcpwire.Encode(response))
+			}
+		}()
+	}
+}
+
+func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	message, session := mcpwire.AsObject(body), r.Header.Get(mcpwire.SessionHeader)
+	streaming := false
+	say := func(text []byte) {
+		streaming = true
+		w.Header().Set("Content-Type", mcpwire.EventStream)
+		fmt.Fprintf(w, ": hello\r\ndata: %s\r\n\r\n", text)
+		w.(http.Flusher).Flush()
+	}
+	_, known := s.sessions.Load(session)
+	switch {
+	case r.Header.Get("Authorization") != "Bearer "+secret:
+		w.WriteHeader(http.StatusUnauthorized)
+		return
+	case session != "" && !known:
+		w.WriteHeader(cmp.Or(int(s.lostStatus.Load()), http.StatusNotFound))
+		return
+	case r.Method == http.MethodGet:
+		pushed := make(chan []byte)
+		s.streams.Store(session, pushed)
+		for say(nil); r.Context().Err() == nil; {
+			select {
+			case text := <-pushed:
+				say(text)
+			case <-r.Context().Done():
+			}
+		}
+		return
+	case message.Method() == "initialize" && s.version == sessions:
+		session = rand.Text()
+		s.sessions.Store(session, true)
+		w.Header().Set(mcpwire.SessionHeader, session)
+	}
+	s.record(message, r.Header)
+	response, o := s.handle(message, say), ordersOf(message)
+	w.Header().Set("Location", "/")
+	switch {
+	case response == nil:
+		w.WriteHeader(http.StatusAccepted)
+	case streaming:
+		say(mcpwire.Encode(response))
+	case o.Break:
+		w.Header().Set("Content-Length", "1000")
+		w.WriteHeader(o.Status)
+	case o.Status != 0 && o.Error == nil:
+		http.Error(w, o.Body, o.Status)
+	default:
+		w.WriteHeader(cmp.Or(o.Status, http.StatusOK))
+		_, _ = w.Write(bytes.ReplaceAll(mcpwire.Encode(response), []byte("$SECRET"), []byte(secret)))
+	}
+}
