@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -269,7 +270,8 @@ func taskOfAnotherRun(t *testing.T, r *rig) {
 }
 
 func declarations(t *testing.T, r *rig) {
-	_, err := localtest.Connect(t, r.cluster.File).Declare(t.Context(), &apiv1.DeclareRequest{
+	cluster := localtest.Connect(t, r.cluster.File).Cluster(client.Options{})
+	_, err := cluster.Declare(t.Context(), &apiv1.DeclareRequest{
 		Service: service, Declarations: &apiv1.Declarations{FinalStatuses: []int32{-32603}, ReadsHaveNoEffects: true},
 	})
 	must.Do(t, err)
