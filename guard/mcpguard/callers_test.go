@@ -25,6 +25,7 @@ func TestCallers(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "no token reaches no server", allSetups, noToken)
 	forEach(t, cluster, "slow readers share one list", []setup{httpStateless}, slowReaders)
+	forEach(t, cluster, "slow senders keep no agent out", []setup{httpStateless}, slowSenders)
 	forEach(t, cluster, "a foreign page is forbidden", []setup{httpStateless}, foreignPages)
 	forEach(t, cluster, "bad messages are refused", []setup{httpStateless}, badMessages)
 	forEach(t, cluster, "a session works at another gateway", []setup{httpSessions}, sessionMoves)
@@ -89,6 +90,19 @@ func slowReaders(t *testing.T, r *rig) {
 	if t.Logf("%d callers hold %d KiB", callers, held>>10); held > 16<<20 {
 		t.Error("that is over 16 MiB")
 	}
+}
+
+// slowSenders have no token, and never finish their large requests.
+func slowSenders(t *testing.T, r *rig) {
+	a := r.agent(t, stateless).warm()
+	for range 100 {
+		conn := must.Get(net.Dial("tcp", strings.TrimPrefix(r.url, "http://")))
+		defer conn.Close()
+		_, err := fmt.Fprintf(conn, "POST /mcp HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"+
+			"Content-Length: 500000\r\n\r\n%s", strings.Repeat(" ", 20_000))
+		must.Do(t, err)
+	}
+	a.warm().call("", `{"pad":"`+strings.Repeat("x", 500_000)+`"}`, "")
 }
 
 func foreignPages(t *testing.T, r *rig) {

@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/internal/base/inflight"
 )
 
 // DefaultTimeout is how long the tool server has to answer a call.
@@ -45,6 +46,7 @@ type Config struct {
 // call needs to know of the session, so several gateways may serve one service.
 type Gateway struct {
 	http.Handler
+	guard   *guard.Guard
 	effects *gate.Gate
 	server  *toolserver.Server
 	timeout time.Duration
@@ -54,8 +56,9 @@ type Gateway struct {
 	questions sync.Map
 	// taskOwners has the birth root that made each task.
 	taskOwners *recent[string]
-	// largeBodies has a slot for each large request that is being read.
-	largeBodies chan struct{}
+	// These bound the large requests that are being read: those with a valid token in a header, and all others.
+	knownSenders *inflight.Places
+	otherSenders chan struct{}
 
 	streaming     context.Context
 	endStreams    context.CancelFunc
@@ -66,8 +69,9 @@ type Gateway struct {
 func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	timeout := cmp.Or(config.Timeout, DefaultTimeout)
 	gateway := &Gateway{
-		effects: gate.New(g, timeout), timeout: timeout, listeners: newListeners(),
-		taskOwners: newRecent[string](), largeBodies: make(chan struct{}, maxLargeBodies),
+		guard: g, effects: gate.New(g, timeout), timeout: timeout, listeners: newListeners(),
+		taskOwners:   newRecent[string](),
+		knownSenders: inflight.New(maxKnownSenders), otherSenders: make(chan struct{}, maxOtherSenders),
 	}
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command,

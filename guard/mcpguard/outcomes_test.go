@@ -2,6 +2,7 @@ package mcpguard_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -25,11 +27,13 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "a stdio server ends", stdioSetups, serverEnds)
 	forEach(t, cluster, "input is required", []setup{httpStateless, stdioStateless}, inputRequired)
 	forEach(t, cluster, "the session is lost", []setup{httpSessions}, lostSession)
+	forEach(t, cluster, "a stream is resumed", []setup{httpSessions}, resumedStream)
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
 	forEach(t, cluster, "a call outlasts its caller", allSetups, outlastsCaller)
 	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
 	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
 	forEach(t, cluster, "another run has a task of the same id", stdioSetups, taskOfAnotherRun)
+	forEach(t, cluster, "keys of the first release are replayed", []setup{httpStateless}, releasedKeys)
 	// This comes last, since declarations stay.
 	forEach(t, cluster, "declarations", []setup{httpStateless}, declarations)
 }
@@ -150,6 +154,13 @@ func lostSession(t *testing.T, r *rig) {
 	r.expectCalls(t, 3)
 }
 
+func resumedStream(t *testing.T, r *rig) {
+	a := r.agent(t, sessions)
+	a.twice(`{"resume":true}`, "").says(t, `"resume":true`)
+	a.expectOutcomes("committed")
+	r.expectCalls(t, 1)
+}
+
 func serverDown(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	r.upstream.Listener.Close()
@@ -255,6 +266,9 @@ func taskOutlastsGateway(t *testing.T, r *rig) {
 	a.RevokeAndBeHeldUp()
 	r.startGateway(t)
 	a.expectOutcomes("committed")
+	if ref := a.rows()[0].ExternalRef; ref != "t1" {
+		t.Errorf("the row's reference is %s", ref)
+	}
 }
 
 func taskOfAnotherRun(t *testing.T, r *rig) {
@@ -267,6 +281,28 @@ func taskOfAnotherRun(t *testing.T, r *rig) {
 	a.RevokeAndBeHeldUp()
 	r.awaitPolls(t)
 	a.Force()
+}
+
+// releasedKeys makes rows with the digests and the stored answers that version 1 made.
+func releasedKeys(t *testing.T, r *rig) {
+	a, effects := r.agent(t, stateless).warm(), localtest.Connect(t, r.cluster.File).Guard(service)
+	defer effects.Close(t.Context())
+	for stored, want := range map[string]reason.Reason{
+		`{"v":1,"result":{"content":[],"n":1.10}}` + "\n":         "",
+		`{"v":1,"error":{"code":-32602,"message":"1.10"}}` + "\n": "",
+		`{"v":1,"result":{"isError":false},"omitted":true}`:       reason.AnswerUnavailable,
+	} {
+		key := rand.Text()
+		effect := guard.Effect{Token: a.Token, Key: key, Payload: []byte("do\n" + `{"a":"\u003c","b":{"x":1.10,"y":2}}`)}
+		_, err := effects.Do(t.Context(), effect, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+			return guard.Result{Body: []byte(stored)}, nil
+		}))
+		must.Do(t, err)
+		if got := a.call(key, `{"b":{"y":2,"x":1.10},"a":"<"}`, want); want == "" {
+			got.says(t, "1.10")
+		}
+	}
+	r.expectCalls(t, 1)
 }
 
 func declarations(t *testing.T, r *rig) {

@@ -14,6 +14,7 @@ import (
 func TestWhatPasses(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "values pass exactly", allSetups, exactValues)
+	forEach(t, cluster, "a server that ends at a probe is started again", []setup{{true, strict}}, exactValues)
 	forEach(t, cluster, "every method is fenced", allSetups, fencedMethods)
 	forEach(t, cluster, "credentials stay apart", httpSetups, credentialsApart)
 	forEach(t, cluster, "arguments are repeated in headers", []setup{httpStateless}, paramHeaders)
@@ -53,6 +54,9 @@ func fencedMethods(t *testing.T, r *rig) {
 		a.CheckCertified(len(requests))
 		for method, params := range requests {
 			a.ask(method, params).expect(t, reason.Revoked)
+		}
+		if version == stateless {
+			a.ask("subscriptions/listen", "{}").expect(t, reason.Revoked)
 		}
 		a.ask("admin/reset", "{}").says(t, "-32601")
 	}

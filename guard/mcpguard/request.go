@@ -25,8 +25,9 @@ import (
 // The bounds on what callers can make the gateway hold before their tokens are checked.
 const (
 	// smallBody is how much of a request is read without a slot.
-	smallBody      = 16 << 10
-	maxLargeBodies = 16
+	smallBody       = 16 << 10
+	maxKnownSenders = 128
+	maxOtherSenders = 16
 	// slotPatience is how long a large request waits for a slot, and then how long it has to arrive.
 	slotPatience = 10 * time.Second
 	maxID        = 256
@@ -51,13 +52,12 @@ func (g *Gateway) readMessage(w http.ResponseWriter, r *http.Request) (mcpwire.O
 	var body bytes.Buffer
 	_, err := body.ReadFrom(io.LimitReader(rest, smallBody))
 	if err == nil && body.Len() == smallBody {
-		select {
-		case g.largeBodies <- struct{}{}:
-			defer func() { <-g.largeBodies }()
-		case <-time.After(slotPatience):
+		release := g.takeSlot(r)
+		if release == nil {
 			return nil, rejectf(http.StatusServiceUnavailable, codeRefused,
 				"OVERLOADED: too many large requests are arriving; try again")
 		}
+		defer release()
 		control := http.NewResponseController(w)
 		_ = control.SetReadDeadline(time.Now().Add(slotPatience))
 		_, err = body.ReadFrom(rest)
@@ -82,6 +82,22 @@ func (g *Gateway) readMessage(w http.ResponseWriter, r *http.Request) (mcpwire.O
 			"the body is not one JSON-RPC 2.0 message with an id of at most %d bytes; send one at a time", maxID)
 	}
 	return message, nil
+}
+
+// takeSlot lets one more large request be read, or returns nil. Callers with
+// a valid token have slots of their own, which those with none cannot use up.
+func (g *Gateway) takeSlot(r *http.Request) (release func()) {
+	text := r.Header.Get(gate.TokenHeader)
+	parsed, err := token.Parse(text)
+	if err == nil && g.guard.Authenticate(r.Context(), text) == nil && g.knownSenders.Enter(parsed.Carrier) == nil {
+		return func() { g.knownSenders.Leave(parsed.Carrier) }
+	}
+	select {
+	case g.otherSenders <- struct{}{}:
+		return func() { <-g.otherSenders }
+	case <-time.After(slotPatience):
+		return nil
+	}
 }
 
 // request is an agent's JSON-RPC request. Nothing in it is verified.

@@ -29,6 +29,8 @@ const (
 const (
 	sessions  = "2025-11-25"
 	stateless = mcpwire.Stateless
+	// strict is sessions, for a stdio server that ends unless its first message is initialize.
+	strict = "strict"
 )
 
 func TestMain(m *testing.M) {
@@ -64,6 +66,8 @@ type orders struct {
 	Size          int
 	// Exit ends a stdio server, and Break an HTTP connection in mid-answer.
 	Exit, Break bool
+	// Resume ends the stream before the response, which a client gets when it resumes that.
+	Resume bool
 }
 
 func ordersOf(request mcpwire.Object) (o orders) {
@@ -162,6 +166,12 @@ func (s *scripted) serveStdio() {
 	lines.Buffer(nil, 2<<20)
 	for lines.Scan() {
 		message := mcpwire.AsObject(lines.Bytes())
+		if s.version == strict {
+			if message.Method() != "initialize" {
+				os.Exit(1)
+			}
+			s.version = sessions
+		}
 		s.record(message, nil)
 		say(fmt.Appendf(nil, "[info] got a message\n"+`{"level":"info","id":%s,"result":"logged"}`, message["id"]))
 		go func() {
@@ -190,6 +200,9 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case session != "" && !known:
 		w.WriteHeader(cmp.Or(int(s.lostStatus.Load()), http.StatusNotFound))
 		return
+	case r.Header.Get("Last-Event-Id") != "":
+		say(mcpwire.Encode(<-s.signal(r.Header.Get("Last-Event-Id"))))
+		return
 	case r.Method == http.MethodGet:
 		pushed := make(chan []byte)
 		s.streams.Store(session, pushed)
@@ -214,6 +227,10 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusAccepted)
 	case streaming:
 		say(mcpwire.Encode(response))
+	case o.Resume:
+		id := rand.Text()
+		s.signal(id) <- response
+		say([]byte("\nretry: 1\nid: " + id))
 	case o.Break:
 		w.Header().Set("Content-Length", "1000")
 		w.WriteHeader(o.Status)

@@ -61,7 +61,9 @@ func (r taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	kind, err := r.kindOfTask(ctx, ref)
-	return guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: kind}, nil).Outcome}, err
+	// The ledger's row names only the task, since the id of the server's session is not for auditors.
+	outcome := guard.Classify(guard.Observation{Kind: kind}, nil).Outcome
+	return guard.Resolution{Outcome: outcome, Result: guard.Result{ExternalRef: ref.Task}}, err
 }
 
 // kindOfTask returns the kind of the task's final answer, or Started.

@@ -31,6 +31,8 @@ type process struct {
 	log     *slog.Logger
 	// writing has room for one writer, so that messages do not mix.
 	writing chan struct{}
+	// unfinished means that the last line was not written whole. It belongs to the writer.
+	unfinished bool
 	// waiting maps the text of a request's id to a chan Reply.
 	waiting sync.Map
 	// ended is closed once all of the output has been read, and exited once the process is gone.
@@ -134,29 +136,26 @@ func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Heade
 	case <-ctx.Done():
 		return ErrNotSent
 	}
+	defer func() { <-p.writing }()
 	if ctx.Err() != nil || p.hasEnded() {
-		<-p.writing
 		return ErrNotSent
 	}
-	// A line that was begun is finished even if its caller gives up, or it would spoil the next one.
-	written := make(chan error, 1)
-	go func() {
-		defer func() { <-p.writing }()
-		switch n, err := p.input.Write(line); {
-		case err == nil:
-			written <- nil
-		case n == 0:
-			written <- ErrNotSent
-		default:
-			written <- ErrNoAnswer
-		}
-	}()
-	select {
-	case err := <-written:
-		return err
-	case <-ctx.Done():
+	if p.unfinished {
+		// The mark keeps the line that was broken off from ever being valid JSON.
+		line = append([]byte("\x00\n"), line...)
+	}
+	// Nothing may be written once the call has returned, so a server that does not read gets a broken line.
+	deadline, _ := ctx.Deadline()
+	_ = p.input.SetWriteDeadline(deadline)
+	n, err := p.input.Write(line)
+	if n == 0 {
+		return ErrNotSent
+	}
+	p.unfinished = err != nil
+	if p.unfinished {
 		return ErrNoAnswer
 	}
+	return nil
 }
 
 // stop closes the server's input, and uses signals if that does not end it.
