@@ -104,8 +104,8 @@ func (a *answer) forAgent(q *request, meta mcpwire.Fields, keyless bool) mcpwire
 	switch {
 	case a.Omitted:
 		meta[metaOmitted] = true
-		return refusal(q, reason.AnswerUnavailable.Errorf("the tool server has answered this call, so do not make it again, "+
-			"but the answer cannot be given: %s", a.Text), meta)
+		return refusal(q, reason.AnswerUnavailable.Errorf("the tool server has answered this call, "+
+			"so do not make it again, but the answer cannot be given: %s", a.Text), meta)
 	case a.Error != nil:
 		return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "error": a.Error})
 	case a.Reason == reason.OutcomeUnknown:

@@ -158,7 +158,8 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcp
 func (q *request) effect() (effect guard.Effect, err error) {
 	for _, name := range []string{metaToken, metaKey} {
 		if q.meta.Has(name) && q.meta.Text(name) == "" {
-			return effect, reason.Invalid.Errorf("%s in _meta is empty or not a string; set it to text, or leave it out", name)
+			return effect, reason.Invalid.Errorf(
+				"%s in _meta is empty or not a string; set it to text, or leave it out", name)
 		}
 	}
 	if q.token == "" {

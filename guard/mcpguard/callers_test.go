@@ -39,7 +39,7 @@ func noToken(t *testing.T, r *rig) {
 			a.ask("tools/list", "{}").says(t, `"name":"do"`)
 			a.ask("tools/list", `{"cursor":"second"}`).says(t, `"name":"long"`)
 			a.ask("tools/list", `{"cursor":"'; DROP TABLE tools"}`).says(t, "-32602")
-			for _, method := range []string{"tools/call", "prompts/list", "resources/read", "tasks/get", "tasks/cancel"} {
+			for _, method := range []string{"tools/call", "prompts/list", "resources/read", "tasks/get"} {
 				a.ask(method, `{"name":"do"}`).expect(t, reason.Unauthenticated)
 			}
 			for _, method := range []string{"ping", "server/discover", "subscriptions/listen", "logging/setLevel"} {

@@ -184,6 +184,7 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 	case passes(offer, q):
 		g.relay(r.Context(), out, q)
 	default:
-		out.respond(mcpwire.Failure(mcpwire.CodeMethodNotFound, "the gateway does not pass this method to this server", nil))
+		out.respond(mcpwire.Failure(mcpwire.CodeMethodNotFound,
+			"the gateway does not pass this method to this server", nil))
 	}
 }

@@ -122,7 +122,9 @@ func (g *Gateway) checkAuthority(carrierToken string) error {
 		return errNoToken
 	}
 	admitted := false
-	check := guard.Effect{Token: carrierToken, Key: rand.Text(), Operation: "check", Voidable: true, VoidScope: checkScope}
+	check := guard.Effect{
+		Token: carrierToken, Key: rand.Text(), Operation: "check", Voidable: true, VoidScope: checkScope,
+	}
 	_, err := g.effects.Do(check, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
 		admitted = true
 		return guard.Result{}, guard.NotDone(errOnlyChecked)
@@ -146,7 +148,8 @@ func (g *Gateway) admitListener(l *listener) error {
 // streamSession serves the GET request of a session.
 func (g *Gateway) streamSession(w http.ResponseWriter, r *http.Request, client toolserver.Client) {
 	l := &listener{
-		agent: client.Agent, token: r.Header.Get(gate.TokenHeader), changes: map[string]mcpwire.Object{}, queue: newQueue(),
+		agent: client.Agent, token: r.Header.Get(gate.TokenHeader),
+		changes: map[string]mcpwire.Object{}, queue: newQueue(),
 	}
 	for method := range mcpwire.ListChanges {
 		l.changes[method] = mcpwire.Notification(method, nil)

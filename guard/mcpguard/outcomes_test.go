@@ -89,7 +89,9 @@ func statusesAfterActing(t *testing.T, r *rig) {
 
 func doubtfulAnswers(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
-	for _, arguments := range []string{`{"status":200}`, `{"status":408}`, `{"status":502}`, `{"status":400,"break":true}`} {
+	for _, arguments := range []string{
+		`{"status":200}`, `{"status":408}`, `{"status":502}`, `{"status":400,"break":true}`,
+	} {
 		a.call(arguments, arguments, reason.OutcomeUnknown)
 		a.call(arguments, arguments, reason.InProgress)
 	}
@@ -100,7 +102,8 @@ func doubtfulAnswers(t *testing.T, r *rig) {
 	}
 	a.call("timeout", `{"error":`+rpcError(-32001)+`}`, "").says(t, rpcError(-32001))
 	a.twice(`{"status":202}`, reason.OutcomeUnknown).says(t, "202")
-	a.call("", `{"status":500,"body":"try later"}`, reason.OutcomeUnknown).says(t, "try later", "twice", "rootfence/key")
+	a.call("", `{"status":500,"body":"try later"}`, reason.OutcomeUnknown).
+		says(t, "try later", "twice", "rootfence/key")
 	if open := len(a.OpenPermits()); open != 10 {
 		t.Errorf("%d permits are open, want 10", open)
 	}
@@ -177,7 +180,8 @@ func serverDown(t *testing.T, r *rig) {
 	a.expectOutcomes()
 }
 
-const progress = `{"jsonrpc":"2.0","method":"notifications/progress","params":{"progressToken":"$TOKEN","progress":0.10}}`
+const progress = `{"jsonrpc":"2.0","method":"notifications/progress",` +
+	`"params":{"progressToken":"$TOKEN","progress":0.10}}`
 
 // hold returns a call that the server is working on, until release.
 func (a *agent) hold(ctx context.Context, name string) exchange {
@@ -293,10 +297,11 @@ func releasedKeys(t *testing.T, r *rig) {
 		`{"v":1,"result":{"isError":false},"omitted":true}`:       reason.AnswerUnavailable,
 	} {
 		key := rand.Text()
-		effect := guard.Effect{Token: a.Token, Key: key, Payload: []byte("do\n" + `{"a":"\u003c","b":{"x":1.10,"y":2}}`)}
-		_, err := effects.Do(t.Context(), effect, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		payload := []byte("do\n" + `{"a":"\u003c","b":{"x":1.10,"y":2}}`)
+		act := func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
 			return guard.Result{Body: []byte(stored)}, nil
-		}))
+		}
+		_, err := effects.Do(t.Context(), guard.Effect{Token: a.Token, Key: key, Payload: payload}, guard.Func(act))
 		must.Do(t, err)
 		if got := a.call(key, `{"b":{"y":2,"x":1.10},"a":"<"}`, want); want == "" {
 			got.says(t, "1.10")

@@ -29,7 +29,8 @@ func exactValues(t *testing.T, r *rig) {
 	const values = `{"z":18446744073709551616,"a":[1.10,1e400,-0],"html":"<&>\u00e9é\/","none":null}`
 	for _, version := range []string{sessions, stateless} {
 		a := r.agent(t, version)
-		params := `{"name":"do","arguments":` + values + `,"later":` + values + `,"_meta":{"x/y":` + values + `,"rootfence/key":"k"}}`
+		params := `{"name":"do","arguments":` + values + `,"later":` + values +
+			`,"_meta":{"x/y":` + values + `,"rootfence/key":"k"}}`
 		for range 2 {
 			a.ask("tools/call", params).says(t, `"arguments":`+values, `"later":`+values, `"x/y":`+values)
 		}
@@ -91,7 +92,8 @@ func paramHeaders(t *testing.T, r *rig) {
 func largeResults(t *testing.T, r *rig) {
 	a, other := r.agent(t, r.version), r.agent(t, r.version).warm()
 	held := other.hold(t.Context(), "held")
-	if got := a.call("17", `{"size":17825793}`, ""); strings.Count(string(got.result()["content"]), `\"x`) != 17825793/3 {
+	got := a.call("17", `{"size":17825793}`, "")
+	if strings.Count(string(got.result()["content"]), `\"x`) != 17825793/3 {
 		t.Errorf("a result of 17 MiB came as %.200s", got)
 	}
 	a.call("17", `{"size":17825793}`, reason.AnswerUnavailable).
@@ -99,7 +101,7 @@ func largeResults(t *testing.T, r *rig) {
 	a.call("33", `{"size":34603008,"result":{"isError":true}}`, reason.AnswerUnavailable).says(t, `"refused"`)
 	a.twice(`{"size":60000}`, "")
 	a.release("held")
-	got, _ := held.finish()
+	got, _ = held.finish()
 	got.expect(t, "").says(t, `"wait":"held"`)
 	a.expectOutcomes("committed", "refused", "committed", "committed")
 }
@@ -141,7 +143,8 @@ func questions(t *testing.T, r *rig) {
 	ask := func(ctx context.Context, method string) (exchange, func()) {
 		x := a.start(ctx, "tools/call", toolCall("", `{"ask":"`+method+`"}`))
 		question := reply{<-x.messages}.says(t, method)
-		response := mcpwire.Success(mcpwire.Fields{"action": "accept"}).With(mcpwire.Fields{"id": question.message["id"]})
+		response := mcpwire.Success(mcpwire.Fields{"action": "accept"}).
+			With(mcpwire.Fields{"id": question.message["id"]})
 		return x, func() { send(t.Context(), http.MethodPost, r.url, a.header(), mcpwire.Encode(response)).finish() }
 	}
 	for _, method := range []string{"sampling/createMessage", "elicitation/create"} {

@@ -3,6 +3,7 @@ package mcpguard
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,8 +12,9 @@ import (
 )
 
 const (
-	// writePatience is how long an agent has to take one message.
+	// writePatience is how long an agent has to take writeChunk bytes.
 	writePatience = 30 * time.Second
+	writeChunk    = 256 << 10
 	// keepAliveInterval is how often a quiet stream gets a comment, so that proxies keep it open.
 	keepAliveInterval = 15 * time.Second
 	// maxQueued bounds, in bytes, the messages that wait for one slow agent.
@@ -100,9 +102,11 @@ func (out *responder) keepAlive() {
 
 // write ignores errors, since one ends the request's context.
 func (out *responder) write(parts ...[]byte) {
-	_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writePatience))
 	for _, part := range parts {
-		_, _ = out.w.Write(part)
+		for chunk := range slices.Chunk(part, writeChunk) {
+			_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writePatience))
+			_, _ = out.w.Write(chunk)
+		}
 	}
 }
 

@@ -181,7 +181,9 @@ var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 // send returns once the answer's headers have come. Its status is 0 if they never did.
 func send(ctx context.Context, method, url string, header http.Header, body []byte) exchange {
 	request := must.Get(http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body)))
-	request.Header = http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
+	request.Header = http.Header{
+		"Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"},
+	}
 	maps.Copy(request.Header, header)
 	request.Host = header.Get("Host")
 	x := exchange{messages: make(chan mcpwire.Object, 16)}

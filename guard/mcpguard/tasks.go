@@ -74,7 +74,8 @@ func (r taskResolver) kindOfTask(ctx context.Context, ref taskRef) (guard.Kind, 
 	case err != nil:
 		return guard.NoAnswer, err
 	case task == nil:
-		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with status %d and %.200q", reply.Status, reply.Text.Bytes)
+		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with status %d and %.200q",
+			reply.Status, reply.Text.Bytes)
 	case r.server.IsAnotherProcess(ref.Route) && task.Text("createdAt") != ref.CreatedAt:
 		return guard.NoAnswer, fmt.Errorf("this run of the tool server has another task with the id %q", ref.Task)
 	case status != "completed" && status != "failed":

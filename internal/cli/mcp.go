@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/node"
 )
 
 // The limits on the gateway's clients.
@@ -29,16 +30,17 @@ const (
 
 type gatewayFlags struct {
 	mcpguard.Config
-	service, listen, certificateFile, keyFile string
+	service, listen, certificateFile, keyFile, lockFile string
 }
 
 func newMCPCommand() *cobra.Command {
 	var f gatewayFlags
 	command := &cobra.Command{
 		Use:   "mcp --service NAME (--upstream URL | -- COMMAND...)",
-		Short: "Fence the tools of an MCP server",
-		Long: `Serve MCP over Streamable HTTP in front of an unchanged tool server, and make each
-tools/call one effect of an external service. It needs a key with that service's role.
+		Short: "Fence an MCP server",
+		Long: `Serve MCP over Streamable HTTP in front of an unchanged server, and make each call of a
+tool, a resource or a prompt one effect of an external service. It needs a key with that
+service's role.
 
 Agents send their token and key in the Rootfence-Token and Idempotency-Key headers,
 or as rootfence/token and rootfence/key in _meta. A call with no key is its own
@@ -46,7 +48,7 @@ effect, so a retry of it is another.
 
 On SIGINT or SIGTERM it waits for the calls under way, so that their permits settle.`,
 		Example: `  rootfence mcp --cluster cluster.json --service files -- mcp-server-filesystem /srv/files
-  rootfence mcp --cluster cluster.json --service crm --upstream https://crm.internal/mcp --credential-file crm.headers`,
+  rootfence mcp --service crm --upstream https://crm.internal/mcp --credential-file crm.headers --lock-file crm.lock`,
 	}
 	cluster, flags := addClusterFlags(command), command.Flags()
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -55,11 +57,16 @@ On SIGINT or SIGTERM it waits for the calls under way, so that their permits set
 	}
 	flags.StringVar(&f.service, "service", "", "the `NAME` of the external service")
 	flags.StringVar(&f.URL, "upstream", "", "the `URL` of a tool server that speaks Streamable HTTP")
-	flags.StringVar(&f.CredentialFile, "credential-file", "", "a `FILE` with the headers that the URL trusts, one to a line")
-	flags.DurationVar(&f.Timeout, "timeout", mcpguard.DefaultTimeout, "how long a tool may take; after that its permit stays open")
+	flags.StringVar(&f.CredentialFile, "credential-file", "",
+		"a `FILE` with the headers that the URL trusts, one to a line")
+	flags.DurationVar(&f.Timeout, "timeout", mcpguard.DefaultTimeout,
+		"how long a tool may take; after that its permit stays open")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7399", "the `address` for agents; off loopback it needs TLS")
-	flags.StringVar(&f.certificateFile, "tls-certificate", "", "a PEM `FILE` with the certificate that agents are served with")
+	flags.StringVar(&f.certificateFile, "tls-certificate", "",
+		"a PEM `FILE` with the certificate that agents are served with")
 	flags.StringVar(&f.keyFile, "tls-key", "", "a PEM `FILE` with its key")
+	flags.StringVar(&f.lockFile, "lock-file", "",
+		"a `FILE` on a local disk, by which a restarted gateway proves the last one dead")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	requireFlags(command, "service")
 	return command
@@ -68,6 +75,10 @@ On SIGINT or SIGTERM it waits for the calls under way, so that their permits set
 func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error {
 	if f.Timeout < time.Second {
 		return fmt.Errorf("--timeout is %v; give at least 1s", f.Timeout)
+	}
+	lock, err := f.lock()
+	if err != nil {
+		return err
 	}
 	listener, url, err := f.open()
 	if err != nil {
@@ -81,10 +92,11 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	if err != nil {
 		return err
 	}
-	if _, err := c.Sink(f.service, client.Options{Timeout: callPatience}).ListPermits(command.Context(), &apiv1.ListPermitsRequest{}); err != nil {
+	sink := c.Sink(f.service, client.Options{Timeout: callPatience})
+	if _, err := sink.ListPermits(command.Context(), &apiv1.ListPermitsRequest{}); err != nil {
 		return fmt.Errorf("checking the service and the key: %w", err)
 	}
-	effects := guard.New(c.GuardSink(f.service), f.Log)
+	effects := guard.NewUnderLock(c.GuardSink(f.service), f.Log, lock)
 	gateway, err := mcpguard.New(command.Context(), effects, f.Config)
 	if err != nil {
 		return err
@@ -97,6 +109,18 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	return errors.Join(err, effects.Close(settling))
 }
 
+// lock returns nil if there is no lock file.
+func (f *gatewayFlags) lock() (*guard.Lock, error) {
+	if f.lockFile == "" {
+		return nil, nil
+	}
+	lock, err := node.TakeHolderLock(f.lockFile)
+	if err != nil {
+		return nil, fmt.Errorf("%w; give each gateway a --lock-file of its own", err)
+	}
+	return lock, nil
+}
+
 func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 	var security *tls.Config
 	if f.keyFile != "" {
@@ -106,13 +130,15 @@ func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 		}
 		security = &tls.Config{Certificates: []tls.Certificate{identity}}
 	} else if host, _, err := net.SplitHostPort(f.listen); err == nil && !config.IsLoopback(host) {
-		return nil, "", fmt.Errorf("on %s, tokens would cross the network in plain text; give --tls-certificate and --tls-key, or listen on 127.0.0.1", f.listen)
+		return nil, "", fmt.Errorf("on %s, tokens would cross the network in plain text; "+
+			"give --tls-certificate and --tls-key, or listen on 127.0.0.1", f.listen)
 	}
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; give --listen a free HOST:PORT", err)
 	}
-	listener, url = netutil.LimitListener(listener, gatewayConnections), "://"+listener.Addr().String()+"/mcp"
+	listener = netutil.LimitListener(listener, gatewayConnections)
+	url = "://" + listener.Addr().String() + "/mcp"
 	if security == nil {
 		return listener, "http" + url, nil
 	}

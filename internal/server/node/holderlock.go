@@ -15,10 +15,9 @@ import (
 // holderLockFile is in the data directory. Unlike the directory's own lock, it is held until the process dies.
 const holderLockFile = "HOLDER"
 
-// takeHolderLock returns a lock that proves the node's earlier processes dead. Its name has the machine's, the
+// TakeHolderLock returns a lock that proves the file's earlier holders dead. Its name has the machine's, the
 // file's inode and a random text from the file, so a copy of the directory proves nothing about the original.
-func takeHolderLock(dataDir string) (*guard.Lock, error) {
-	path := filepath.Join(dataDir, holderLockFile)
+func TakeHolderLock(path string) (*guard.Lock, error) {
 	// An os.File would be closed by the garbage collector.
 	fd, err := unix.Open(path, unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	if err != nil {
@@ -46,7 +45,7 @@ func (n *node) holderLock(services Services) *guard.Lock {
 	if len(services.Handlers)+len(services.Upstreams) == 0 {
 		return nil
 	}
-	lock, err := takeHolderLock(n.config.DataDir)
+	lock, err := TakeHolderLock(filepath.Join(n.config.DataDir, holderLockFile))
 	if err != nil {
 		n.log.Warn("permits that this process or the last one leaves open will need a resolver or a person", "error", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net"
 	"net/http/httptest"
@@ -39,7 +38,9 @@ func TestConformance(t *testing.T) {
 		lost            []string
 	}{
 		// In server-sse-polling the server closes its stream with no event to resume after, so the answer is lost.
-		{name: "sessions over HTTP", version: "2025-11-25", direct: 82, through: 81, lost: []string{"server-sse-polling"}},
+		{name: "sessions over HTTP", version: "2025-11-25", direct: 82, through: 81, lost: []string{
+			"server-sse-polling",
+		}},
 		{name: "stateless over HTTP", version: "2026-07-28", direct: 153, through: 153},
 		// On stdio nothing says which agent a log message or a question is for, and agents would share subscriptions.
 		{name: "sessions over stdio", version: "2025-11-25", stdio: true, direct: 82, through: 65, lost: []string{
@@ -114,7 +115,8 @@ func passedChecks(t *testing.T, url, version string) map[check]int {
 	reports := t.TempDir()
 	output, err := exec.CommandContext(t.Context(), cmp.Or(newer, "node"), "node_modules/.bin/conformance", "server",
 		"--url", url, "--suite", "all", "--spec-version", version, "--output-dir", reports).CombinedOutput()
-	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited || !bytes.Contains(output, []byte("Total:")) {
+	// A check that fails makes it exit with an error too.
+	if !bytes.Contains(output, []byte("Total:")) {
 		t.Fatalf("the suite did not run (%v); run setup.sh: %.2000s", err, output)
 	}
 	passed := map[check]int{}

@@ -35,10 +35,12 @@ func TestTheOfficialClientInBothVersions(t *testing.T) {
 	g := r.startGateway(t)
 	for _, version := range []string{"", "2026-07-28"} {
 		root := r.root(t)
-		if listed := r.expect(t, call{URL: g.url, Version: version}, ""); !strings.Contains(fmt.Sprint(listed.Tools), "write_file") {
+		listed := r.expect(t, call{URL: g.url, Version: version}, "")
+		if !strings.Contains(fmt.Sprint(listed.Tools), "write_file") {
 			t.Errorf("the tools are %v", listed.Tools)
 		}
-		inMeta, inHeaders, keyless, bare := r.write(g, root, "k"), r.write(g, root, "k"), r.write(g, root, "none"), r.write(g, root, "bare")
+		inMeta, inHeaders := r.write(g, root, "k"), r.write(g, root, "k")
+		keyless, bare := r.write(g, root, "none"), r.write(g, root, "bare")
 		inHeaders.Headers = map[string]string{"Rootfence-Token": root.Token, "Idempotency-Key": `"k"`}
 		keyless.Headers = map[string]string{"Rootfence-Token": root.Token}
 		for _, c := range []*call{&inHeaders, &keyless, &bare} {
@@ -57,7 +59,8 @@ func TestTheOfficialClientInBothVersions(t *testing.T) {
 		if again := r.expect(t, inHeaders, ""); !again.Meta.Replayed || again.Content[0] != first.Content[0] {
 			t.Errorf("the replay is %+v, and the first answer was %+v", again, first)
 		}
-		if got := [3]int{g.sent(t, root.Name+".k"), g.sent(t, root.Name+".none"), g.sent(t, root.Name+".bare")}; got != [3]int{1, 2, 0} {
+		got := [3]int{g.sent(t, root.Name+".k"), g.sent(t, root.Name+".none"), g.sent(t, root.Name+".bare")}
+		if got != [3]int{1, 2, 0} {
 			t.Errorf("the server got %v calls", got)
 		}
 		root.CheckCertified(3)
@@ -192,7 +195,8 @@ func TestRevokesRaceTrafficWhileSinksFail(t *testing.T) {
 	}
 	for file, answer := range answers.Range {
 		got, sent := answer.(reply), gateways[0].sent(t, file.(string))+gateways[1].sent(t, file.(string))
-		if done, revoked := !got.IsError && sent == 1, got.Meta.Reason == reason.Revoked && sent == 0; !done && !revoked {
+		done, revoked := !got.IsError && sent == 1, got.Meta.Reason == reason.Revoked && sent == 0
+		if !done && !revoked {
 			t.Errorf("%s was sent %d times, and answered with %+v", file, sent, got)
 		}
 	}

@@ -38,7 +38,9 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{binary: localtest.Binary(t), files: t.TempDir(), agent: startAgent(t)}
-	r.Cluster = localtest.Start(t, local.Spec{Binary: r.binary, Services: []local.Service{local.StandIn(service)}, Shards: 1})
+	r.Cluster = localtest.Start(t, local.Spec{
+		Binary: r.binary, Services: []local.Service{local.StandIn(service)}, Shards: 1,
+	})
 	return r
 }
 
@@ -50,8 +52,9 @@ func (r *rig) root(t *testing.T) *guardtest.Root {
 // write returns the call that makes the file ROOT.KEY.
 func (r *rig) write(g *gateway, root *guardtest.Root, key string) call {
 	return call{URL: g.url, Params: map[string]any{
-		"name": "write_file", "arguments": map[string]any{"path": filepath.Join(r.files, root.Name+"."+key), "content": key},
-		"_meta": map[string]any{"rootfence/token": root.Token, "rootfence/key": key},
+		"name":      "write_file",
+		"arguments": map[string]any{"path": filepath.Join(r.files, root.Name+"."+key), "content": key},
+		"_meta":     map[string]any{"rootfence/token": root.Token, "rootfence/key": key},
 	}}
 }
 

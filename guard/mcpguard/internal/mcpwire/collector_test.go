@@ -14,9 +14,11 @@ import (
 
 func TestAMessageThatIsTooLargeKeepsItsOutline(t *testing.T) {
 	long := `"` + strings.Repeat(`\"}]\\`, mcpwire.MaxMessage/6+1) + `"`
+	result := `{"result": {"content": [{"text": ` + long + `}], "isError": true}, "id": 5}`
+	failure := `{"id": "a\"b", "error": {"message": ` + long + `, "code": -1}}`
 	for text, want := range map[string]string{
-		`{"result": {"content": [{"text": ` + long + `}], "isError": true}, "id": 5}`: `{"result":{"content":[],"isError":true},"id":5}`,
-		`{"id": "a\"b", "error": {"message": ` + long + `, "code": -1}}`:              `{"id":"a\"b","error":{"message":"","code":-1}}`,
+		result:  `{"result":{"content":[],"isError":true},"id":5}`,
+		failure: `{"id":"a\"b","error":{"message":"","code":-1}}`,
 	} {
 		got := must.Get(mcpwire.ReadAll(strings.NewReader(text)))
 		if !got.TooLarge() || string(got.Bytes) != want {
@@ -34,7 +36,7 @@ func TestOnlyWholeEventsCount(t *testing.T) {
 			got = append(got, string(mcpwire.Encode(mcpwire.AsObject(text.Bytes))))
 			return true
 		})
-		if !slices.Equal(got, []string{`{"a":1}`}) || events != (mcpwire.Events{LastID: "2", Retry: 20 * time.Millisecond}) {
+		if !slices.Equal(got, []string{`{"a":1}`}) || events.LastID != "2" || events.Retry != 20*time.Millisecond {
 			t.Errorf("got %q and %+v", got, events)
 		}
 	}

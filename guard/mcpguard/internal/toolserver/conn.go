@@ -96,7 +96,8 @@ func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
 	c.calls[string(id)] = running
 	c.mu.Unlock()
 
-	reply, err := c.transport.exchange(ctx, message, header, func(related mcpwire.Object) { c.dispatch(related, running) })
+	related := func(message mcpwire.Object) { c.dispatch(message, running) }
+	reply, err := c.transport.exchange(ctx, message, header, related)
 
 	c.mu.Lock()
 	delete(c.calls, string(id))
@@ -104,7 +105,8 @@ func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
 	end()
 	running.asking.Wait()
 	// A response with the request's id shows that the server looked at the request.
-	reply.SessionLost = c.session != "" && reply.Status == http.StatusNotFound && string(reply.Response["id"]) != string(id)
+	looked := string(reply.Response["id"]) == string(id)
+	reply.SessionLost = c.session != "" && reply.Status == http.StatusNotFound && !looked
 	return reply, err
 }
 
@@ -119,7 +121,9 @@ func (c *conn) prepare(running *call, id json.RawMessage) (mcpwire.Object, http.
 		header.Set(gate.AttemptHeader, running.Attempt)
 	}
 	if c.version == mcpwire.Stateless {
-		meta = meta.WithDefaults(mcpwire.Fields{mcpwire.MetaCapabilities: mcpwire.Fields{}, mcpwire.MetaClient: identity})
+		meta = meta.WithDefaults(mcpwire.Fields{
+			mcpwire.MetaCapabilities: mcpwire.Fields{}, mcpwire.MetaClient: identity,
+		})
 		meta[mcpwire.MetaVersion] = mcpwire.Encode(c.version)
 		maps.Copy(header, running.ParamHeaders)
 		header.Set(mcpwire.MethodHeader, method)
@@ -127,7 +131,9 @@ func (c *conn) prepare(running *call, id json.RawMessage) (mcpwire.Object, http.
 			header.Set(mcpwire.NameHeader, mcpwire.EncodeHeader(name))
 		}
 	} else {
-		for _, name := range []string{mcpwire.MetaVersion, mcpwire.MetaCapabilities, mcpwire.MetaClient, mcpwire.MetaLogLevel} {
+		for _, name := range []string{
+			mcpwire.MetaVersion, mcpwire.MetaCapabilities, mcpwire.MetaClient, mcpwire.MetaLogLevel,
+		} {
 			delete(meta, name)
 		}
 	}

@@ -53,7 +53,8 @@ func isStream(response *http.Response) bool {
 
 // answers reports whether a message is the response to a request. Over HTTP an error need not have an id.
 func answers(message, request mcpwire.Object) bool {
-	return message.IsResponse() && (bytes.Equal(message["id"], request["id"]) || !message.Has("id") && message.Has("error"))
+	errorWithoutID := !message.Has("id") && message.Has("error")
+	return message.IsResponse() && (errorWithoutID || bytes.Equal(message["id"], request["id"]))
 }
 
 func (e *endpoint) exchange(
@@ -65,7 +66,8 @@ func (e *endpoint) exchange(
 	// The request outlives ctx only while the end of its stream is drained.
 	posting, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, hangUp)()
-	response, err := e.do(posting, http.MethodPost, mcpwire.Encode(request), header) //nolint:bodyclose // drain closes it.
+	//nolint:bodyclose // drain closes it.
+	response, err := e.do(posting, http.MethodPost, mcpwire.Encode(request), header)
 	if err != nil {
 		hangUp()
 		return Reply{}, err

@@ -72,7 +72,9 @@ type Server struct {
 
 // Connect starts or reaches the server, and lists its tools. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Server, error) {
-	s := &Server{command: config.Command, audience: config.Audience, log: config.Log, toolsChanged: make(chan struct{}, 1)}
+	s := &Server{
+		command: config.Command, audience: config.Audience, log: config.Log, toolsChanged: make(chan struct{}, 1),
+	}
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
@@ -314,9 +316,12 @@ func (s *Server) AskAboutTask(ctx context.Context, route Route, method, task str
 	}
 	c := l.own()
 	if l.process == nil {
-		c = &conn{transport: s.endpoint, version: route.Version, session: route.Session, unrelated: func(mcpwire.Object) {}}
+		c = &conn{
+			transport: s.endpoint, version: route.Version, session: route.Session, unrelated: func(mcpwire.Object) {},
+		}
 	}
+	extensions := mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}
 	return c.call(ctx, ownRequest(method, mcpwire.Fields{"taskId": task, "_meta": mcpwire.Fields{
-		mcpwire.MetaCapabilities: mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}},
+		mcpwire.MetaCapabilities: mcpwire.Fields{"extensions": extensions},
 	}}))
 }

@@ -47,7 +47,9 @@ func startProcess(arguments []string, log *slog.Logger) (_ *process, output *os.
 	defer theirOutput.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = theirInput, theirOutput, os.Stderr
-	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "ROOTFENCE_") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool {
+		return strings.HasPrefix(pair, "ROOTFENCE_")
+	})
 	// Ctrl-C goes to the whole group, and must not end the server before its calls have.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	err := errors.Join(inputErr, outputErr)
@@ -144,10 +146,7 @@ func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Heade
 		// The mark keeps the line that was broken off from ever being valid JSON.
 		line = append([]byte("\x00\n"), line...)
 	}
-	// Nothing may be written once the call has returned, so a server that does not read gets a broken line.
-	deadline, _ := ctx.Deadline()
-	_ = p.input.SetWriteDeadline(deadline)
-	n, err := p.input.Write(line)
+	n, err := p.write(ctx, line)
 	if n == 0 {
 		return ErrNotSent
 	}
@@ -156,6 +155,21 @@ func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Heade
 		return ErrNoAnswer
 	}
 	return nil
+}
+
+// write gives up when ctx ends, even in the middle of a line, since nothing may be sent once a call has returned.
+func (p *process) write(ctx context.Context, line []byte) (int, error) {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = p.input.SetWriteDeadline(time.Now())
+		close(interrupted)
+	})
+	n, err := p.input.Write(line)
+	if !stop() {
+		<-interrupted
+		_ = p.input.SetWriteDeadline(time.Time{})
+	}
+	return n, err
 }
 
 // stop closes the server's input, and uses signals if that does not end it.

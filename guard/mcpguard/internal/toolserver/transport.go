@@ -40,7 +40,9 @@ func (r Reply) Result() mcpwire.Object { return r.Response.Object("result") }
 type transport interface {
 	// exchange sends a request and waits for its answer. related gets the messages that are known to belong to it.
 	// The error is ErrNotSent or ErrNoAnswer.
-	exchange(ctx context.Context, request mcpwire.Object, header http.Header, related func(mcpwire.Object)) (Reply, error)
+	exchange(
+		ctx context.Context, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
+	) (Reply, error)
 	// send sends a notification or a response.
 	send(ctx context.Context, message mcpwire.Object, header http.Header) error
 }
