@@ -30,22 +30,30 @@ type charge struct {
 	Cents   int32  `json:"cents"`
 }
 
+func (c charge) valid() bool {
+	return c.Cents > 0 && c.Account != "" && !strings.ContainsFunc(c.Account, unicode.IsControl)
+}
+
 func (b *billing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var c charge
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
-	if err != nil || json.Unmarshal(body, &c) != nil || c.Cents <= 0 || c.Account == "" || strings.ContainsFunc(c.Account, unicode.IsControl) {
-		refuse(w, reason.Invalid.Errorf(`this is not a charge; send at most %d bytes, such as {"account": "acme", "cents": 100}`, maxBody))
+	if err != nil || json.Unmarshal(body, &c) != nil || !c.valid() {
+		const example = `{"account": "acme", "cents": 100}`
+		refuse(w, reason.Invalid.Errorf("this is not a charge; send at most %d bytes, such as %s", maxBody, example))
 		return
 	}
-	effect := guard.Effect{Token: r.Header.Get("Rootfence-Token"), Key: r.Header.Get("Idempotency-Key"), Payload: body, Operation: "charge"}
-	done, err := b.db.Do(r.Context(), effect, pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
-		return b.apply(ctx, tx, c)
-	})
+	effect := guard.Effect{
+		Token: r.Header.Get("Rootfence-Token"), Key: r.Header.Get("Idempotency-Key"),
+		Payload: body, Operation: "charge",
+	}
+	work := func(ctx context.Context, tx pgx.Tx) (guard.Result, error) { return b.apply(ctx, tx, c) }
+	done, err := b.db.Do(r.Context(), effect, pgx.TxOptions{}, work)
 	switch {
 	case err != nil:
 		refuse(w, err)
 	case done.Receipt.Outcome != ident.Committed.String():
-		http.Error(w, "the charge is "+done.Receipt.Outcome+"; ask an operator whether it was made", http.StatusBadGateway)
+		message := "the charge is " + done.Receipt.Outcome + "; ask an operator whether it was made"
+		http.Error(w, message, http.StatusBadGateway)
 	default:
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintf(w, "%s\n", done.Receipt.Result)
@@ -61,8 +69,10 @@ func (b *billing) apply(ctx context.Context, tx pgx.Tx, c charge) (guard.Result,
 		return guard.Result{}, err
 	}
 	time.Sleep(b.slow)
-	err = tx.QueryRow(ctx, "INSERT INTO charges (account, cents) VALUES ($1, $2) RETURNING id", c.Account, c.Cents).Scan(&id)
-	return guard.Result{ExternalRef: fmt.Sprint(id), Body: fmt.Appendf(nil, `{"charge": %d, "owed": %d}`, id, owed)}, err
+	const insert = "INSERT INTO charges (account, cents) VALUES ($1, $2) RETURNING id"
+	err = tx.QueryRow(ctx, insert, c.Account, c.Cents).Scan(&id)
+	reply := fmt.Appendf(nil, `{"charge": %d, "owed": %d}`, id, owed)
+	return guard.Result{ExternalRef: fmt.Sprint(id), Body: reply}, err
 }
 
 func refuse(w http.ResponseWriter, err error) {

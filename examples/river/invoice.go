@@ -24,8 +24,10 @@ type invoicer struct {
 
 // Work makes its effect a pgguard transaction, so a resolver can decide it if this process stops or dies.
 func (w *invoicer) Work(ctx context.Context, job *river.Job[invoice]) error {
-	return riverguard.Act(ctx, w.db.Transaction(pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (result guard.Result, err error) {
-		err = tx.QueryRow(ctx, "INSERT INTO invoices (customer) VALUES ($1) RETURNING 'invoice ' || id", job.Args.Customer).Scan(&result.ExternalRef)
+	issue := func(ctx context.Context, tx pgx.Tx) (result guard.Result, err error) {
+		const insert = "INSERT INTO invoices (customer) VALUES ($1) RETURNING 'invoice ' || id"
+		err = tx.QueryRow(ctx, insert, job.Args.Customer).Scan(&result.ExternalRef)
 		return result, err
-	}))
+	}
+	return riverguard.Act(ctx, w.db.Transaction(pgx.TxOptions{}, issue))
 }

@@ -40,13 +40,25 @@ type app struct {
 
 func main() {
 	var a app
-	enqueue := &cobra.Command{Use: "enqueue CUSTOMER --key KEY", Short: "Enqueue an invoice", Args: cobra.ExactArgs(1), RunE: a.connected(a.enqueue)}
+	enqueue := &cobra.Command{
+		Use:   "enqueue CUSTOMER --key KEY",
+		Short: "Enqueue an invoice",
+		Args:  cobra.ExactArgs(1),
+		RunE:  a.connected(a.enqueue),
+	}
 	enqueue.Flags().StringVar(&a.key, "key", "", "names this request, so that it can be repeated")
 	enqueue.Flags().DurationVar(&a.delay, "in", 0, "schedule it for this much later")
 	root := &cobra.Command{Use: "river", SilenceUsage: true}
-	root.AddCommand(enqueue,
+	root.AddCommand(
+		enqueue,
 		&cobra.Command{Use: "migrate", Short: "Create the tables", Args: cobra.NoArgs, RunE: a.connected(a.migrate)},
-		&cobra.Command{Use: "work", Short: "Work jobs until interrupted", Args: cobra.NoArgs, RunE: a.connected(a.work)})
+		&cobra.Command{
+			Use:   "work",
+			Short: "Work jobs until interrupted",
+			Args:  cobra.NoArgs,
+			RunE:  a.connected(a.work),
+		},
+	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if root.ExecuteContext(ctx) != nil {
@@ -77,7 +89,10 @@ func (a *app) migrate(ctx context.Context, _ []string) error {
 	if _, err := migrator.Migrate(ctx, rivermigrate.DirectionUp, nil); err != nil {
 		return err
 	}
-	if _, err := a.pool.Exec(ctx, "CREATE TABLE IF NOT EXISTS invoices (id bigserial PRIMARY KEY, customer text NOT NULL)"); err != nil {
+	if _, err := a.pool.Exec(
+		ctx,
+		"CREATE TABLE IF NOT EXISTS invoices (id bigserial PRIMARY KEY, customer text NOT NULL)",
+	); err != nil {
 		return err
 	}
 	if err := pgguard.Migrate(ctx, a.pool); err != nil {
@@ -98,7 +113,11 @@ func (a *app) enqueue(ctx context.Context, args []string) error {
 	if a.delay > 0 {
 		options.ScheduledAt = time.Now().Add(a.delay)
 	}
-	inserted, err := queue.Insert(riverguard.WithParent(ctx, os.Getenv("ROOTFENCE_TOKEN"), a.key), invoice{Customer: args[0]}, &options)
+	inserted, err := queue.Insert(
+		riverguard.WithParent(ctx, os.Getenv("ROOTFENCE_TOKEN"), a.key),
+		invoice{Customer: args[0]},
+		&options,
+	)
 	if err != nil {
 		return err
 	}
@@ -122,8 +141,8 @@ func (a *app) work(ctx context.Context, _ []string) (err error) {
 		Middleware: []rivertype.Middleware{&riverguard.Middleware{
 			Client: a.fence, Service: service, Guard: db.Guard(), OnlyAct: []string{invoice{}.Kind()},
 		}},
-		Queues:     map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 16}},
-		Workers:    workers, JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
+		Queues:  map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 16}},
+		Workers: workers, JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
 	})
 	if err != nil {
 		return err

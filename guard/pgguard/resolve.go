@@ -59,9 +59,13 @@ func (db *DB) resolve(ctx context.Context, id, scope string) (guard.Resolution, 
 	err = conn.QueryRow(ctx, readAttempt, id).Scan(&committed, &externalRef, &body)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return guard.Resolution{}, fmt.Errorf("attempt %s has no row here, and was admitted for another database (%q), "+
-			"where it may have committed or may yet; after a failover, stop the old primary for good, "+
-			"and then run rootfence permit settle", id, scope)
+		return guard.Resolution{}, fmt.Errorf(
+			"attempt %s has no row here, and was admitted for another database (%q), "+
+				"where it may have committed or may yet; after a failover, stop the old primary for good, "+
+				"and then run rootfence permit settle",
+			id,
+			scope,
+		)
 	case err != nil:
 		return guard.Resolution{}, fmt.Errorf("reading attempt %s: %w", id, err)
 	case !committed:

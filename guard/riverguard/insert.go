@@ -95,8 +95,11 @@ func (m *Middleware) describe(
 			spec.Kind = "callback"
 		}
 		if named[spec.Name] {
-			return nil, nil, reason.Invalid.Errorf("two jobs of kind %q have the same arguments, so only one would act; "+
-				"insert them with different keys", job.Kind)
+			return nil, nil, reason.Invalid.Errorf(
+				"two jobs of kind %q have the same arguments, so only one would act; "+
+					"insert them with different keys",
+				job.Kind,
+			)
 		}
 		named[spec.Name], specs, metadata = true, append(specs, spec), append(metadata, fields)
 	}

@@ -128,7 +128,7 @@ func (d *delivery) reportReceipt(ctx context.Context, workErr error) error {
 	}
 	if d.answer != nil && d.answer.err != nil {
 		// The effect reported an error, but a resolver found it.
-		return nil
+		return nil //nolint:nilerr // The job is done.
 	}
 	return workErr
 }

@@ -126,7 +126,8 @@ func (d *Database) Gate(table, condition string) *Gate {
 	d.must(err)
 	d.t.Cleanup(conn.Release)
 	_, err = conn.Exec(d.t.Context(), `SELECT pg_advisory_lock(1);
-		CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
+		CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql
+			AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
 		CREATE TRIGGER gate AFTER INSERT ON `+table+` FOR EACH ROW WHEN (`+condition+`) EXECUTE FUNCTION gate()`)
 	d.must(err)
 	return &Gate{d, conn}

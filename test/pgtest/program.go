@@ -19,10 +19,15 @@ type Program struct {
 	log     string
 }
 
-// Run builds a main package and starts it, with DATABASE_URL and ROOTFENCE_CLUSTER set. It is killed when the test ends.
+// Run builds a main package and starts it, with DATABASE_URL and ROOTFENCE_CLUSTER set.
+// It is killed when the test ends.
 func (d *Database) Run(cluster *local.Cluster, importPath string, arguments ...string) *Program {
 	d.t.Helper()
-	p := &Program{d: d, command: exec.Command(localtest.Build(d.t, importPath), arguments...), log: filepath.Join(d.t.TempDir(), "log")}
+	p := &Program{
+		d:       d,
+		command: exec.Command(localtest.Build(d.t, importPath), arguments...),
+		log:     filepath.Join(d.t.TempDir(), "log"),
+	}
 	log, err := os.Create(p.log)
 	d.must(err)
 	defer log.Close()

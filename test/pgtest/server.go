@@ -98,7 +98,10 @@ func findPrograms() (string, error) {
 	}
 	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb") // The pattern is well-formed.
 	if len(found) == 0 {
-		return "", errors.New("initdb is neither on PATH nor under /usr/lib/postgresql; install the PostgreSQL server, as test/integration/postgres/setup.sh does")
+		return "", errors.New(
+			"initdb is neither on PATH nor under /usr/lib/postgresql; " +
+				"install the PostgreSQL server, as test/integration/postgres/setup.sh does",
+		)
 	}
 	return filepath.Dir(found[len(found)-1]), nil
 }
@@ -130,8 +133,18 @@ func (s *Server) create(password string) (err error) {
 	if err := os.WriteFile(filepath.Join(s.dir, "password"), []byte(password), 0o644); err != nil {
 		return err
 	}
-	initdb := s.command(filepath.Join(s.Bin, "initdb"),
-		"-D", "data", "-U", "postgres", "--auth=scram-sha-256", "--pwfile=password", "--encoding=UTF8", "--locale=C", "--no-sync")
+	initdb := s.command(
+		filepath.Join(s.Bin, "initdb"),
+		"-D",
+		"data",
+		"-U",
+		"postgres",
+		"--auth=scram-sha-256",
+		"--pwfile=password",
+		"--encoding=UTF8",
+		"--locale=C",
+		"--no-sync",
+	)
 	if output, err := initdb.CombinedOutput(); err != nil {
 		return fmt.Errorf("initdb: %w: %s", err, output)
 	}
@@ -150,7 +163,9 @@ func (s *Server) start(ctx context.Context) error {
 		return err
 	}
 	defer log.Close()
-	shell := s.command("/bin/sh", append([]string{"-c", supervise, "sh", filepath.Join(s.Bin, "postgres")}, s.arguments...)...)
+	shell := s.command(
+		"/bin/sh",
+		append([]string{"-c", supervise, "sh", filepath.Join(s.Bin, "postgres")}, s.arguments...)...)
 	shell.Stdout, shell.Stderr = log, log
 	lifeline, err := shell.StdinPipe()
 	if err != nil {

@@ -28,7 +28,13 @@ func (s *Server) Standby(ctx context.Context, parameters url.Values) (*Server, e
 	port, upstream := strconv.Itoa(ports.First), *address
 	address.Host, upstream.RawQuery = net.JoinHostPort(address.Hostname(), port), parameters.Encode()
 	// Of two ports, the later counts.
-	standby := &Server{URL: address.String(), Bin: s.Bin, owner: s.owner, port: claim, arguments: append(slices.Clip(s.arguments), "-p", port)}
+	standby := &Server{
+		URL:       address.String(),
+		Bin:       s.Bin,
+		owner:     s.owner,
+		port:      claim,
+		arguments: append(slices.Clip(s.arguments), "-p", port),
+	}
 	if err = standby.copyFrom(upstream.String()); err == nil {
 		err = standby.start(ctx)
 	}
@@ -45,7 +51,16 @@ func (s *Server) copyFrom(upstream string) (err error) {
 	if err := s.giveToServer(s.dir); err != nil {
 		return err
 	}
-	backup := s.command(filepath.Join(s.Bin, "pg_basebackup"), "-D", "data", "-d", upstream, "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+	backup := s.command(
+		filepath.Join(s.Bin, "pg_basebackup"),
+		"-D",
+		"data",
+		"-d",
+		upstream,
+		"--write-recovery-conf",
+		"--checkpoint=fast",
+		"--no-sync",
+	)
 	if output, err := backup.CombinedOutput(); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %s", err, output)
 	}

@@ -27,7 +27,10 @@ import (
 
 func startBenchmark(b *testing.B) (*client.Client, *pgxpool.Pool, *pgguard.DB) {
 	pg := pgtest.Start(b)
-	operator := localtest.Connect(b, localtest.Start(b, local.Spec{Services: fleet.StandIns(service), Colocate: true}).File)
+	operator := localtest.Connect(
+		b,
+		localtest.Start(b, local.Spec{Services: fleet.StandIns(service), Colocate: true}).File,
+	)
 	pg.Exec(pgguard.Schema + "CREATE TABLE notes (body text PRIMARY KEY)")
 	pool := pg.Connect(func(c *pgxpool.Config) { c.MaxConns = 64 })
 	db, err := pgguard.Open(b.Context(), pool, operator, service)

@@ -57,7 +57,8 @@ func TestAPromotedStandbyFindsWhatReachedItAndDeniesNothing(t *testing.T) {
 	r.Must(r.act(old, "left behind", note("left behind")))
 
 	db := r.open(standby.Pool)
-	for id, want := range map[string]ident.Outcome{"replicated": ident.Committed, "void": ident.Failed, "left behind": 0} {
+	outcomes := map[string]ident.Outcome{"replicated": ident.Committed, "void": ident.Failed, "left behind": 0}
+	for id, want := range outcomes {
 		found, err := db.Resolve(r.Ctx, guard.Attempt{ID: id, VoidScope: scope})
 		if found.Outcome != want || (err != nil) != (want == 0) {
 			t.Errorf("%s resolves as %q (%v), want %q", id, found.Outcome, err, want)

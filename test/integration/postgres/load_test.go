@@ -24,7 +24,8 @@ const (
 	stride = 1_000_000
 )
 
-// agent charges its root's account until it is revoked. It repeats a key, at one process after another, until it has a final answer.
+// agent charges its root's account until it is revoked.
+// It repeats a key, at one process after another, until it has a final answer.
 type agent struct {
 	root      string
 	carrier   *apiv1.SpawnedCarrier
@@ -96,8 +97,13 @@ func TestRevokesRaceChargesThroughFaults(t *testing.T) {
 	for _, a := range agents {
 		confirmed := a.confirmed.Load()
 		r.pg.Want(atAcknowledgement[a.root], charges, a.root)
-		r.pg.Want(fmt.Sprintf("{%d,%[1]d}", confirmed),
-			"SELECT ARRAY[count(*), count(DISTINCT cents)] FROM charges WHERE account = $1 AND cents BETWEEN $2 AND $3", a.root, a.first, a.first+stride-1)
+		r.pg.Want(
+			fmt.Sprintf("{%d,%[1]d}", confirmed),
+			"SELECT ARRAY[count(*), count(DISTINCT cents)] FROM charges WHERE account = $1 AND cents BETWEEN $2 AND $3",
+			a.root,
+			a.first,
+			a.first+stride-1,
+		)
 		r.Certified(a.root, a.carrier, certificate.AcceptedBeforeCut, uint64(confirmed))
 	}
 	t.Logf("%s charges", r.pg.Text("SELECT count(*) FROM charges"))

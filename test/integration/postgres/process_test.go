@@ -37,7 +37,12 @@ func (r *rig) processAt(pg *pgtest.Database) *process {
 
 // charge asks once. The cents are also its key.
 func (p *process) charge(ctx context.Context, carrier *apiv1.SpawnedCarrier, account string, cents int) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, strings.NewReader(fmt.Sprintf(`{"account": %q, "cents": %d}`, account, cents)))
+	request, err := http.NewRequestWithContext(
+		ctx,
+		http.MethodPost,
+		p.url,
+		strings.NewReader(fmt.Sprintf(`{"account": %q, "cents": %d}`, account, cents)),
+	)
 	if err != nil {
 		return err
 	}
@@ -66,7 +71,13 @@ type scene struct {
 
 func inMidEffect(t *testing.T, table, condition string) *scene {
 	r := start(t)
-	s := &scene{rig: r, holder: r.process(), peer: r.process(), carrier: r.Root("run", 1, service)[0], gate: r.pg.Gate(table, condition)}
+	s := &scene{
+		rig:     r,
+		holder:  r.process(),
+		peer:    r.process(),
+		carrier: r.Root("run", 1, service)[0],
+		gate:    r.pg.Gate(table, condition),
+	}
 	s.answer = background(func() error { return s.holder.charge(r.Ctx, s.carrier, "acme", 100) })
 	s.gate.Reached()
 	return s
@@ -83,7 +94,8 @@ func TestAProcessStoppedInItsTransactionIsFencedAndCannotCommit(t *testing.T) {
 	s.holder.Pause()
 	awake := time.After(longPause)
 	s.gate.Open()
-	const holdingLocks = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND backend_xid IS NOT NULL"
+	const holdingLocks = "SELECT count(*) FROM pg_stat_activity " +
+		"WHERE state = 'idle in transaction' AND backend_xid IS NOT NULL"
 	s.pg.Await("1", holdingLocks)
 	bystander := s.Root("bystander", 1, service)[0]
 	behindItsLock := background(func() error { return s.peer.charge(s.Ctx, bystander, "acme", 7) })
@@ -138,7 +150,10 @@ func TestAKilledProcessesKeyActsOnce(t *testing.T) {
 			s := inMidEffect(t, table, condition)
 			s.holder.Kill()
 			s.gate.Open()
-			s.Until("the peer has the receipt", func() bool { return s.peer.charge(s.Ctx, s.carrier, "acme", 100) == nil })
+			s.Until(
+				"the peer has the receipt",
+				func() bool { return s.peer.charge(s.Ctx, s.carrier, "acme", 100) == nil },
+			)
 			s.acknowledge()
 			s.pg.Want("{100}", "SELECT array_agg(cents) FROM charges")
 			s.Certified("run", s.carrier, certificate.AcceptedBeforeCut, 1)

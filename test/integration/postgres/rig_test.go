@@ -28,7 +28,10 @@ type rig struct {
 
 func start(t *testing.T, settings ...string) *rig {
 	t.Parallel()
-	r := &rig{fleet.Start(t, local.Spec{Services: fleet.StandIns(service, "other"), Colocate: true}), pgtest.Start(t, settings...)}
+	r := &rig{
+		fleet.Start(t, local.Spec{Services: fleet.StandIns(service, "other"), Colocate: true}),
+		pgtest.Start(t, settings...),
+	}
 	r.Must(pgguard.Migrate(r.Ctx, r.pg.Pool))
 	r.pg.Exec("CREATE TABLE notes (body text PRIMARY KEY)")
 	return r
@@ -52,7 +55,12 @@ func note(text string) pgguard.Work {
 }
 
 // do makes an effect through the sink.
-func (r *rig) do(db *pgguard.DB, carrier *apiv1.SpawnedCarrier, key string, work pgguard.Work) (*apiv1.CommitResponse, error) {
+func (r *rig) do(
+	db *pgguard.DB,
+	carrier *apiv1.SpawnedCarrier,
+	key string,
+	work pgguard.Work,
+) (*apiv1.CommitResponse, error) {
 	return db.Do(r.Ctx, guard.Effect{Token: carrier.Token, Key: key}, pgx.TxOptions{}, work)
 }
 

@@ -50,9 +50,15 @@ func TestWorkThatFailsLeavesNoEffectAndNoPermit(t *testing.T) {
 		}
 	}
 	for name, fail := range map[string]func(context.Context, pgx.Tx) error{
-		"its own error":         func(context.Context, pgx.Tx) error { return errors.New("no") },
-		"a swallowed error":     func(ctx context.Context, tx pgx.Tx) error { _ = run("SELECT 1/0")(ctx, tx); return nil },
-		"rows left open":        func(ctx context.Context, tx pgx.Tx) error { _, err := tx.Query(ctx, "SELECT 1"); return err },
+		"its own error": func(context.Context, pgx.Tx) error { return errors.New("no") },
+		"a swallowed error": func(ctx context.Context, tx pgx.Tx) error {
+			_ = run("SELECT 1/0")(ctx, tx)
+			return nil
+		},
+		"rows left open": func(ctx context.Context, tx pgx.Tx) error {
+			_, err := tx.Query(ctx, "SELECT 1")
+			return err
+		},
 		"a call of Commit":      func(ctx context.Context, tx pgx.Tx) error { return tx.Commit(ctx) },
 		"a deferred constraint": run("INSERT INTO replies VALUES ('missing')"),
 		"a session that ends":   run("SELECT pg_terminate_backend(pg_backend_pid())"),
@@ -85,12 +91,20 @@ func TestWorkThatCommitsByItselfIsNotCalledFailed(t *testing.T) {
 func TestAResultStaysDataWhateverTheSessionSays(t *testing.T) {
 	r := start(t)
 	db := r.open(r.pg.Pool)
-	id, want := `it's $1 \`, guard.Result{ExternalRef: "'); COMMIT; -- $2 \\ é", Body: bytes.Repeat([]byte{0, '\'', 0xff}, guard.MaxResult/3)}
+	id, want := `it's $1 \`, guard.Result{
+		ExternalRef: "'); COMMIT; -- $2 \\ é",
+		Body:        bytes.Repeat([]byte{0, '\'', 0xff}, guard.MaxResult/3),
+	}
 	r.Must(r.act(db, id, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
 		_, err := tx.Exec(ctx, "SET LOCAL search_path = ''")
 		return want, err
 	}))
-	if got := r.resolves(db, id, ident.Committed); got.ExternalRef != want.ExternalRef || !bytes.Equal(got.Body, want.Body) {
+	if got := r.resolves(
+		db,
+		id,
+		ident.Committed,
+	); got.ExternalRef != want.ExternalRef ||
+		!bytes.Equal(got.Body, want.Body) {
 		t.Errorf("got %q and %d bytes", got.ExternalRef, len(got.Body))
 	}
 }
@@ -98,7 +112,9 @@ func TestAResultStaysDataWhateverTheSessionSays(t *testing.T) {
 func TestResolversThatRaceAHolderAgreeWithIt(t *testing.T) {
 	r := start(t)
 	for _, level := range []string{"read committed", "repeatable read", "serializable"} {
-		pool := r.pg.Connect(func(c *pgxpool.Config) { c.ConnConfig.RuntimeParams["default_transaction_isolation"] = level })
+		pool := r.pg.Connect(
+			func(c *pgxpool.Config) { c.ConnConfig.RuntimeParams["default_transaction_isolation"] = level },
+		)
 		dbs := []*pgguard.DB{r.open(pool), r.open(pool), r.open(pool)}
 
 		wake := r.hold(dbs[0], level, note(level))
@@ -127,7 +143,8 @@ func TestResolversThatRaceAHolderAgreeWithIt(t *testing.T) {
 			}
 			r.Must(resolvers.Wait())
 			err, committed := wait(), answers[0] == ident.Committed
-			if answers[1] != answers[0] || answers[2] != answers[0] || committed && errors.Is(err, guard.ErrVoided) || !committed && err == nil {
+			if answers[1] != answers[0] || answers[2] != answers[0] || committed && errors.Is(err, guard.ErrVoided) ||
+				!committed && err == nil {
 				t.Fatalf("%s: the resolvers said %v, and the holder %v", id, answers, err)
 			}
 			r.pg.Want(fmt.Sprint(committed), "SELECT count(*) = 1 FROM notes WHERE body = $1", id)
@@ -208,7 +225,13 @@ func TestTheDocumentedPrivilegesAreCheckedAndEnough(t *testing.T) {
 	pool := r.pg.Connect(func(c *pgxpool.Config) { c.ConnConfig.User, c.ConnConfig.Password = "app", "app" })
 	refused := func(advice string) {
 		t.Helper()
-		if _, err := pgguard.Open(r.Ctx, pool, r.Client, service); err == nil || !strings.Contains(err.Error(), advice) {
+		if _, err := pgguard.Open(
+			r.Ctx,
+			pool,
+			r.Client,
+			service,
+		); err == nil ||
+			!strings.Contains(err.Error(), advice) {
 			t.Fatalf("got %v, want %q", err, advice)
 		}
 	}
@@ -240,18 +263,22 @@ func TestPruningKeepsEveryRowThatCanStillDecide(t *testing.T) {
 	db, carrier := r.open(r.pg.Pool), r.Root("run", 1, service, "other")[0]
 	_, err := r.do(db, carrier, "settled", note("settled"))
 	r.Must(err)
-	r.pg.Exec("INSERT INTO rootfence.attempts_v1 (id, service, committed) SELECT n, service, true FROM rootfence.attempts_v1, generate_series(1, 25000) n")
+	r.pg.Exec(
+		"INSERT INTO rootfence.attempts_v1 (id, service, committed) " +
+			"SELECT n, service, true FROM rootfence.attempts_v1, generate_series(1, 25000) n",
+	)
 	r.Must(r.act(r.openService(r.pg.Pool, "other"), "another service's", note("other")))
 	wake := r.hold(db, "asleep", note("asleep"))
 	r.resolves(db, "asleep", ident.Failed)
 
-	_, err = db.Guard().Do(r.Ctx, guard.Effect{Token: carrier.Token, Key: "open"}, guard.Func(func(ctx context.Context, a guard.Attempt, _ []byte) (guard.Result, error) {
+	prune := func(ctx context.Context, a guard.Attempt, _ []byte) (guard.Result, error) {
 		r.Must(r.act(db, a.ID, note("open")))
 		if deleted, err := db.Prune(ctx); err != nil || deleted != 25001 {
 			t.Errorf("deleted %d rows, want 25001: %v", deleted, err)
 		}
 		return r.resolves(db, a.ID, ident.Committed), nil
-	}))
+	}
+	_, err = db.Guard().Do(r.Ctx, guard.Effect{Token: carrier.Token, Key: "open"}, guard.Func(prune))
 	r.Must(err)
 	if err := wake(); !errors.Is(err, guard.ErrVoided) {
 		t.Errorf("the holder got %v", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/rivertype"
 
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/riverguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -21,7 +22,10 @@ import (
 
 // BenchmarkJob times an empty job from its insert until its work has returned, with and without the middleware.
 func BenchmarkJob(b *testing.B) {
-	operator := localtest.Connect(b, localtest.Start(b, local.Spec{Services: fleet.StandIns(service), Colocate: true, ManifestLimit: 100_000}).File)
+	operator := localtest.Connect(
+		b,
+		localtest.Start(b, local.Spec{Services: fleet.StandIns(service), Colocate: true, ManifestLimit: 100_000}).File,
+	)
 	g := operator.Guard(service)
 	defer g.Close(context.Background())
 	pg := pgtest.Start(b)
@@ -30,21 +34,33 @@ func BenchmarkJob(b *testing.B) {
 	}
 	roots := 0
 	for _, size := range []int{1, 1000} {
-		for _, fenced := range []bool{false, true} {
-			b.Run(fmt.Sprintf("batch=%d/fenced=%v", size, fenced), func(b *testing.B) {
+		for _, way := range []string{"alone", "whole", "exchange", "OnlyAct"} {
+			b.Run(fmt.Sprintf("batch=%d/%s", size, way), func(b *testing.B) {
 				var working sync.WaitGroup
-				middleware := []rivertype.Middleware{river.WorkerMiddlewareFunc(func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
-					err := work(ctx)
-					if err == nil {
-						working.Done()
-					}
-					return err
-				})}
-				if fenced {
-					middleware = append(middleware, &riverguard.Middleware{Client: operator, Service: service, Guard: g})
+				middleware := []rivertype.Middleware{
+					river.WorkerMiddlewareFunc(
+						func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+							err := work(ctx)
+							if err == nil {
+								working.Done()
+							}
+							return err
+						},
+					),
+				}
+				fence, work := &riverguard.Middleware{Client: operator, Service: service, Guard: g}, succeed
+				if way != "alone" {
+					middleware = append(middleware, fence)
+				}
+				if way == "exchange" || way == "OnlyAct" {
+					work = func(ctx context.Context, _ *river.Job[invoice]) error { return riverguard.Act(ctx, nothing{}) }
+				}
+				if way == "OnlyAct" {
+					fence.OnlyAct = []string{invoice{}.Kind()}
 				}
 				roots++
-				q, token, jobs := startWorking(b, pg.Pool, 0, succeed, middleware...), localtest.Carrier(b, operator, fmt.Sprint(roots), service), batch(b.N)
+				q := startWorking(b, pg.Pool, 0, work, middleware...)
+				token, jobs := localtest.Carrier(b, operator, fmt.Sprint(roots), service), batch(b.N)
 				b.ResetTimer()
 				for chunk := range slices.Chunk(jobs, size) {
 					working.Add(len(chunk))
@@ -58,4 +74,11 @@ func BenchmarkJob(b *testing.B) {
 			})
 		}
 	}
+}
+
+// nothing is a voidable effect that costs nothing.
+type nothing struct{ guard.Resolver }
+
+func (nothing) Act(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+	return guard.Result{}, nil
 }

@@ -34,14 +34,23 @@ func TestARepeatedInsertIsOneCarrierAndOneEffect(t *testing.T) {
 	r.pg.Want("1", "SELECT count(DISTINCT "+receiptID+") FROM river_job")
 	r.ran(1)
 	r.Acknowledge("run")
-	if c := r.Certified("run", r.carrier(second), certificate.AcceptedBeforeCut, 1); len(c.Carriers) != 2 || c.Carriers[1].Parent != agent.Id || c.Carriers[1].Kind != "job" {
+	if c := r.Certified(
+		"run",
+		r.carrier(second),
+		certificate.AcceptedBeforeCut,
+		1,
+	); len(c.Carriers) != 2 || c.Carriers[1].Parent != agent.Id ||
+		c.Carriers[1].Kind != "job" {
 		t.Errorf("the manifest is %+v", c.Carriers)
 	}
 }
 
 func TestEveryJobOfALargeBatchHasItsOwnCarrier(t *testing.T) {
 	r := start(t)
-	_, err := r.inserter.InsertManyFast(riverguard.WithParent(r.Ctx, r.agent("run").Token, strings.Repeat("k", riverguard.MaxKey)), batch(2500))
+	_, err := r.inserter.InsertManyFast(
+		riverguard.WithParent(r.Ctx, r.agent("run").Token, strings.Repeat("k", riverguard.MaxKey)),
+		batch(2500),
+	)
 	r.Must(err)
 	r.pg.Want("2500", "SELECT count(DISTINCT metadata #>> '{rootfence_carrier,token}') FROM river_job")
 }
@@ -51,7 +60,10 @@ func TestABadInsertInsertsAndSpawnsNothing(t *testing.T) {
 	token := r.agent("run").Token
 	good := riverguard.WithParent(r.Ctx, token, "k")
 	withMetadata := func(text string) []river.InsertManyParams {
-		return append(batch(1), river.InsertManyParams{Args: invoice{"x"}, InsertOpts: &river.InsertOpts{Metadata: []byte(text)}})
+		return append(
+			batch(1),
+			river.InsertManyParams{Args: invoice{"x"}, InsertOpts: &river.InsertOpts{Metadata: []byte(text)}},
+		)
 	}
 	for _, c := range []struct {
 		ctx  context.Context
@@ -84,7 +96,9 @@ func TestOnlyAnExemptKindRunsWithoutACarrier(t *testing.T) {
 	unfenced, err := river.NewClient(riverpgxv5.New(r.pg.Pool), &river.Config{MaxAttempts: 1})
 	r.Must(err)
 	fenced := r.plainWorker(succeed)
-	for metadata, advice := range map[string]string{`{}`: "has no carrier", `{"rootfence_carrier": {"version": 2}}`: "upgrade this worker"} {
+	for metadata, advice := range map[string]string{
+		`{}`: "has no carrier", `{"rootfence_carrier": {"version": 2}}`: "upgrade this worker",
+	} {
 		inserted, err := unfenced.Insert(r.Ctx, invoice{"acme"}, &river.InsertOpts{Metadata: []byte(metadata)})
 		r.Must(err)
 		r.reaches(inserted.Job.ID, "state = 'discarded' AND errors::text LIKE '%"+advice+"%'")

@@ -38,7 +38,10 @@ func TestAJobWhoseWorkerDiedAfterActingGetsItsFirstReceipt(t *testing.T) {
 	job, _ := r.inMidEffect("rootfence.attempts_v1", "NEW.committed", (*pgtest.Program).Kill)
 	r.Acknowledge("run")
 	r.Certified("run", r.carrier(job), certificate.AcceptedBeforeCut, 1)
-	r.reaches(job, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'invoice 1'")
+	r.reaches(
+		job,
+		"state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'invoice 1'",
+	)
 	for first, err := range r.Client.Acceptances(r.Ctx, fleet.First("run")) {
 		r.Must(err)
 		r.pg.Want(first.Id, "SELECT "+receiptID+" FROM river_job")
@@ -77,7 +80,10 @@ func TestRevokesRaceABusyQueueWhileWorkersStopAndDie(t *testing.T) {
 		for n := range each {
 			jobs = append(jobs, river.InsertManyParams{Args: invoice{fmt.Sprintf("run-%d/%d", root, n)}})
 		}
-		_, err := r.inserter.InsertMany(riverguard.WithParent(r.Ctx, r.agent(fmt.Sprint("run-", root)).Token, "batch"), jobs)
+		_, err := r.inserter.InsertMany(
+			riverguard.WithParent(r.Ctx, r.agent(fmt.Sprint("run-", root)).Token, "batch"),
+			jobs,
+		)
 		r.Must(err)
 	}
 	// River fetches in order of time, so this interleaves the roots.
@@ -106,9 +112,17 @@ func TestRevokesRaceABusyQueueWhileWorkersStopAndDie(t *testing.T) {
 		}
 		r.pg.Want(fmt.Sprint(accepted), invoices, root)
 	}
-	r.pg.Want("0", `SELECT count(*) FROM river_job, LATERAL (SELECT count(*) FROM invoices WHERE customer = args ->> 'customer') AS issued
-		WHERE NOT (state = 'completed' AND issued.count = 1 OR `+cancelledAsRevoked+` AND issued.count = 0)`)
-	t.Logf("invoices: %v; jobs rescued: %s", atAcknowledgement, r.pg.Text("SELECT count(*) FROM river_job WHERE errors::text LIKE '%rescued%'"))
+	r.pg.Want(
+		"0",
+		`SELECT count(*) FROM river_job,
+		LATERAL (SELECT count(*) FROM invoices WHERE customer = args ->> 'customer') AS issued
+		WHERE NOT (state = 'completed' AND issued.count = 1 OR `+cancelledAsRevoked+` AND issued.count = 0)`,
+	)
+	t.Logf(
+		"invoices: %v; jobs rescued: %s",
+		atAcknowledgement,
+		r.pg.Text("SELECT count(*) FROM river_job WHERE errors::text LIKE '%rescued%'"),
+	)
 }
 
 func TestTheGuide(t *testing.T) {

@@ -66,7 +66,10 @@ func migrate(ctx context.Context, pool *pgxpool.Pool) error {
 		_, err = migrator.Migrate(ctx, rivermigrate.DirectionUp, nil)
 	}
 	if err == nil {
-		_, err = pool.Exec(ctx, pgguard.Schema+"CREATE TABLE invoices (id bigserial PRIMARY KEY, customer text NOT NULL)")
+		_, err = pool.Exec(
+			ctx,
+			pgguard.Schema+"CREATE TABLE invoices (id bigserial PRIMARY KEY, customer text NOT NULL)",
+		)
 	}
 	return err
 }
@@ -79,9 +82,13 @@ func startWorking(
 	workers := river.NewWorkers()
 	river.AddWorker(workers, river.WorkFunc(work))
 	q, err := river.NewClient(riverpgxv5.New(pool), &river.Config{
-		Middleware: middleware, Workers: workers, JobTimeout: timeout,
-		Queues:        map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}},
-		FetchCooldown: time.Millisecond, FetchPollInterval: 50 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+		Middleware:        middleware,
+		Workers:           workers,
+		JobTimeout:        timeout,
+		Queues:            map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}},
+		FetchCooldown:     time.Millisecond,
+		FetchPollInterval: 50 * time.Millisecond,
+		Logger:            slog.New(slog.DiscardHandler),
 	})
 	if err == nil {
 		err = q.Start(t.Context())
@@ -141,7 +148,11 @@ func (r *rig) field(job int64, expression string) string {
 // reaches waits until an SQL condition holds for a job.
 func (r *rig) reaches(job int64, condition string) {
 	r.Helper()
-	r.pg.Await("true", "SELECT CASE WHEN "+condition+" THEN 'true' ELSE river_job::text END FROM river_job WHERE id = $1", job)
+	r.pg.Await(
+		"true",
+		"SELECT CASE WHEN "+condition+" THEN 'true' ELSE river_job::text END FROM river_job WHERE id = $1",
+		job,
+	)
 }
 
 func (r *rig) carrier(job int64) *apiv1.SpawnedCarrier {

@@ -55,7 +55,11 @@ func TestAStaleViewSnoozesWithoutSpendingAnAttempt(t *testing.T) {
 	defer probe.Close(r.Ctx)
 	r.Each(r.Cluster.Pause, r.Nodes("authority")...)
 	r.Until("the view is stale", func() bool {
-		_, err := probe.Do(r.Ctx, guard.Effect{Token: agent.Token, Key: "probe"}, answer(guard.Result{}, guard.NotDone(errors.New("only asking"))))
+		_, err := probe.Do(
+			r.Ctx,
+			guard.Effect{Token: agent.Token, Key: "probe"},
+			answer(guard.Result{}, guard.NotDone(errors.New("only asking"))),
+		)
 		return errors.Is(err, reason.StaleView)
 	})
 	r.plainWorker(succeed)
@@ -83,10 +87,13 @@ func TestAJobReboundInMidEffectActsOnceUnderItsNewRoot(t *testing.T) {
 
 func issue(db *pgguard.DB) func(context.Context, *river.Job[invoice]) error {
 	return func(ctx context.Context, job *river.Job[invoice]) error {
-		return riverguard.Act(ctx, db.Transaction(pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
-			_, err := tx.Exec(ctx, "INSERT INTO invoices (customer) VALUES ($1)", job.Args.Customer)
-			return guard.Result{}, err
-		}))
+		return riverguard.Act(
+			ctx,
+			db.Transaction(pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
+				_, err := tx.Exec(ctx, "INSERT INTO invoices (customer) VALUES ($1)", job.Args.Customer)
+				return guard.Result{}, err
+			}),
+		)
 	}
 }
 
@@ -108,11 +115,19 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 			"state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
 		"cancelled": {func(context.Context) error { return guard.NotDone(river.JobCancel(failure)) },
 			"state = 'cancelled'", 1, certificate.Rejected, 0},
-		"result lost": {func(context.Context) error { return guard.ResultLost(failure) },
-			"state = 'cancelled' AND metadata #>> '{rootfence_receipt,outcome}' = 'unknown'", 1, certificate.Indeterminate, 0},
+		"result lost": {
+			func(context.Context) error { return guard.ResultLost(failure) },
+			"state = 'cancelled' AND metadata #>> '{rootfence_receipt,outcome}' = 'unknown'",
+			1,
+			certificate.Indeterminate,
+			0,
+		},
 		"an error after the effect": {func(ctx context.Context) error {
-			return guard.NotDone(errors.Join(riverguard.Act(ctx, answer(guard.Result{ExternalRef: "sent"}, nil)), failure))
-		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'", 1, certificate.AcceptedBeforeCut, 1},
+			return guard.NotDone(
+				errors.Join(riverguard.Act(ctx, answer(guard.Result{ExternalRef: "sent"}, nil)), failure),
+			)
+		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'",
+			1, certificate.AcceptedBeforeCut, 1},
 		"a refusal": {answers(guard.Result{Kind: guard.Refusal, Status: 404}, nil),
 			"state = 'cancelled' AND errors::text LIKE '%upstream refused%'", 1, certificate.AcceptedBeforeCut, 0},
 		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
@@ -156,7 +171,10 @@ func TestACallThatMayStillLandWaitsForAnOperator(t *testing.T) {
 	r.Pending(fleet.Revocation("run"))
 	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{}) {
 		r.Must(err)
-		_, err = r.Client.AbandonPermits(r.Ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit.Permit}, Note: "nobody knows"})
+		_, err = r.Client.AbandonPermits(
+			r.Ctx,
+			&apiv1.AbandonPermitsRequest{Permits: []string{permit.Permit}, Note: "nobody knows"},
+		)
 		r.Must(err)
 	}
 	r.reaches(job, "state = 'cancelled' AND metadata #>> '{rootfence_receipt,outcome}' = 'abandoned'")
@@ -169,7 +187,9 @@ func TestACallbackThatAJobSchedulesEndsWithItsRoot(t *testing.T) {
 	first := r.enqueue(r.agent("run"), "acme", nil)
 	r.plainWorker(func(ctx context.Context, job *river.Job[invoice]) error {
 		ctx = riverguard.WithParent(ctx, riverguard.Token(ctx), "next month")
-		_, err := river.ClientFromContext[pgx.Tx](ctx).Insert(ctx, job.Args, &river.InsertOpts{ScheduledAt: time.Now().AddDate(0, 1, 0)})
+		_, err := river.ClientFromContext[pgx.Tx](
+			ctx,
+		).Insert(ctx, job.Args, &river.InsertOpts{ScheduledAt: time.Now().AddDate(0, 1, 0)})
 		return err
 	})
 	r.reaches(first, "state = 'completed'")
@@ -181,7 +201,14 @@ func TestACallbackThatAJobSchedulesEndsWithItsRoot(t *testing.T) {
 	r.reaches(first, "state = 'completed' AND attempt = 2")
 	r.reaches(first+1, cancelledAsRevoked)
 	r.ran(1)
-	if c := r.Certified("run", r.carrier(first+1), certificate.Rejected, 0); c.Carriers[2].Parent != r.carrier(first).Id {
+	if c := r.Certified(
+		"run",
+		r.carrier(first+1),
+		certificate.Rejected,
+		0,
+	); c.Carriers[2].Parent != r.carrier(
+		first,
+	).Id {
 		t.Errorf("the manifest is %+v", c.Carriers)
 	}
 }

@@ -68,8 +68,12 @@ func outsideAnswers(w *world) {
 
 func declaredAnswers(w *world) {
 	_, err := w.operator.Cluster(client.Options{}).Declare(w.t.Context(), &apiv1.DeclareRequest{
-		Service:      externalService,
-		Declarations: &apiv1.Declarations{FinalStatuses: []int32{202, 500}, ReadsHaveNoEffects: true, FinishedWithinMs: 500},
+		Service: externalService,
+		Declarations: &apiv1.Declarations{
+			FinalStatuses:      []int32{202, 500},
+			ReadsHaveNoEffects: true,
+			FinishedWithinMs:   500,
+		},
 	})
 	must.Do(w.t, err)
 	a, probes := w.agent(), 0

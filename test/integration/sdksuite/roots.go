@@ -32,7 +32,10 @@ func lifeOfARoot(w *world) {
 	w.expect(w.agent().decide(create), "FORBIDDEN")
 	grant := w.expect(a.decide(create), "")
 	spawn := func(root reply, name string) string {
-		return w.expect(a.decide(request{Op: "spawn", Token: root.Token, Service: externalService, Key: name}), "").Token
+		return w.expect(
+			a.decide(request{Op: "spawn", Token: root.Token, Service: externalService, Key: name}),
+			"",
+		).Token
 	}
 	kept := spawn(grant, "kept")
 	w.token = spawn(grant, "in doubt")

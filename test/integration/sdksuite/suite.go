@@ -146,7 +146,8 @@ func revokeRacesLoad(w *world) {
 		})
 	}
 	everyWorkerAdvances(w.t, progress)
-	for _, fault := range [][2]func(string) error{{w.cluster.Pause, w.cluster.Resume}, {w.cluster.Kill, w.cluster.Restart}} {
+	faults := [][2]func(string) error{{w.cluster.Pause, w.cluster.Resume}, {w.cluster.Kill, w.cluster.Restart}}
+	for _, fault := range faults {
 		for _, node := range w.cluster.File.Nodes {
 			must.Do(w.t, fault[0](node.Name))
 			everyWorkerAdvances(w.t, progress)
@@ -183,10 +184,22 @@ func protectedAPI(t *testing.T, driver Driver) {
 	var reached atomic.Int32
 	api := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Add(1) }))
 	defer api.Close()
-	w := newWorld(t, driver, local.Spec{Colocate: true, Services: []local.Service{local.Protected(proxiedService, api.URL)}})
+	w := newWorld(
+		t,
+		driver,
+		local.Spec{Colocate: true, Services: []local.Service{local.Protected(proxiedService, api.URL)}},
+	)
 	const key = `a "quoted" \ key`
-	headers := w.expect(w.agent().decide(request{Op: "headers", Token: w.token, Service: proxiedService, Key: key}), "").Headers
-	post, err := http.NewRequestWithContext(t.Context(), http.MethodPost, w.cluster.File.Nodes[0].ProxyURL+"/contacts", nil)
+	headers := w.expect(
+		w.agent().decide(request{Op: "headers", Token: w.token, Service: proxiedService, Key: key}),
+		"",
+	).Headers
+	post, err := http.NewRequestWithContext(
+		t.Context(),
+		http.MethodPost,
+		w.cluster.File.Nodes[0].ProxyURL+"/contacts",
+		nil,
+	)
 	must.Do(t, err)
 	for name, value := range headers {
 		post.Header.Set(name, value)

@@ -91,7 +91,10 @@ func (w *world) expectKeys(what string, got []string, want ...string) {
 // cut revokes the root, and checks that the revoke waits.
 func (w *world) cut() {
 	w.t.Helper()
-	_, err := w.operator.Revoke(w.t.Context(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, WaitMs: new(uint32(1000))})
+	_, err := w.operator.Revoke(
+		w.t.Context(),
+		&apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, WaitMs: new(uint32(1000))},
+	)
 	if !errors.Is(err, reason.Pending) {
 		w.t.Fatalf("a revoke with a permit open got %v, want PENDING", err)
 	}

@@ -21,7 +21,8 @@ func install(t testing.TB) sdksuite.Driver {
 		echo {} >package.json
 		npm install --offline --no-audit ./rootfence-*.tgz
 		cp "$1/../../test/integration/typescript/driver.mts" .
-		"$1/node_modules/.bin/tsc" --strict --module nodenext --typeRoots "$1/node_modules/@types" --types node driver.mts`, sdk(t))
+		"$1/node_modules/.bin/tsc" --strict --module nodenext \
+			--typeRoots "$1/node_modules/@types" --types node driver.mts`, sdk(t))
 	return sdksuite.Driver{"node", filepath.Join(dir, "driver.mjs")}
 }
 
