@@ -38,7 +38,7 @@ proves that a committed row is done with. Nothing proves that of a void row.
 | question | chosen | not chosen, and why |
 |---|---|---|
 | The carrier's name | The caller's key, and a digest of kind and arguments | Random: a repeated insert acts twice. The job's id: it does not exist before the insert. The key alone: two jobs of one request collide |
-| The effect's key | A constant | The job's id: a repeated insert makes two rows |
+| The effect's key | A constant, and [one more after each failure](who-may-void-an-attempt.md) | The job's id: a repeated insert makes two rows |
 | How the parent's token arrives | In the context | In the insert's metadata: a client without the middleware would store it |
 | A job with no carrier | An ordinary error | Cancelling: deploying the middleware would destroy the backlog. Running it: the fence would fail open |
 | A job voided in mid-effect | Snoozed | An error: a rebound job on its last attempt would be discarded |
@@ -75,5 +75,5 @@ in the three calls to the sink that time goes was not profiled.
 | Metadata that a worker sets is merged whether or not it fails | `metadata.go` |
 | Rescue runs every 30 s, for jobs older than an hour by default, and may discard | `internal/maintenance/job_rescuer.go`, `client.go` |
 
-Not checked: a failover to a standby, that a `COMMIT` cancelled while it waits for one reports success (the code assumes the worst),
+A failover has [its own entry](who-may-void-an-attempt.md). Not checked: that a `COMMIT` cancelled while it waits for one reports success (the code assumes the worst),
 PgBouncer, and servers other than version 15.

@@ -53,7 +53,9 @@ func BenchmarkJob(b *testing.B) {
 					middleware = append(middleware, fence)
 				}
 				if way == "exchange" || way == "OnlyAct" {
-					work = func(ctx context.Context, _ *river.Job[invoice]) error { return riverguard.Act(ctx, nothing{}) }
+					work = func(ctx context.Context, _ *river.Job[invoice]) error {
+						return riverguard.Act(ctx, nothing{})
+					}
 				}
 				if way == "OnlyAct" {
 					fence.OnlyAct = []string{invoice{}.Kind()}
