@@ -45,10 +45,12 @@ func TestWrongAmendmentsSignedByTheService(t *testing.T) {
 		"another cluster":   {func(a *leafv1.Amendments) { a.ClusterId = "other" }, "another cluster"},
 		"another partition": {func(a *leafv1.Amendments) { a.Partition = "sms-0" }, "or partition"},
 		"none":              {func(a *leafv1.Amendments) { a.Amendments = nil }, "malformed"},
-		"one row twice":     {func(a *leafv1.Amendments) { a.Amendments = append(a.Amendments, a.Amendments[0]) }, "twice"},
-		"nothing unknown":   {func(a *leafv1.Amendments) { a.Amendments[0].Carrier = "run-42/2/1" }, "more amendments"},
-		"still unknown":     {func(a *leafv1.Amendments) { a.Amendments[0].Outcome = "unknown" }, "no known outcome"},
-		"nobody's word":     {func(a *leafv1.Amendments) { a.Amendments[0].AmendedBy = "" }, "no person"},
+		"one row twice": {
+			func(a *leafv1.Amendments) { a.Amendments = append(a.Amendments, a.Amendments[0]) }, "twice",
+		},
+		"nothing unknown": {func(a *leafv1.Amendments) { a.Amendments[0].Carrier = "run-42/2/1" }, "more amendments"},
+		"still unknown":   {func(a *leafv1.Amendments) { a.Amendments[0].Outcome = "unknown" }, "no known outcome"},
+		"nobody's word":   {func(a *leafv1.Amendments) { a.Amendments[0].AmendedBy = "" }, "no person"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := mixed()

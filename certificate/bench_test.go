@@ -2,12 +2,14 @@ package certificate
 
 import (
 	"bytes"
+	"crypto/sha256"
 	stdjson "encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -62,6 +64,34 @@ func BenchmarkBundle(b *testing.B) {
 		must.Get(verifyBundle(file))
 	}
 	b.ReportMetric(float64(len(file)), "bytes")
+}
+
+// BenchmarkRivalDigests hashes one row of an atomic effect, in the ways that journal/second-format.md weighs.
+func BenchmarkRivalDigests(b *testing.B) {
+	row := HashedRow{
+		PayloadDigest: new([32]byte), Key: []byte("0123456789abcdef"), Sequence: 1 << 24, TimeMs: 1_800_000_000_000,
+		Outcome: ident.Committed, Carrier: ident.Carrier{Birth: runRoot, Ordinal: 200},
+	}
+	var chain [32]byte
+	var buffer []byte
+	running := sha256.New()
+	for name, add := range map[string]func(){
+		"first format": func() { Chain(&chain, row.Sequence, row.Outcome, row.PayloadDigest, row.Key) },
+		"chain": func() {
+			buffer = row.Append(append(buffer[:0], chain[:]...), runRoot)
+			chain = sha256.Sum256(buffer)
+		},
+		"running": func() {
+			buffer = row.Append(buffer[:0], runRoot)
+			running.Write(buffer)
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				add()
+			}
+		})
+	}
 }
 
 // BenchmarkRivalFormats measures the options that journal/certificate-format.md weighs.

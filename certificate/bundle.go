@@ -120,7 +120,8 @@ func (b *Bundle) checkContents() error {
 		}
 	}
 	if len(unlisted) > 0 {
-		return fmt.Errorf("it holds %.240q, which the index does not list", slices.Min(slices.Collect(maps.Keys(unlisted))))
+		return fmt.Errorf("it holds %.240q, which the index does not list",
+			slices.Min(slices.Collect(maps.Keys(unlisted))))
 	}
 	return nil
 }

@@ -17,7 +17,10 @@ import (
 )
 
 func signIndex(signer Signer, entries ...IndexEntry) ([]byte, error) {
-	return IssueIndex(Index{Cluster: testCluster, Incident: "request leak-7", RequestedBy: "auditor", IssuedAt: "2027-01-15T08:00:01.000Z", Certificates: entries}, signer)
+	return IssueIndex(Index{
+		Cluster: testCluster, Incident: "request leak-7", RequestedBy: "auditor", IssuedAt: "2027-01-15T08:00:01.000Z",
+		Certificates: entries,
+	}, signer)
 }
 
 func indexOf(sealed []byte) []byte {
@@ -33,7 +36,8 @@ func bundleOf(t testing.TB, count int, historyOf func(int) *history) []byte {
 		sealed := h.issue(t)
 		// Pieces are joined wherever they were cut, and may be empty.
 		rows := export(h.rows)
-		err := errors.Join(w.Add(h.Root, Pack(sealed)), w.AddRows(Pack(rows[:len(rows)/2])), w.AddRows(Pack(nil)), w.AddRows(Pack(rows[len(rows)/2:])))
+		err := errors.Join(w.Add(h.Root, Pack(sealed)), w.AddRows(Pack(rows[:len(rows)/2])), w.AddRows(Pack(nil)),
+			w.AddRows(Pack(rows[len(rows)/2:])))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,8 +75,15 @@ func repack(file []byte, edit func(files map[string][]byte), again ...string) []
 
 func TestBundle(t *testing.T) {
 	want := []Summary{
-		{Root: "nightly", Epoch: 1, Verdict: VerdictQuiescent, Counts: Counts{AcceptedBeforeCut: 5, Effects: 9}, Ledger: LedgerReport{Matched: 9}},
-		{Root: "run-42", Epoch: 2, Verdict: VerdictIndeterminate, Forced: true, Counts: Counts{AcceptedBeforeCut: 2, Rebound: 1, Indeterminate: 2, Effects: 6}, Ledger: LedgerReport{Matched: 8}},
+		{
+			Root: "nightly", Epoch: 1, Verdict: VerdictQuiescent, Counts: Counts{AcceptedBeforeCut: 5, Effects: 9},
+			Ledger: LedgerReport{Matched: 9},
+		},
+		{
+			Root: "run-42", Epoch: 2, Verdict: VerdictIndeterminate, Forced: true, Counts: Counts{
+				AcceptedBeforeCut: 2, Rebound: 1, Indeterminate: 2, Effects: 6,
+			}, Ledger: LedgerReport{Matched: 8},
+		},
 	}
 	resaved := repack(incident(t), func(files map[string][]byte) {
 		for name, content := range files {
@@ -85,7 +96,8 @@ func TestBundle(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !IsBundle(file) || !slices.Equal(b.Summaries, want) || b.Index.Incident != "request leak-7" || must.Get(b.Certificate(1)).Root != "run-42" {
+		if !IsBundle(file) || !slices.Equal(b.Summaries,
+			want) || b.Index.Incident != "request leak-7" || must.Get(b.Certificate(1)).Root != "run-42" {
 			t.Fatalf("got %+v", b)
 		}
 	}
@@ -95,29 +107,49 @@ func TestWrongBundles(t *testing.T) {
 	type files = map[string][]byte
 	run, other := certificatePath(runRoot), certificatePath(otherRoot)
 	reindex := func(f files, signer string) {
-		f[indexPath] = must.Get(signIndex(signers[signer], NewIndexEntry(runRoot, f[run]), NewIndexEntry(otherRoot, f[other])))
+		f[indexPath] = must.Get(signIndex(signers[signer], NewIndexEntry(runRoot, f[run]),
+			NewIndexEntry(otherRoot, f[other])))
 	}
 	for name, tc := range map[string]struct {
 		edit func(files)
 		want string
 	}{
-		"a missing certificate":     {func(f files) { delete(f, run); delete(f, ledgerPath(runRoot)) }, `lists "run-42/2", but certificates/run-42-`},
-		"a missing ledger":          {func(f files) { delete(f, ledgerPath(runRoot)) }, "but ledger/run-42-"},
-		"a missing index":           {func(f files) { delete(f, indexPath) }, "index.dsse.json is missing"},
-		"an extra certificate":      {func(f files) { f[indexPath] = indexOf(f[run]) }, "which the index does not list"},
-		"an extra file":             {func(f files) { f["../notes.txt"] = nil }, "which the index does not list"},
-		"swapped certificates":      {func(f files) { f[run], f[other] = f[other], f[run] }, "2 of 2 certificates failed"},
-		"a valid, kinder version":   {func(f files) { f[run] = quiescent().issue(t) }, "changed or swapped"},
-		"swapped in the index too":  {func(f files) { f[run], f[other] = f[other], f[run]; reindex(f, Authority) }, "gives it the certificate of"},
+		"a missing certificate": {
+			func(f files) {
+				delete(f, run)
+				delete(f, ledgerPath(runRoot))
+			}, `lists "run-42/2", but certificates/run-42-`,
+		},
+		"a missing ledger": {func(f files) { delete(f, ledgerPath(runRoot)) }, "but ledger/run-42-"},
+		"a missing index":  {func(f files) { delete(f, indexPath) }, "index.dsse.json is missing"},
+		"an extra certificate": {
+			func(f files) { f[indexPath] = indexOf(f[run]) }, "which the index does not list",
+		},
+		"an extra file": {func(f files) { f["../notes.txt"] = nil }, "which the index does not list"},
+		"swapped certificates": {
+			func(f files) { f[run], f[other] = f[other], f[run] }, "2 of 2 certificates failed",
+		},
+		"a valid, kinder version": {func(f files) { f[run] = quiescent().issue(t) }, "changed or swapped"},
+		"swapped in the index too": {
+			func(f files) { f[run], f[other] = f[other], f[run]; reindex(f, Authority) }, "gives it the certificate of",
+		},
 		"an index from a service":   {func(f files) { reindex(f, "mail") }, "invalid index"},
 		"a certificate as an index": {func(f files) { f[indexPath] = f[run] }, "payload's type"},
 		"a listed forgery": {func(f files) {
 			f[run] = forge(t, forced(), func(s *statement) { s.Predicate.Verdict = VerdictQuiescent })
 			reindex(f, Authority)
 		}, "invalid certificate"},
-		"a missing row":       {func(f files) { f[ledgerPath(runRoot)] = export(forced().rows[1:]) }, `"run-42/2": the ledger does not match`},
-		"another root's rows": {func(f files) { f[ledgerPath(runRoot)] = export(forced().rows, fleet(otherRoot, 1, 1).rows) }, "rows of other roots"},
-		"a zip bomb":          {func(f files) { f[run] = make([]byte, 8<<20) }, "more than the limit"},
+		"a missing row": {
+			func(f files) {
+				f[ledgerPath(runRoot)] = export(forced().rows[1:])
+			}, `"run-42/2": the ledger does not match`,
+		},
+		"another root's rows": {
+			func(f files) {
+				f[ledgerPath(runRoot)] = export(forced().rows, fleet(otherRoot, 1, 1).rows)
+			}, "rows of other roots",
+		},
+		"a zip bomb": {func(f files) { f[run] = make([]byte, 8<<20) }, "more than the limit"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := verifyBundle(repack(incident(t), tc.edit))
@@ -157,7 +189,10 @@ func TestIndexAndWriterRefuse(t *testing.T) {
 func TestFileNamesAreSafeAndDistinct(t *testing.T) {
 	safe := regexp.MustCompile(`^\w[\w-]*\.\d+\.dsse\.json$`)
 	taken := map[string]bool{}
-	for _, id := range []string{"a/b", "a_b", "A_B", "../../etc/passwd", "-rf", ".", `C:\x`, "$(id)", strings.Repeat("é", 64), strings.Repeat("x", 128)} {
+	for _, id := range []string{
+		"a/b", "a_b", "A_B", "../../etc/passwd", "-rf", ".", `C:\x`, "$(id)", strings.Repeat("é", 64),
+		strings.Repeat("x", 128),
+	} {
 		for epoch := range uint32(2) {
 			name := FileName(ident.NewRoot(id, 1<<32-1-epoch))
 			if !safe.MatchString(name) || len(name) > 255 || taken[strings.ToLower(name)] {

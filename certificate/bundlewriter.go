@@ -61,7 +61,8 @@ func Pack(content []byte) Packed {
 	return Packed{content, deflated.Bytes()}
 }
 
-// splicer stands in for the zip file's compressor. The zip writer sums the plain bytes, and it writes their packed form.
+// splicer stands in for the zip file's compressor. The zip writer sums the plain bytes, and it writes
+// their packed form.
 type splicer struct {
 	out  io.Writer
 	next []byte
@@ -129,7 +130,8 @@ func (b *BundleWriter) Close(index []byte) error {
 func (b *BundleWriter) start(path string, content Packed) (err error) {
 	// The earliest time that zip can spell: a real one would make equal evidence give different files.
 	modified := time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)
-	if b.file, err = b.archive.CreateHeader(&zip.FileHeader{Name: path, Method: zip.Deflate, Modified: modified}); err == nil {
+	b.file, err = b.archive.CreateHeader(&zip.FileHeader{Name: path, Method: zip.Deflate, Modified: modified})
+	if err == nil {
 		err = b.write(content)
 	}
 	if err != nil {

@@ -24,9 +24,12 @@ var (
 	runRoot   = ident.NewRoot("run-42", 2)
 	otherRoot = ident.NewRoot("nightly", 1)
 
-	testServices = []string{"billing", "calendar", "crm", "deploys", "files", "jobs", "mail", "orders", "payments", "search", "sms", "tickets"}
-	signers      = makeSigners()
-	trust        = makeTrust()
+	testServices = []string{
+		"billing", "calendar", "crm", "deploys", "files", "jobs", "mail", "orders", "payments", "search", "sms",
+		"tickets",
+	}
+	signers = makeSigners()
+	trust   = makeTrust()
 )
 
 func makeSigners() map[string]Signer {
@@ -62,9 +65,11 @@ type history struct {
 
 func newHistory(root ident.Root) *history {
 	return &history{open: map[string][]*leafv1.OpenPermit{}, silent: map[string]bool{}, Input: Input{
-		Cluster: testCluster, Root: root, Issuer: "scheduler", Labels: map[string]string{"team": "growth", "env": "prod"},
-		RevokedBy: "oncall", Reason: `key "k1" leaked <é>`, RevokedAtMs: 1_800_000_000_000, CertifiedAtMs: 1_800_000_000_012,
-		Shard: "authority-0", CutIndex: 907, CutTerm: 3, Final: true,
+		Cluster: testCluster, Root: root, Issuer: "scheduler",
+		Labels:    map[string]string{"team": "growth", "env": "prod"},
+		RevokedBy: "oncall", Reason: `key "k1" leaked <é>`, RevokedAtMs: 1_800_000_000_000,
+		CertifiedAtMs: 1_800_000_000_012,
+		Shard:         "authority-0", CutIndex: 907, CutTerm: 3, Final: true,
 	}}
 }
 
@@ -116,7 +121,8 @@ func (h *history) act(c ident.Carrier, service string, outcome ident.Outcome) {
 	payload := sha256.Sum256([]byte(key))
 	h.rows = append(h.rows, Row{
 		ID: ident.AcceptanceID(partitionOf(service, c), sequence), Root: h.Root.Name(), Epoch: h.Root.Epoch(),
-		Outcome: outcome.String(), Carrier: c.String(), Service: service, Key: key, PayloadDigest: payload[:], TimeMs: h.RevokedAtMs - 5,
+		Outcome: outcome.String(), Carrier: c.String(), Service: service, Key: key, PayloadDigest: payload[:],
+		TimeMs: h.RevokedAtMs - 5,
 	})
 }
 
@@ -139,8 +145,10 @@ func (h *history) input() *Input {
 			}
 			fenced[partition] = true
 			leaves = append(leaves, &leafv1.Leaf{
-				ClusterId: h.Cluster, Service: service, Partition: partition, FirstSlot: first, LastSlot: first + 1<<15 - 1,
-				Root: h.Root.Name(), Epoch: h.Root.Epoch(), ManifestDigest: digest[:], FenceIndex: 5000 + uint64(len(leaves)), FenceTerm: 2,
+				ClusterId: h.Cluster, Service: service, Partition: partition, FirstSlot: first,
+				LastSlot: first + 1<<15 - 1,
+				Root:     h.Root.Name(), Epoch: h.Root.Epoch(), ManifestDigest: digest[:],
+				FenceIndex: 5000 + uint64(len(leaves)), FenceTerm: 2,
 				Tallies: h.tallies(partition), Open: h.open[partition],
 			})
 			h.addLaterRows(leaves[len(leaves)-1])
@@ -220,7 +228,8 @@ func (h *history) tallies(partition string) (tallies []*leafv1.Tally) {
 			byCarrier[row.Carrier], tallies = t, append(tallies, t)
 		}
 		*map[string]*uint64{"committed": &t.Committed, "unknown": &t.Unknown, "abandoned": &t.Abandoned}[row.Outcome]++
-		Chain((*[32]byte)(t.Digest), sequence, ident.ParseOutcome(row.Outcome), (*[32]byte)(row.PayloadDigest), []byte(row.Key))
+		Chain((*[32]byte)(t.Digest), sequence, ident.ParseOutcome(row.Outcome), (*[32]byte)(row.PayloadDigest),
+			[]byte(row.Key))
 	}
 	return tallies
 }
@@ -257,7 +266,10 @@ func quiescent() *history {
 	job := h.spawn(p, "report", "job", "mail", "payments")
 	h.Manifest[report].Shared = true
 	guest := ident.Carrier{Birth: otherRoot, Ordinal: 7}
-	h.Manifest = append(h.Manifest, Entry{Carrier: guest, Parent: ident.Carrier{Birth: otherRoot, Ordinal: 3}, Name: "sync", Kind: "job", Services: []string{"payments"}})
+	h.Manifest = append(h.Manifest, Entry{
+		Carrier: guest, Parent: ident.Carrier{Birth: otherRoot, Ordinal: 3}, Name: "sync", Kind: "job",
+		Services: []string{"payments"},
+	})
 	h.Releases = []Release{{Carrier: guest}, {Carrier: job, HeldBy: ident.NewRoot("run-43", 1)}}
 	h.act(r, "payments", ident.Committed)
 	h.act(p, "mail", ident.Committed)
@@ -307,11 +319,13 @@ func pending() *history {
 	return h
 }
 
-// fleet has carriers that reach all twelve services, in a tree ten wide, and one effect for each of the first tallies pairs.
+// fleet has carriers that reach all twelve services, in a tree ten wide, and one effect for each
+// of the first tallies pairs.
 func fleet(root ident.Root, carriers, tallies int) *history {
 	h := newHistory(root)
 	for i := range carriers {
-		h.spawn(ident.Carrier{Birth: root, Ordinal: uint32(i / 10)}, fmt.Sprintf("worker-%d", i), "task", testServices...)
+		h.spawn(ident.Carrier{Birth: root, Ordinal: uint32(i / 10)}, fmt.Sprintf("worker-%d", i), "task",
+			testServices...)
 	}
 	for i := range tallies {
 		h.act(h.Manifest[i%carriers].Carrier, testServices[(i/carriers+i%carriers)%len(testServices)], ident.Committed)

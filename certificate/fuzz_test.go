@@ -36,7 +36,8 @@ func FuzzStatement(f *testing.F) {
 		}
 		treeOf(t, c)
 		for i, got := range c.Carriers {
-			if got.Bucket != Indeterminate && (len(c.Carriers) != len(truth) || got.ID != truth[i].ID || got.Accepted != truth[i].Accepted) {
+			isTrue := len(c.Carriers) == len(truth) && got.ID == truth[i].ID && got.Accepted == truth[i].Accepted
+			if got.Bucket != Indeterminate && !isTrue {
 				t.Fatalf("it settles %+v", got)
 			}
 		}
@@ -57,7 +58,8 @@ func FuzzLeaf(f *testing.F) {
 			return
 		}
 		var claimed statement
-		must.Get(0, trust.openEnvelope(must.Get(Issue(&in, signers[Authority])), statementPayloadType, &claimed, MaxSize))
+		must.Get(0, trust.openEnvelope(must.Get(Issue(&in, signers[Authority])), statementPayloadType, &claimed,
+			MaxSize))
 		if err := compare(&claimed, must.Get(derive(must.Get(claimed.Predicate.input())))); err != nil {
 			t.Fatal(err)
 		}
@@ -84,7 +86,8 @@ func FuzzBundle(f *testing.F) {
 	f.Add(file)
 	f.Add([]byte("PK\x05\x06" + string(make([]byte, 18))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if b, err := verifyBundle(data); err == nil && (!reflect.DeepEqual(b.Index, want.Index) || !slices.Equal(b.Summaries, want.Summaries)) {
+		if b, err := verifyBundle(data); err == nil && (!reflect.DeepEqual(b.Index,
+			want.Index) || !slices.Equal(b.Summaries, want.Summaries)) {
 			t.Fatalf("it passed with %+v", b)
 		}
 	})

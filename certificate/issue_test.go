@@ -74,27 +74,61 @@ func TestBucketRule(t *testing.T) {
 		verdict              Verdict
 		forced               bool
 	}{
-		"never acted":        {bucket: Rejected, verdict: VerdictQuiescent},
-		"acted":              {outcomes: committed, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
-		"only refused":       {outcomes: []ident.Outcome{ident.Refused}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
-		"only read":          {outcomes: []ident.Outcome{ident.Read}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
-		"not processed":      {outcomes: []ident.Outcome{ident.NotProcessed}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
-		"no leaf":            {silent: true, bucket: Indeterminate, why: "no leaf yet from mail", verdict: VerdictPending},
-		"open permit":        {outcomes: committed, open: true, bucket: Indeterminate, why: "open permit at mail", verdict: VerdictPending},
-		"unknown":            {outcomes: both, bucket: Indeterminate, why: "unknown outcome at mail", verdict: VerdictIndeterminate},
-		"abandoned":          {outcomes: []ident.Outcome{ident.Abandoned}, bucket: Indeterminate, why: "abandoned permit at mail", verdict: VerdictIndeterminate, forced: true},
-		"not released":       {shared: true, bucket: Indeterminate, why: "shared and not yet released", verdict: VerdictPending},
-		"last holder":        {shared: true, release: &Release{}, bucket: Rejected, verdict: VerdictQuiescent},
-		"last holder, acted": {outcomes: committed, shared: true, release: &Release{}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
-		"held":               {outcomes: committed, shared: true, release: &Release{HeldBy: holder}, bucket: Rebound, verdict: VerdictQuiescent},
-		"held, but unknown":  {outcomes: both, shared: true, release: &Release{HeldBy: holder}, bucket: Indeterminate, why: "unknown outcome at mail", verdict: VerdictIndeterminate},
-		"held, but no leaf":  {silent: true, shared: true, release: &Release{HeldBy: holder}, bucket: Indeterminate, why: "no leaf yet from mail", verdict: VerdictPending},
-		"abandoned earlier":  {shared: true, release: &Release{HeldBy: holder, Abandoned: true}, bucket: Indeterminate, why: "abandoned permit under another root", verdict: VerdictIndeterminate},
+		"never acted": {bucket: Rejected, verdict: VerdictQuiescent},
+		"acted":       {outcomes: committed, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent},
+		"only refused": {
+			outcomes: []ident.Outcome{ident.Refused}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent,
+		},
+		"only read": {
+			outcomes: []ident.Outcome{ident.Read}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent,
+		},
+		"not processed": {
+			outcomes: []ident.Outcome{ident.NotProcessed}, bucket: AcceptedBeforeCut, verdict: VerdictQuiescent,
+		},
+		"no leaf": {
+			silent: true, bucket: Indeterminate, why: "no leaf yet from mail", verdict: VerdictPending,
+		},
+		"open permit": {
+			outcomes: committed, open: true, bucket: Indeterminate, why: "open permit at mail", verdict: VerdictPending,
+		},
+		"unknown": {
+			outcomes: both, bucket: Indeterminate, why: "unknown outcome at mail", verdict: VerdictIndeterminate,
+		},
+		"abandoned": {
+			outcomes: []ident.Outcome{ident.Abandoned}, bucket: Indeterminate, why: "abandoned permit at mail",
+			verdict: VerdictIndeterminate, forced: true,
+		},
+		"not released": {
+			shared: true, bucket: Indeterminate, why: "shared and not yet released", verdict: VerdictPending,
+		},
+		"last holder": {shared: true, release: &Release{}, bucket: Rejected, verdict: VerdictQuiescent},
+		"last holder, acted": {
+			outcomes: committed, shared: true, release: &Release{}, bucket: AcceptedBeforeCut,
+			verdict: VerdictQuiescent,
+		},
+		"held": {
+			outcomes: committed, shared: true, release: &Release{HeldBy: holder}, bucket: Rebound,
+			verdict: VerdictQuiescent,
+		},
+		"held, but unknown": {
+			outcomes: both, shared: true, release: &Release{HeldBy: holder}, bucket: Indeterminate,
+			why: "unknown outcome at mail", verdict: VerdictIndeterminate,
+		},
+		"held, but no leaf": {
+			silent: true, shared: true, release: &Release{HeldBy: holder}, bucket: Indeterminate,
+			why: "no leaf yet from mail", verdict: VerdictPending,
+		},
+		"abandoned earlier": {
+			shared: true, release: &Release{HeldBy: holder, Abandoned: true}, bucket: Indeterminate,
+			why: "abandoned permit under another root", verdict: VerdictIndeterminate,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(runRoot)
 			c := h.spawn(ident.Carrier{}, "only", "task", "mail", "payments")
-			want := Carrier{ID: "run-42/2/1", Name: "only", Kind: "task", Shared: tc.shared, Bucket: tc.bucket, Why: tc.why}
+			want := Carrier{
+				ID: "run-42/2/1", Name: "only", Kind: "task", Shared: tc.shared, Bucket: tc.bucket, Why: tc.why,
+			}
 			for _, outcome := range tc.outcomes {
 				h.act(c, "mail", outcome)
 				*map[ident.Outcome]*uint64{
@@ -145,7 +179,8 @@ func TestProvisionalNamesWhatItWaitsFor(t *testing.T) {
 
 	h := forced()
 	h.Final = false
-	if c := h.verified(t); c.Verdict != VerdictPending || c.Forced || !slices.Equal(c.WaitingOn, []Wait{{Step: "acknowledge"}}) {
+	if c := h.verified(t); c.Verdict != VerdictPending || c.Forced || !slices.Equal(c.WaitingOn,
+		[]Wait{{Step: "acknowledge"}}) {
 		t.Errorf("with all evidence in: %s, forced %v, waits for %v", c.Verdict, c.Forced, c.WaitingOn)
 	}
 }
@@ -154,7 +189,8 @@ func TestOutageNamesEveryServiceOnce(t *testing.T) {
 	in := fleet(runRoot, 3, 0).Input
 	in.Final = false
 	c := must.Get(Verify(must.Get(Issue(&in, signers[Authority])), trust))
-	if want := "no leaf yet from billing, calendar, crm, deploys and 8 more"; c.Carriers[2].Why != want || len(c.WaitingOn) != len(testServices) {
+	want := "no leaf yet from billing, calendar, crm, deploys and 8 more"
+	if c.Carriers[2].Why != want || len(c.WaitingOn) != len(testServices) {
 		t.Fatalf("why is %q, and it waits for %v", c.Carriers[2].Why, c.WaitingOn)
 	}
 }

@@ -44,11 +44,13 @@ func TestWrongLedgers(t *testing.T) {
 		edit func([]Row) []Row
 		want string
 	}{
-		"empty":                 {func([]Row) []Row { return nil }, "has 0 of its"},
-		"a missing row":         {func(rows []Row) []Row { return rows[1:] }, "has 2 of its 3 rows"},
-		"a repeated row":        {func(rows []Row) []Row { return append(rows, rows[0]) }, added},
-		"one row for another":   {func(rows []Row) []Row { rows[2] = rows[0]; return rows }, added},
-		"a rejected one's row":  {set(func(r *Row) { r.Carrier, r.Service, r.ID = "run-42/2/3", "mail", "mail-1-1" }), added},
+		"empty":               {func([]Row) []Row { return nil }, "has 0 of its"},
+		"a missing row":       {func(rows []Row) []Row { return rows[1:] }, "has 2 of its 3 rows"},
+		"a repeated row":      {func(rows []Row) []Row { return append(rows, rows[0]) }, added},
+		"one row for another": {func(rows []Row) []Row { rows[2] = rows[0]; return rows }, added},
+		"a rejected one's row": {
+			set(func(r *Row) { r.Carrier, r.Service, r.ID = "run-42/2/3", "mail", "mail-1-1" }), added,
+		},
 		"another key":           {set(func(r *Row) { r.Key += "x" }), changed},
 		"another payload":       {set(func(r *Row) { r.PayloadDigest[0]++ }), changed},
 		"another outcome":       {set(func(r *Row) { r.Outcome = "unknown" }), added},
@@ -60,7 +62,9 @@ func TestWrongLedgers(t *testing.T) {
 		"no acceptance":         {set(func(r *Row) { r.Outcome = "declined" }), "line 1: row"},
 		"no digest":             {set(func(r *Row) { r.PayloadDigest = nil }), "is no acceptance"},
 		"no id":                 {set(func(r *Row) { r.ID = "" }), "not an acceptance id"},
-		"a long line":           {set(func(r *Row) { r.Key = strings.Repeat("k", MaxRowSize) }), "line 1 is longer than"},
+		"a long line": {
+			set(func(r *Row) { r.Key = strings.Repeat("k", MaxRowSize) }), "line 1 is longer than",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := quiescent()
@@ -129,7 +133,8 @@ func TestEveryFieldIsCheckedOrIsSaidNotToBe(t *testing.T) {
 			h := mixed()
 			changeField(reflect.ValueOf(&h.rows[at]).Elem().FieldByIndex(field.Index))
 			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			saidUnchecked := at < h.chained && slices.Contains(strings.Fields(strings.ReplaceAll(UncheckedFields, ",", "")), name)
+			saidUnchecked := at < h.chained && slices.Contains(strings.Fields(strings.ReplaceAll(UncheckedFields, ",",
+				"")), name)
 			if _, err := CheckLedger(bytes.NewReader(export(h.rows)), c); err == nil && !saidUnchecked {
 				t.Errorf("a change to %s of row %d went unnoticed", name, at)
 			}

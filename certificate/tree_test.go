@@ -28,7 +28,8 @@ func TestTreeEscapesEveryText(t *testing.T) {
 	h.Releases = []Release{{Carrier: h.spawn(ident.Carrier{}, "b", "job", "mail"), HeldBy: ident.NewRoot(hostile, 2)}}
 	h.Manifest[1].Shared = true
 	tree := treeOf(t, h.verified(t))
-	if strings.Count(tree, "\nverdict") != 1 || !strings.Contains(tree, `x\u001b[2J\u000d\u000averdict\u009b\u202e\udb40\udc41y`) {
+	if strings.Count(tree, "\nverdict") != 1 || !strings.Contains(tree,
+		`x\u001b[2J\u000d\u000averdict\u009b\u202e\udb40\udc41y`) {
 		t.Fatal(tree)
 	}
 }
@@ -37,7 +38,10 @@ func TestHugeTreeFoldsOnlySettledCarriers(t *testing.T) {
 	h := fleet(runRoot, 10_000, 0)
 	h.act(h.Manifest[9_999].Carrier, "mail", ident.Unknown)
 	tree := treeOf(t, h.verified(t))
-	for _, want := range []string{"worker-9999 (task run-42/2/10000): indeterminate, 1 unknown (unknown outcome at mail)", "worker-998 (", "└─ 9 more: 9 rejected"} {
+	for _, want := range []string{
+		"worker-9999 (task run-42/2/10000): indeterminate, 1 unknown (unknown outcome at mail)", "worker-998 (",
+		"└─ 9 more: 9 rejected",
+	} {
 		if !strings.Contains(tree, want) {
 			t.Errorf("the tree lacks %q", want)
 		}

@@ -31,7 +31,8 @@ Exit status: 0 if all are quiescent; 3 if it was written, and any is indetermina
 	selection := addSelectionFlags(command, cluster)
 	var path, title string
 	command.Flags().StringVar(&path, "out", "", "the zip `file` to write")
-	command.Flags().StringVar(&title, "incident", "", "what the set is, for the signed index (default the revokes' reason, if they share one)")
+	command.Flags().StringVar(&title, "incident", "",
+		"what the set is, for the signed index (default the revokes' reason, if they share one)")
 	requireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		c, set, err := selection.find(command, cluster, ids, incident.CutStates...)
@@ -53,7 +54,9 @@ Exit status: 0 if all are quiescent; 3 if it was written, and any is indetermina
 			writeBundleSummary(w, bundle)
 			return nil
 		})
-		return withVerdict(err, !slices.ContainsFunc(bundle.Summaries, func(s certificate.Summary) bool { return s.Verdict != certificate.VerdictQuiescent }))
+		return withVerdict(err, !slices.ContainsFunc(bundle.Summaries, func(s certificate.Summary) bool {
+			return s.Verdict != certificate.VerdictQuiescent
+		}))
 	}
 	return command
 }

@@ -31,7 +31,8 @@ Exit status: 0 if all are quiescent; 3 if any is pending or indeterminate; 1 oth
 	cluster, output, trustFile := addClusterFlags(command), addOutputFlags(command), addTrustFlag(command)
 	selection, folder := addSelectionFlags(command, cluster), &incident.Folder{}
 	command.Flags().StringVar(&folder.Dir, "out", "", "write the certificates into this `directory`")
-	revision := command.Flags().Uint32("revision", 0, "show the final certificate with this `number`; 0 has no amendments")
+	revision := command.Flags().Uint32("revision", 0,
+		"show the final certificate with this `number`; 0 has no amendments")
 	command.Flags().Lookup("revision").DefValue = "the newest"
 	command.MarkFlagsMutuallyExclusive("out", "revision")
 	command.RunE = func(command *cobra.Command, ids []string) error {
@@ -64,7 +65,9 @@ Exit status: 0 if all are quiescent; 3 if any is pending or indeterminate; 1 oth
 	return command
 }
 
-func saveCertificates(command *cobra.Command, output *outputFlags, c *client.Client, set incident.Epochs, folder *incident.Folder) error {
+func saveCertificates(
+	command *cobra.Command, output *outputFlags, c *client.Client, set incident.Epochs, folder *incident.Folder,
+) error {
 	if err := folder.Save(command.Context(), c, set); err != nil {
 		return err
 	}
@@ -73,7 +76,9 @@ func saveCertificates(command *cobra.Command, output *outputFlags, c *client.Cli
 		writeSaved(w, folder.Dir, saved)
 		return nil
 	})
-	return withVerdict(err, !slices.ContainsFunc(saved, func(s *incident.Saved) bool { return s.Verdict != certificate.VerdictQuiescent }))
+	return withVerdict(err, !slices.ContainsFunc(saved, func(s *incident.Saved) bool {
+		return s.Verdict != certificate.VerdictQuiescent
+	}))
 }
 
 // withVerdict returns err or, without one, the exit status of valid evidence.

@@ -30,7 +30,8 @@ that a spreadsheet would run as a formula gets an apostrophe in front.`,
 	var asCSV bool
 	var path string
 	export.Flags().BoolVar(&asCSV, "csv", false, "write CSV; it is the default if --out ends in .csv")
-	export.Flags().StringVar(&path, "out", "", "write to this `file`, which appears only when it is complete (default standard output)")
+	export.Flags().StringVar(&path, "out", "",
+		"write to this `file`, which appears only when it is complete (default standard output)")
 	export.RunE = func(command *cobra.Command, ids []string) error {
 		format := incident.JSONLines
 		if asCSV && output.json {
@@ -52,7 +53,9 @@ that a spreadsheet would run as a formula gets an apostrophe in front.`,
 		if err := checkOutFile(path); err != nil {
 			return err
 		}
-		return atomicfile.Fill(path, 0o600, func(file *os.File) error { return incident.ExportLedger(command.Context(), c, set, format, file) })
+		return atomicfile.Fill(path, 0o600, func(file *os.File) error {
+			return incident.ExportLedger(command.Context(), c, set, format, file)
+		})
 	}
 	command := newParentCommand("ledger", "Export the ledger")
 	command.AddCommand(export)

@@ -49,7 +49,8 @@ Exit status: 0 if valid and quiescent; 3 if valid, but pending or indeterminate;
   rootfence verify incident.zip --trust trust.json --json`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) != 1 || options.trust == "" {
-				return errors.New("verify takes one certificate or bundle, and the cluster's trust file: rootfence verify FILE --trust TRUSTFILE")
+				return errors.New("verify takes one certificate or bundle, and the cluster's trust file: " +
+					"rootfence verify FILE --trust TRUSTFILE")
 			}
 			return nil
 		},
@@ -58,8 +59,10 @@ Exit status: 0 if valid and quiescent; 3 if valid, but pending or indeterminate;
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.trust, "trust", "", "the cluster's trust.json `file`, from a source that you trust (required)")
-	flags.StringVar(&options.ledger, "ledger", "", "hold this ledger export, a `file` of JSON Lines, against the signed digests")
+	flags.StringVar(&options.trust, "trust", "",
+		"the cluster's trust.json `file`, from a source that you trust (required)")
+	flags.StringVar(&options.ledger, "ledger", "",
+		"hold this ledger export, a `file` of JSON Lines, against the signed digests")
 	flags.BoolVar(&options.tree, "tree", false, "show the carriers as a delegation tree")
 	flags.BoolVar(&options.json, "json", false, "print the result as JSON")
 	command.MarkFlagsMutuallyExclusive("tree", "json")

@@ -42,7 +42,8 @@ func vectorBundle(t *testing.T, withCertificate bool) string {
 		if withCertificate {
 			envelope, envelopeErr := os.ReadFile(certificateVectors + "quiescent.dsse.json")
 			rows, rowsErr := os.ReadFile(certificateVectors + "quiescent.jsonl")
-			err := errors.Join(envelopeErr, rowsErr, w.Add(ident.NewRoot("run-42", 2), certificate.Pack(envelope)), w.AddRows(certificate.Pack(rows)))
+			err := errors.Join(envelopeErr, rowsErr, w.Add(ident.NewRoot("run-42", 2), certificate.Pack(envelope)),
+				w.AddRows(certificate.Pack(rows)))
 			if err != nil {
 				return nil, err
 			}
@@ -62,23 +63,44 @@ func TestVerifyCommand(t *testing.T) {
 		status int
 		want   string
 	}{
-		"quiescent":         {[]string{v + "quiescent.dsse.json"}, 0, "quiescent (final)"},
-		"forced":            {[]string{v + "forced.dsse.json"}, 3, "indeterminate (final, forced"},
-		"pending":           {[]string{v + "pending.dsse.json"}, 3, "waits for  the fence at payments"},
-		"tree":              {[]string{v + "quiescent.dsse.json", "--tree"}, 0, "report (job run-42/2/4): rebound to run-43/1"},
-		"ledger":            {[]string{v + "quiescent.dsse.json", "--ledger", v + "quiescent.jsonl"}, 0, "match the signed digests: 6"},
-		"pending ledger":    {[]string{v + "pending.dsse.json", "--ledger", v + "pending.jsonl"}, 3, "since the revoke is pending: 1"},
-		"wrong ledger":      {[]string{v + "quiescent.dsse.json", "--ledger", v + "forced.jsonl"}, 1, "forced.jsonl: the ledger does not match: line 7"},
-		"bundle":            {[]string{vectorBundle(t, true)}, 0, "1 of 1 quiescent"},
-		"bundle tree":       {[]string{vectorBundle(t, true), "--tree"}, 0, "refund (call"},
-		"bundle and ledger": {[]string{vectorBundle(t, true), "--ledger", v + "forced.jsonl"}, 1, "the ledger does not match"},
+		"quiescent": {[]string{v + "quiescent.dsse.json"}, 0, "quiescent (final)"},
+		"forced":    {[]string{v + "forced.dsse.json"}, 3, "indeterminate (final, forced"},
+		"pending":   {[]string{v + "pending.dsse.json"}, 3, "waits for  the fence at payments"},
+		"tree": {
+			[]string{v + "quiescent.dsse.json", "--tree"}, 0, "report (job run-42/2/4): rebound to run-43/1",
+		},
+		"ledger": {
+			[]string{v + "quiescent.dsse.json", "--ledger", v + "quiescent.jsonl"}, 0, "match the signed digests: 6",
+		},
+		"pending ledger": {
+			[]string{v + "pending.dsse.json", "--ledger", v + "pending.jsonl"}, 3, "since the revoke is pending: 1",
+		},
+		"wrong ledger": {
+			[]string{
+				v + "quiescent.dsse.json", "--ledger", v + "forced.jsonl",
+			}, 1, "forced.jsonl: the ledger does not match: line 7",
+		},
+		"first format": {
+			[]string{v + "format-1/quiescent.dsse.json", "--ledger", v + "format-1/quiescent.jsonl"}, 0,
+			"operation and externalRef are NOT checked: 6",
+		},
+		"amended": {
+			[]string{v + "amended.dsse.json", "--ledger", v + "amended.jsonl"}, 0, "on the word of ann",
+		},
+		"bundle":      {[]string{vectorBundle(t, true)}, 0, "1 of 1 quiescent"},
+		"bundle tree": {[]string{vectorBundle(t, true), "--tree"}, 0, "refund (call"},
+		"bundle and ledger": {
+			[]string{vectorBundle(t, true), "--ledger", v + "forced.jsonl"}, 1, "the ledger does not match",
+		},
 		"incomplete bundle": {[]string{vectorBundle(t, false)}, 1, "is missing"},
 		"no certificate":    {[]string{v + "trust.json"}, 1, "not a DSSE envelope"},
-		"no trust file":     {[]string{v + "quiescent.dsse.json", "--trust", v + "index.dsse.json"}, 1, "not a usable trust file"},
-		"empty file":        {[]string{replaced("")}, 1, "the file is empty"},
-		"escape sequence":   {[]string{replaced("{\"\\u001b[2J\u009b\":1}")}, 1, "not a DSSE envelope"},
-		"absent file":       {[]string{"absent\x1b"}, 1, "no such file"},
-		"no file":           {nil, 1, "rootfence verify FILE --trust TRUSTFILE"},
+		"no trust file": {
+			[]string{v + "quiescent.dsse.json", "--trust", v + "index.dsse.json"}, 1, "not a usable trust file",
+		},
+		"empty file":      {[]string{replaced("")}, 1, "the file is empty"},
+		"escape sequence": {[]string{replaced("{\"\\u001b[2J\u009b\":1}")}, 1, "not a DSSE envelope"},
+		"absent file":     {[]string{"absent\x1b"}, 1, "no such file"},
+		"no file":         {nil, 1, "rootfence verify FILE --trust TRUSTFILE"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			status, output := runVerify(append([]string{"--trust", v + "trust.json"}, tc.args...)...)
@@ -90,7 +112,8 @@ func TestVerifyCommand(t *testing.T) {
 }
 
 func TestVerifyFilesSavedOnWindows(t *testing.T) {
-	_, want := runVerify(certificateVectors+"forced.dsse.json", "--trust", certificateVectors+"trust.json", "--ledger", certificateVectors+"forced.jsonl")
+	_, want := runVerify(certificateVectors+"forced.dsse.json", "--trust", certificateVectors+"trust.json", "--ledger",
+		certificateVectors+"forced.jsonl")
 	for name, encode := range map[string]func([]byte) ([]byte, error){
 		"UTF-8":  unicode.UTF8BOM.NewEncoder().Bytes,
 		"UTF-16": unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes,
@@ -100,7 +123,8 @@ func TestVerifyFilesSavedOnWindows(t *testing.T) {
 				return encode(bytes.ReplaceAll(append(b, '\n'), []byte("\n"), []byte("\r\n")))
 			})
 		}
-		if status, got := runVerify(save("forced.dsse.json"), "--trust", save("trust.json"), "--ledger", save("forced.jsonl")); status != 3 || got != want {
+		if status, got := runVerify(save("forced.dsse.json"), "--trust", save("trust.json"), "--ledger",
+			save("forced.jsonl")); status != 3 || got != want {
 			t.Errorf("%s: status %d and\n%s\nwant\n%s", name, status, got, want)
 		}
 	}
@@ -109,7 +133,9 @@ func TestVerifyFilesSavedOnWindows(t *testing.T) {
 func TestVerifyJSON(t *testing.T) {
 	for vector, want := range map[string]int{"quiescent.dsse.json": 0, "pending.dsse.json": 3, "index.dsse.json": 1} {
 		var out, errOut bytes.Buffer
-		status := Main([]string{"verify", certificateVectors + vector, "--trust", certificateVectors + "trust.json", "--json"}, nil, &out, &errOut)
+		status := Main([]string{
+			"verify", certificateVectors + vector, "--trust", certificateVectors + "trust.json", "--json",
+		}, nil, &out, &errOut)
 		var got verifyResult
 		if err := json.Unmarshal(out.Bytes(), &got); err != nil {
 			t.Fatal(err)
@@ -124,7 +150,9 @@ func TestVerifyJSON(t *testing.T) {
 func TestVerifyNamesWhatABundleLeavesUnsettled(t *testing.T) {
 	bundle := &certificate.Bundle{Summaries: make([]certificate.Summary, verifyListed+3)}
 	bundle.Summaries[0] = certificate.Summary{Root: "fine", Epoch: 1, Verdict: certificate.VerdictQuiescent}
-	bundle.Summaries[1] = certificate.Summary{Root: "stuck", Epoch: 4, Verdict: certificate.VerdictIndeterminate, Forced: true}
+	bundle.Summaries[1] = certificate.Summary{
+		Root: "stuck", Epoch: 4, Verdict: certificate.VerdictIndeterminate, Forced: true,
+	}
 	var out strings.Builder
 	writeBundleSummary(&out, bundle)
 	for _, want := range []string{"1 of 53 quiescent", "stuck/4: indeterminate, forced", "2 more"} {

@@ -18,12 +18,15 @@ import (
 
 // WriteBundle writes the certificates of final epochs, their ledger rows and a signed
 // index. The file appears only once it has been verified, as an auditor would verify it.
-func WriteBundle(ctx context.Context, c *client.Client, trust *certificate.Trust, set Epochs, title, path string) (bundle *certificate.Bundle, err error) {
+func WriteBundle(
+	ctx context.Context, c *client.Client, trust *certificate.Trust, set Epochs, title, path string,
+) (bundle *certificate.Bundle, err error) {
 	if err := set.CheckCut(); err != nil {
 		return nil, err
 	}
 	if pending := set.Where(IsPending); len(pending) > 0 {
-		return nil, fmt.Errorf("a bundle holds only final certificates, and some are pending (%s); `rootfence revocation` names what they wait for", pending.Some())
+		return nil, fmt.Errorf("a bundle holds only final certificates, and some are pending (%s); "+
+			"`rootfence revocation` names what they wait for", pending.Some())
 	}
 	err = atomicfile.Fill(path, 0o600, func(file *os.File) error {
 		if err := streamBundle(ctx, c, set, title, file); err != nil {

@@ -19,11 +19,14 @@ type evidence struct{ *pb.Evidence }
 // evidenceOf returns a copy of the committed evidence that may be added to.
 func (m *machine) evidenceOf(root ident.Root) evidence {
 	stored := m.evidence.Get(string(root))
-	return evidence{&pb.Evidence{Leaves: slices.Clone(stored.GetLeaves()), Releases: slices.Clone(stored.GetReleases())}}
+	return evidence{
+		&pb.Evidence{Leaves: slices.Clone(stored.GetLeaves()), Releases: slices.Clone(stored.GetReleases())},
+	}
 }
 
 func (e evidence) findLeaf(partition uint32) (int, bool) {
-	return slices.BinarySearchFunc(e.Leaves, partition, func(l *pb.PartitionLeaf, p uint32) int { return cmp.Compare(l.Partition, p) })
+	return slices.BinarySearchFunc(e.Leaves, partition,
+		func(l *pb.PartitionLeaf, p uint32) int { return cmp.Compare(l.Partition, p) })
 }
 
 func (e evidence) leaf(partition uint32) *pb.PartitionLeaf {
@@ -53,7 +56,8 @@ func (e evidence) addLeaf(leaf *pb.PartitionLeaf) (news bool) {
 }
 
 func (e evidence) findRelease(carrier []byte) (int, bool) {
-	return slices.BinarySearchFunc(e.Releases, carrier, func(r *pb.Release, key []byte) int { return bytes.Compare(r.Carrier, key) })
+	return slices.BinarySearchFunc(e.Releases, carrier,
+		func(r *pb.Release, key []byte) int { return bytes.Compare(r.Carrier, key) })
 }
 
 func (e evidence) released(carrier []byte) bool {
@@ -134,8 +138,10 @@ func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence
 
 // finish acknowledges the revoke, unless a permit was abandoned.
 func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
-	if want := len(sharedOrdinals(record)) + len(record.Adopted); len(e.Releases) != want || len(e.Leaves) != len(record.Partitions) {
-		panic(fmt.Sprintf("authority: %s ends with %d of %d releases and %d of %d leaves", root, len(e.Releases), want, len(e.Leaves), len(record.Partitions)))
+	want := len(sharedOrdinals(record)) + len(record.Adopted)
+	if len(e.Releases) != want || len(e.Leaves) != len(record.Partitions) {
+		panic(fmt.Sprintf("authority: %s ends with %d of %d releases and %d of %d leaves", root, len(e.Releases), want,
+			len(e.Leaves), len(record.Partitions)))
 	}
 	for _, leaf := range e.Leaves {
 		for _, id := range leaf.Abandoned {

@@ -57,7 +57,11 @@ func BenchmarkRootWithAMillionRows(b *testing.B) {
 		{"replay", func() { matches(l, bigRoot, nthRow(bigRoot, n*7919%rows)) }},
 		{"tallies", func() { l.Book(bigRoot).Summary() }},
 		{"tallies after a restart", func() { Open(db, 256<<20, secret).Book(bigRoot).Summary() }},
-		{"first lookup after a restart", func() { matches(Open(db, 256<<20, secret), bigRoot, nthRow(bigRoot, rows+n)) }},
+		{
+			"first lookup after a restart", func() {
+				matches(Open(db, 256<<20, secret), bigRoot, nthRow(bigRoot, rows+n))
+			},
+		},
 		{"scan", func() { l.Book(bigRoot).Scan(0, func(*Row) bool { return true }) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {

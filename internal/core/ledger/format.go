@@ -44,7 +44,8 @@ func chunkKey(root ident.Root, lastSequence uint64) []byte {
 }
 
 func pageKey(run, page uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), pagePrefix), run), page)
+	key := append(make([]byte, 0, 17), pagePrefix)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, run), page)
 }
 
 // mustHold reports damage that got past the store's checksums as the store would have.

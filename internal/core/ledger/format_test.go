@@ -23,13 +23,16 @@ func goldenRows() []Row {
 	rows := make([]Row, 11)
 	for n := range rows {
 		rows[n] = Row{
-			Sequence: uint64(n + 1), Carrier: ident.Carrier{Birth: bigRoot, Ordinal: uint32(1 + n%3*100)}, Key: fmt.Append(nil, "key-", n),
-			PayloadDigest: [32]byte{byte(n), 31: 0xff}, Outcome: ident.Outcome(1 + n%5), TimeMs: 1_800_000_000_000 - int64(n%2),
+			Sequence: uint64(n + 1), Carrier: ident.Carrier{Birth: bigRoot, Ordinal: uint32(1 + n%3*100)},
+			Key:           fmt.Append(nil, "key-", n),
+			PayloadDigest: [32]byte{byte(n), 31: 0xff}, Outcome: ident.Outcome(1 + n%5),
+			TimeMs: 1_800_000_000_000 - int64(n%2),
 		}
 	}
 	rows[1].Result = []byte("result")
 	rows[3].Carrier.Birth = ident.NewRoot("other", 2)
-	rows[4].Attempt, rows[4].Holder, rows[4].Operation, rows[4].ExternalRef = 7, []byte("holder"), []byte("send"), []byte("ref")
+	rows[4].Attempt, rows[4].Holder = 7, []byte("holder")
+	rows[4].Operation, rows[4].ExternalRef = []byte("send"), []byte("ref")
 	return rows
 }
 
@@ -124,7 +127,8 @@ func TestRowsOfFormatOneKeepTheirDigestsBesideLaterOnes(t *testing.T) {
 // The size of a page and the choice of one are part of the format, and the golden store is too small to show them.
 func TestPagesAreUnchanged(t *testing.T) {
 	r := run{entries: 1500}
-	if r.pages() != 3 || r.pageStart(1) != 0x55_5555_5556 || r.pageOf(0x55_5555_5555) != 0 || r.pageOf(0x55_5555_5556) != 1 {
+	if r.pages() != 3 || r.pageStart(1) != 0x55_5555_5556 ||
+		r.pageOf(0x55_5555_5555) != 0 || r.pageOf(0x55_5555_5556) != 1 {
 		t.Errorf("there are %d pages, and the second starts at %x", r.pages(), r.pageStart(1))
 	}
 }
@@ -159,7 +163,8 @@ func FuzzDecoders(f *testing.F) {
 			roundTrip(t, value, decodeMeta, func(m meta) []byte { return appendMeta(nil, &m) })
 		}
 		roundTrip(t, value, decodeHead, func(h head) []byte { return appendHead(nil, &h) })
-		roundTrip(t, value, func(b []byte) []entry { return decodePage([]entry{}, b, 5) }, func(p []entry) []byte { return appendPage(nil, p, 5) })
+		roundTrip(t, value, func(b []byte) []entry { return decodePage([]entry{}, b, 5) },
+			func(p []entry) []byte { return appendPage(nil, p, 5) })
 		var first tallies
 		if !panicsWithReadError(func() { first = decode(value) }) {
 			second := decode(appendTallies(nil, first.set, first.through))

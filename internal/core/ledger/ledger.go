@@ -86,7 +86,9 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 	}
 	l.rows = l.meta.rows
 	l.hasher = newHasher(l.meta.hashKey, t.hashMask)
-	l.history = history{state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, l.spare)}
+	l.history = history{
+		state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, l.spare),
+	}
 	return l
 }
 

@@ -100,7 +100,10 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 	if reads := costOf(&db.reads, func() { lookUpNew(t, l, rows, 10_000) }); reads > 200 {
 		t.Errorf("10,000 new keys took %d reads", reads)
 	}
-	if stored := costOf(&db.read, func() { db.Scan(nil, nil, func(_, _ []byte) bool { return true }) }); stored > 90*rows {
+	if stored := costOf(&db.read, func() {
+		db.Scan(nil, nil,
+			func(_, _ []byte) bool { return true })
+	}); stored > 90*rows {
 		t.Errorf("%d rows take %d bytes", rows, stored)
 	}
 

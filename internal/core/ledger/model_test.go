@@ -188,7 +188,9 @@ func (x *trial) step() {
 	case n < 60:
 		var lookups []Lookup
 		for range x.random.IntN(WarmBatch + 1) {
-			lookups = append(lookups, Lookup{Carrier: ident.Carrier{Birth: pick(x, x.roots...), Ordinal: 1}, Key: fmt.Append(nil, n)})
+			lookups = append(lookups, Lookup{
+				Carrier: ident.Carrier{Birth: pick(x, x.roots...), Ordinal: 1}, Key: fmt.Append(nil, n),
+			})
 		}
 		rows := make([]Row, len(lookups))
 		for i := range lookups {
@@ -273,9 +275,12 @@ func (x *trial) someBytes(most int) []byte {
 // someRow often has the carrier and key of an earlier row, of this root or another.
 func (x *trial) someRow(root ident.Root) Row {
 	row := Row{
-		Carrier: ident.Carrier{Birth: pick(x, root, root, pick(x, x.roots...)), Ordinal: pick(x, 1+x.random.Uint32N(20), math.MaxUint32)},
-		Key:     x.someBytes(pick(x, 2, 40)), Outcome: ident.Outcome(1 + x.random.IntN(5)),
-		TimeMs: pick(x, x.random.Int64N(1000), math.MinInt64, math.MaxInt64), Result: x.someBytes(pick(x, 0, 0, 9, 2000)),
+		Carrier: ident.Carrier{
+			Birth: pick(x, root, root, pick(x, x.roots...)), Ordinal: pick(x, 1+x.random.Uint32N(20), math.MaxUint32),
+		},
+		Key: x.someBytes(pick(x, 2, 40)), Outcome: ident.Outcome(1 + x.random.IntN(5)),
+		TimeMs: pick(x, x.random.Int64N(1000), math.MinInt64, math.MaxInt64),
+		Result: x.someBytes(pick(x, 0, 0, 9, 2000)),
 	}
 	if x.busy {
 		row.Carrier.Ordinal = 1 + row.Carrier.Ordinal%2
@@ -286,7 +291,8 @@ func (x *trial) someRow(root ident.Root) Row {
 		row.Carrier, row.Key = earlier.Carrier, earlier.Key
 	}
 	if x.random.IntN(3) == 0 {
-		row.Attempt, row.Holder, row.Operation, row.ExternalRef = x.random.Uint64()|1, x.someBytes(9), x.someBytes(9), x.someBytes(9)
+		row.Attempt, row.Holder = x.random.Uint64()|1, x.someBytes(9)
+		row.Operation, row.ExternalRef = x.someBytes(9), x.someBytes(9)
 	}
 	return row
 }
@@ -328,7 +334,9 @@ func (x *trial) addNewFields(row *Row) {
 }
 
 func (x *trial) checkFind(root ident.Root, like Row) {
-	want := x.model.where(root, func(row *Row) bool { return row.Carrier == like.Carrier && bytes.Equal(row.Key, like.Key) })
+	want := x.model.where(root, func(row *Row) bool {
+		return row.Carrier == like.Carrier && bytes.Equal(row.Key, like.Key)
+	})
 	var got, first []Row
 	x.ledger.Book(root).Find(like.Carrier, like.Key, collect(&got, math.MaxInt))
 	slices.SortFunc(got, func(a, b Row) int { return int(a.Sequence) - int(b.Sequence) })
@@ -374,7 +382,8 @@ func checkAccounts(t *testing.T, l *Ledger) {
 		}
 	}
 	if c := &l.cache; c.used != used+filters || c.usedByFilters != filters || linkedBooks(c) != len(c.ring) {
-		t.Fatalf("the cache counts %d bytes, %d in filters, but has %d and %d", c.used, c.usedByFilters, used+filters, filters)
+		t.Fatalf("the cache counts %d bytes, %d in filters, but has %d and %d", c.used, c.usedByFilters, used+filters,
+			filters)
 	}
 }
 

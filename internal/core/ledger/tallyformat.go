@@ -97,7 +97,8 @@ func (s *tallySet) readGround(r *codec.Reader) {
 func (s *tallySet) readAmendment(r *codec.Reader) {
 	var a Amendment
 	readCarrier(r, s.root, &a.Carrier)
-	a.Sequence, a.Attempt, a.Outcome, a.TimeMs = r.Uvarint(), r.Uvarint(), ident.Outcome(r.Uvarint()), int64(r.Uvarint())
+	readNumbers(r, &a.Sequence, &a.Attempt)
+	a.Outcome, a.TimeMs = ident.Outcome(r.Uvarint()), int64(r.Uvarint())
 	a.AmendedBy, a.Note = string(r.Bytes()), string(r.Bytes())
 	s.amendments = append(s.amendments, a)
 }

@@ -20,18 +20,22 @@ import (
 
 // filled returns a partition with rows of every kind under the root, and the receipts of those that are acceptances.
 func filled(root ident.Root, rows, resultBytes int) (m *machine, want []*apiv1.Receipt) {
-	m = Open(Config{LedgerMemory: 1 << 20})(&topology.Group{Name: "mail.0", Service: "mail", External: true, Last: ident.LastSlot}, must.Get(store.NewMemory().Open("partition"))).(*machine)
+	m = Open(Config{LedgerMemory: 1 << 20})(&topology.Group{
+		Name: "mail.0", Service: "mail", External: true, Last: ident.LastSlot,
+	}, must.Get(store.NewMemory().Open("partition"))).(*machine)
 	births := []ident.Root{root, root, ident.NewRoot("adopted", 7)}
 	outcomes := []ident.Outcome{ident.Committed, ident.Failed, ident.Unknown, ident.Committed, ident.Abandoned}
 	for i := range rows {
 		row := &ledger.Row{
-			Carrier: ident.Carrier{Birth: births[i%len(births)], Ordinal: uint32(i + 1)}, Key: fmt.Append(nil, "clé-", i),
-			PayloadDigest: [32]byte{byte(i), 31: 1}, Outcome: outcomes[i%len(outcomes)], TimeMs: int64(i - 3), Result: make([]byte, resultBytes),
+			Carrier: ident.Carrier{
+				Birth: births[i%len(births)], Ordinal: uint32(i + 1),
+			}, Key: fmt.Append(nil, "clé-", i),
+			PayloadDigest: [32]byte{byte(i), 31: 1}, Outcome: outcomes[i%len(outcomes)], TimeMs: int64(i - 3),
+			Result: make([]byte, resultBytes),
 		}
 		if i%2 == 1 {
-			row.Result, row.Attempt, row.Holder, row.Operation, row.ExternalRef = nil, uint64(i), []byte("holder"), []byte("send"), fmt.Append(nil, i)
-		}
-		if row.Attempt != 0 {
+			row.Attempt, row.Holder = uint64(i), []byte("holder")
+			row.Operation, row.ExternalRef = []byte("send"), fmt.Append(nil, i)
 			row.Result = []byte("the upstream's answer, which no export may have")
 		}
 		m.ledger.Book(root).Append(row)
@@ -62,8 +66,10 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 		"no rows":            {root: "a", asked: 10, pages: 1},
 		"one row at a time":  {root: "a", rows: 20, resultBytes: 3, asked: 1, pages: 21},
 		"more than the most": {root: "a", rows: maxPackedRows + 1, asked: 1 << 40, pages: 2},
-		"long names":         {root: strings.Repeat("r", limits.RootName), rows: maxPackedRows, asked: maxPackedRows, pages: 3},
-		"large results":      {root: "a", rows: 100, resultBytes: limits.Result, asked: pageRows, pages: 3},
+		"long names": {
+			root: strings.Repeat("r", limits.RootName), rows: maxPackedRows, asked: maxPackedRows, pages: 3,
+		},
+		"large results": {root: "a", rows: 100, resultBytes: limits.Result, asked: pageRows, pages: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			root := ident.NewRoot(tc.root, 2)
@@ -78,8 +84,10 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 				}
 				got, after = append(got, receipts...), page.Next
 			}
-			if pages != tc.pages || !slices.EqualFunc(got, want, func(a, b *apiv1.Receipt) bool { return proto.Equal(a, b) }) {
-				t.Errorf("%d pages with %d receipts are not the %d with %d that were wanted", pages, len(got), tc.pages, len(want))
+			if pages != tc.pages || !slices.EqualFunc(got, want,
+				func(a, b *apiv1.Receipt) bool { return proto.Equal(a, b) }) {
+				t.Errorf("%d pages with %d receipts are not the %d with %d that were wanted", pages, len(got), tc.pages,
+					len(want))
 			}
 		})
 	}

@@ -52,12 +52,15 @@ func BenchmarkApply(b *testing.B) {
 		var ops []byte
 		for range opsPerEntry {
 			carrier := ident.Carrier{Birth: roots[zipf.Uint64()], Ordinal: 1 + random.Uint32N(300)}
-			ops = (&Op{Kind: Commit, Carrier: carrier, Key: fmt.Appendf(nil, "%016x", random.Uint64()), Payload: payload}).Append(ops)
+			ops = (&Op{
+				Kind: Commit, Carrier: carrier, Key: fmt.Appendf(nil, "%016x", random.Uint64()), Payload: payload,
+			}).Append(ops)
 		}
 		data := codec.AppendBytes([]byte{entryOps, 0}, "\x00\x00\xff\xff")
 		data = codec.AppendBytes(binary.AppendUvarint(data, opsPerEntry), ops)
 		b.StartTimer()
-		if m.Apply(replica.Entry{Version: topology.HighestVersion, Data: data}); entry%entriesPerCheckpoint == entriesPerCheckpoint-1 {
+		if m.Apply(replica.Entry{Version: topology.HighestVersion,
+			Data: data}); entry%entriesPerCheckpoint == entriesPerCheckpoint-1 {
 			checkpoint := m.Checkpoint()
 			if err := db.Commit(checkpoint.Write); err != nil {
 				b.Fatal(err)

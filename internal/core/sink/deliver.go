@@ -49,7 +49,8 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 	r.scheduler.Hurry()
 }
 
-// checkFeed refuses items of a kind that applyFeed does not know. Confirming one would tell the shard that it is in force.
+// checkFeed refuses items of a kind that applyFeed does not know. Confirming one would tell
+// the shard that it is in force.
 func checkFeed(items []*pb.FeedItem) error {
 	for _, item := range items {
 		known := item.Fence != nil || item.Grant != nil || item.Ended != nil

@@ -26,7 +26,10 @@ func (p *permit) silence(now time.Time) time.Duration {
 
 func (r *role) gauges() *pb.Gauges {
 	age, current := r.view.age(r.leader.Now())
-	g := &pb.Gauges{ViewCurrent: current, ViewAgeMs: uint64(age.Milliseconds()), OpenPermits: uint64(len(r.permits.byEffect)), LedgerRows: r.ledger.Rows()}
+	g := &pb.Gauges{
+		ViewCurrent: current, ViewAgeMs: uint64(age.Milliseconds()), OpenPermits: uint64(len(r.permits.byEffect)),
+		LedgerRows: r.ledger.Rows(),
+	}
 	now := r.leader.WallTime()
 	for _, p := range r.permits.byEffect {
 		g.OldestPermitMs = max(g.OldestPermitMs, uint64(p.age(now).Milliseconds()))

@@ -185,6 +185,8 @@ func TestRotatingSigningKeys(t *testing.T) {
 		t.Errorf("a certificate that was final under the old key is not signed with it:\n%s", unasked)
 	}
 
+	r.await("certificate before --revision 0", "quiescent (final)")
+	r.refused("certificate before --revision 1", "has no revision 1")
 	if again := r.certify("before"); again != before {
 		t.Errorf("the old certificate changed from\n%s\nto\n%s", before, again)
 	}

@@ -49,7 +49,8 @@ func groundsAndAmendments(u *user) {
 	got(u.authority.AmendOutcome(u.ctx, &apiv1.AmendOutcomeRequest{
 		Service: "custom", Carrier: doubtful.Id, Key: "c", Outcome: "committed", Note: "the customer has it",
 	})).ok(u)
-	equal(u, "indeterminate in the status", got(u.authority.GetRevocation(u.ctx, epochs(1, root.Root)[0])).ok(u).Indeterminate, 0)
+	equal(u, "indeterminate in the status",
+		got(u.authority.GetRevocation(u.ctx, epochs(1, root.Root)[0])).ok(u).Indeterminate, 0)
 	amended, c := u.certificate(root.Root)
 	equal(u, "the verdict", c.Verdict, certificate.VerdictQuiescent)
 	equal(u, "what it follows", c.Follows, certificate.EnvelopeDigest([]byte(original)))

@@ -16,23 +16,28 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// indexWorkers is how many certificates one index renders at a time. It is few, so that revokes keep their share of the node.
+// indexWorkers is how many certificates one index renders at a time. It is few, so that
+// revokes keep their share of the node.
 const indexWorkers = 8
 
 // SignIndex renders each certificate itself: the authority never signs a digest that a caller supplies.
 func (a *authorityServer) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
 	actor, err := a.authorize(ctx, access.Auditor, access.Revoker)
-	if err := cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason)); err != nil {
+	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
+	if err != nil {
 		return nil, err
 	}
 	if !allHaveEpochs(r.Roots) {
-		return nil, reason.Invalid.Errorf("roots is empty, or one has no epoch; name each root with the epoch that was revoked")
+		return nil, reason.Invalid.Errorf(
+			"roots is empty, or one has no epoch; name each root with the epoch that was revoked")
 	}
 	roots := distinct(rootsOf(r.Roots))
 	if err := a.checkFinal(ctx, roots); err != nil {
 		return nil, err
 	}
-	index := certificate.Index{Cluster: a.cluster, Incident: r.Incident, RequestedBy: actor, IssuedAt: time.Now().UTC().Format(time.RFC3339)}
+	index := certificate.Index{
+		Cluster: a.cluster, Incident: r.Incident, RequestedBy: actor, IssuedAt: time.Now().UTC().Format(time.RFC3339),
+	}
 	if index.Certificates, err = a.indexEntries(ctx, roots); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-// usualPage has every field that the schema gives a receipt, so that a new one is not left to the general decoder unnoticed.
+// usualPage has every field that the schema gives a receipt, so that a new one is not left to
+// the general decoder unnoticed.
 func usualPage() []byte {
 	full := (&apiv1.Receipt{}).ProtoReflect()
 	for i := range full.Descriptor().Fields().Len() {
@@ -20,7 +21,9 @@ func usualPage() []byte {
 			protoreflect.Uint32Kind: uint32(1<<32 - 1), protoreflect.Int64Kind: int64(-5),
 		}[field.Kind()]))
 	}
-	return must.Get(proto.Marshal(&apiv1.ListAcceptancesResponse{Acceptances: []*apiv1.Receipt{full.Interface().(*apiv1.Receipt), {}}, NextPageToken: "next"}))
+	return must.Get(proto.Marshal(&apiv1.ListAcceptancesResponse{
+		Acceptances: []*apiv1.Receipt{full.Interface().(*apiv1.Receipt), {}}, NextPageToken: "next",
+	}))
 }
 
 func TestAUsualPageNeedsNoGeneralDecoder(t *testing.T) {

@@ -20,8 +20,8 @@ type claims struct {
 }
 
 type entry struct {
-	ID, Name, Parent, Bucket, ReboundTo string
-	Accepted                            uint64
+	ID, Name, Parent, Bucket, ReboundTo   string
+	Accepted, Refused, Read, NotProcessed uint64
 }
 
 const (
@@ -41,7 +41,7 @@ func readClaims(envelope string) (*claims, error) {
 }
 
 // tally counts one carrier's rows in one root's ledger.
-type tally struct{ committed, unsettled uint64 }
+type tally struct{ committed, refused, read, notProcessed, unsettled uint64 }
 
 // judgeRoot holds the root's ledger against the record, and its certificates against both.
 func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
@@ -54,10 +54,17 @@ func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
 	var mismatch error
 	err := j.readLedger(ctx, root, func(receipt *apiv1.Receipt) {
 		t := tallies[receipt.Carrier]
-		if receipt.Outcome == "committed" {
+		switch receipt.Outcome {
+		case "committed":
 			t.committed++
 			j.judgeCommitted(receipt)
-		} else {
+		case "refused":
+			t.refused++
+		case "read":
+			t.read++
+		case "not_processed":
+			t.notProcessed++
+		default:
 			t.unsettled++
 		}
 		tallies[receipt.Carrier] = t
@@ -72,7 +79,8 @@ func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
 		mismatch = export.Finish()
 	}
 	if mismatch != nil {
-		j.breach(record.BucketsTrue, "the ledger does not match the certificate's digests", "%s: %v", j.RootName(root), mismatch)
+		j.breach(record.BucketsTrue, "the ledger does not match the certificate's digests",
+			"%s: %v", j.RootName(root), mismatch)
 	}
 	entries := j.judgeFinal(root, final, tallies)
 	j.judgeEarlier(root, entries)
@@ -94,7 +102,8 @@ func (j *judge) readLedger(ctx context.Context, root record.RootID, visit func(*
 func (j *judge) judgeCommitted(receipt *apiv1.Receipt) {
 	id, known := j.EffectKeyed(receipt.Key)
 	if known && j.Services[j.Effects.At(id).Service()].External && j.calls[id]&becameReal == 0 {
-		j.breach(record.BucketsTrue, "a revoked root's ledger counts an effect that never became real", "%v", j.story(id))
+		j.breach(record.BucketsTrue, "a revoked root's ledger counts an effect that never became real",
+			"%v", j.story(id))
 	}
 }
 
@@ -102,7 +111,8 @@ func (j *judge) judgeCommitted(receipt *apiv1.Receipt) {
 func (j *judge) open(root record.RootID, envelope string) (*claims, Export) {
 	name := j.RootName(root)
 	if envelope == "" {
-		j.breach(record.CertificateComplete, "a revoked root has no final certificate", "%s, first revoked at %v", name, j.RevokeSent(root))
+		j.breach(record.CertificateComplete, "a revoked root has no final certificate",
+			"%s, first revoked at %v", name, j.RevokeSent(root))
 		return nil, nil
 	}
 	export, err := j.product.Verify(envelope)
@@ -138,12 +148,14 @@ func (j *judge) judgeFinal(root record.RootID, c *claims, tallies map[string]tal
 	}
 	for _, id := range j.members[root] {
 		if e := entries[j.Address(id)]; e == nil || e.Name != record.CarrierName(id) || e.Parent != j.parentOf(id) {
-			j.breach(record.CertificateComplete, "a certificate leaves out or misdescribes a confirmed carrier", "%s has %+v for %s", name, e, j.Address(id))
+			j.breach(record.CertificateComplete, "a certificate leaves out or misdescribes a confirmed carrier",
+				"%s has %+v for %s", name, e, j.Address(id))
 		}
 	}
 	for carrier := range tallies {
 		if entries[carrier] == nil {
-			j.breach(record.CertificateComplete, "a certificate leaves out a carrier that acted", "%s lacks %s", name, carrier)
+			j.breach(record.CertificateComplete, "a certificate leaves out a carrier that acted",
+				"%s lacks %s", name, carrier)
 		}
 	}
 	verdict := "quiescent"
@@ -151,7 +163,8 @@ func (j *judge) judgeFinal(root record.RootID, c *claims, tallies map[string]tal
 		verdict = indeterminate
 	}
 	if !c.Final || c.Verdict != verdict {
-		j.breach(record.BucketsTrue, "a certificate has the wrong verdict", "%s: final %v, verdict %q, with %d indeterminate carriers", name, c.Final, c.Verdict, unknowns)
+		j.breach(record.BucketsTrue, "a certificate has the wrong verdict",
+			"%s: final %v, verdict %q, with %d indeterminate carriers", name, c.Final, c.Verdict, unknowns)
 	}
 	j.certificates.Add(1)
 	j.carriers.Add(int64(len(c.Carriers)))
@@ -169,8 +182,9 @@ func (j *judge) parentOf(id record.CarrierID) string {
 // judgeEntry works out which buckets the record allows for one carrier. An entry
 // that no client was told of, after a spawn with an unknown outcome, has no token and so no effects.
 func (j *judge) judgeEntry(root record.RootID, e *entry, t tally) {
-	if e.Accepted != t.committed {
-		j.breach(record.BucketsTrue, "a certificate's count differs from the ledger", "%s counts %d for %s, and the ledger has %d", j.RootName(root), e.Accepted, e.ID, t.committed)
+	if t != (tally{e.Accepted, e.Refused, e.Read, e.NotProcessed, t.unsettled}) {
+		j.breach(record.BucketsTrue, "a certificate's count differs from the ledger",
+			"%s has %+v, and the ledger has %+v", j.RootName(root), *e, t)
 	}
 	id := j.CarrierNamed(e.Name)
 	known := id != record.NoCarrier && j.HasAddress(id, e.ID)
@@ -182,11 +196,12 @@ func (j *judge) judgeEntry(root record.RootID, e *entry, t tally) {
 		return
 	case known && j.liveHolder(id, j.Acked(root), root) != record.NoRoot:
 		want = "rebound to " + j.RootName(j.liveHolder(id, j.Acked(root), root))
-	case t.committed > 0:
+	case t != tally{}:
 		want = acceptedBeforeCut
 	}
 	if e.Bucket != want {
-		j.breach(record.BucketsTrue, "a carrier is in the wrong bucket", "%s has %+v, and the record says %s", j.RootName(root), *e, want)
+		j.breach(record.BucketsTrue, "a carrier is in the wrong bucket",
+			"%s has %+v, and the record says %s", j.RootName(root), *e, want)
 	}
 	if known && (e.Bucket == rejected || e.Bucket == acceptedBeforeCut) && j.surelyHeld(root, id) {
 		j.settled[id].CompareAndSwap(0, int64(j.Acked(root)))
@@ -207,7 +222,8 @@ func (j *judge) surelyHeld(root record.RootID, id record.CarrierID) (held bool) 
 func (j *judge) judgeEarlier(root record.RootID, final map[string]*entry) {
 	r := j.Roots.At(root)
 	if r.Repeat != nil && r.Repeat.Final != r.Revoke.Final {
-		j.breach(record.CertificateComplete, "two operators who revoked one root got different certificates", "%s: %d and %d bytes",
+		j.breach(record.CertificateComplete, "two operators who revoked one root got different certificates",
+			"%s: %d and %d bytes",
 			j.RootName(root), len(r.Revoke.Final), len(r.Repeat.Final))
 	}
 	if r.Revoke.Provisional == "" {
@@ -219,7 +235,8 @@ func (j *judge) judgeEarlier(root record.RootID, final map[string]*entry) {
 	}
 	for _, early := range provisional.Carriers {
 		if late := final[early.ID]; late == nil || early.Bucket != indeterminate && early != *late {
-			j.breach(record.BucketsTrue, "a provisional certificate settled a carrier otherwise than the final one", "%s had %+v, and then %+v", j.RootName(root), early, late)
+			j.breach(record.BucketsTrue, "a provisional certificate settled a carrier otherwise than the final one",
+				"%s had %+v, and then %+v", j.RootName(root), early, late)
 		}
 	}
 }
