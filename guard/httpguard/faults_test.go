@@ -121,7 +121,8 @@ func TestAResolverEndsTheWait(t *testing.T) {
 
 // traffic is agents that each repeat an order, on one proxy after another, until it has a final answer.
 type traffic struct {
-	agents sync.WaitGroup
+	upstream *shop
+	agents   sync.WaitGroup
 	// answers maps an order to its final reason, or "".
 	answers sync.Map
 }
@@ -135,6 +136,9 @@ func (f *traffic) run(t *testing.T, r *rig, root *guardtest.Root, agent int) {
 				return
 			}
 			n++
+		case a.status == http.StatusServiceUnavailable && a.outcome() == "open" &&
+			f.upstream.isVoid(a.header.Get("Rootfence-Attempt")):
+			// The shop's own answer to an attempt that its resolver has voided, before the sink has been told.
 		case a.status != 0 && !a.reason().Temporary() && !a.reason().Uncertain():
 			t.Errorf("%s got %v", q.body, a)
 			return
@@ -158,7 +162,7 @@ func TestRevokesRaceTrafficWhileProxiesFail(t *testing.T) {
 		return false
 	}
 	r := newRig(t, upstream, true)
-	var f traffic
+	f := traffic{upstream: upstream}
 	t.Cleanup(f.agents.Wait)
 	madeAtAck := map[*guardtest.Root]int{}
 	for _, node := range r.nodes {

@@ -275,6 +275,12 @@ func (s *shop) decide(attempt, fate string) string {
 	return s.attempts[attempt]
 }
 
+func (s *shop) isVoid(attempt string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.attempts[attempt] == void
+}
+
 // made returns how often an order was carried out.
 func (s *shop) made(order string) int {
 	s.mu.Lock()

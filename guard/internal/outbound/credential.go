@@ -83,9 +83,10 @@ func readCredential(path string, user *url.Userinfo) (*Credential, error) {
 			return nil, fmt.Errorf("line %d of %s has a curly quote, a non-breaking space or an invisible character; "+
 				"type it again", i+1, path)
 		case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
-			return nil, fmt.Errorf("line %d of %s is not a header; write it like \"Authorization: Bearer SECRET\"", i+1, path)
+			return nil, fmt.Errorf("line %d of %s is not a header; write it like \"Authorization: Bearer SECRET\"",
+				i+1, path)
 		case c.header.Get(name) != "":
-			return nil, fmt.Errorf("line %d of %s sets a header that an earlier line or the URL's user has set; keep one",
+			return nil, fmt.Errorf("line %d of %s repeats a header of an earlier line or of the URL's user; keep one",
 				i+1, path)
 		default:
 			c.add(http.CanonicalHeaderKey(name), value, kind)

@@ -61,7 +61,8 @@ func arrivals(transport func(url string) http.RoundTripper, method, body string)
 func TestARequestIsNeverSentTwice(t *testing.T) {
 	for _, request := range [][2]string{{"POST", "body"}, {"POST", ""}, {"DELETE", ""}, {"GET", ""}} {
 		// This shows that the test can see a resend.
-		if n, _ := arrivals(func(string) http.RoundTripper { return new(http.Transport) }, request[0], request[1]); n != 2 {
+		standard := func(string) http.RoundTripper { return new(http.Transport) }
+		if n, _ := arrivals(standard, request[0], request[1]); n != 2 {
 			t.Errorf("http.Transport sent %q %d times, and is known to send it twice", request, n)
 		}
 		n, err := arrivals(func(url string) http.RoundTripper { return newUpstream(t, url) }, request[0], request[1])
@@ -72,7 +73,9 @@ func TestARequestIsNeverSentTwice(t *testing.T) {
 }
 
 func TestAFailedConnectionSendsNothing(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a server that is not trusted got a request") }))
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("a server that is not trusted got a request")
+	}))
 	for range 2 {
 		if err := send(newUpstream(t, server.URL), "POST", server.URL, "body"); !errors.Is(err, ErrNotSent) {
 			t.Errorf("got %v", err)
@@ -83,7 +86,9 @@ func TestAFailedConnectionSendsNothing(t *testing.T) {
 
 func TestATrustedServerIsCalledOverTLS(t *testing.T) {
 	var protocol atomic.Value
-	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { protocol.Store(r.Proto) }))
+	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		protocol.Store(r.Proto)
+	}))
 	defer server.Close()
 	upstream := newUpstream(t, server.URL)
 	upstream.dialer.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
@@ -111,13 +116,15 @@ func TestCredentials(t *testing.T) {
 			t.Fatal(err)
 		}
 		switch upstream, err := New(c.url, path, nil); {
-		case err != nil && (c.problem == "" || !strings.Contains(err.Error(), c.problem) || strings.Contains(err.Error(), "sesame")):
+		case err != nil && (c.problem == "" || !strings.Contains(err.Error(), c.problem) ||
+			strings.Contains(err.Error(), "sesame")):
 			t.Errorf("%v: %v", c, err)
 		case err == nil && (upstream.header.Get("Authorization") != c.authorization || upstream.URL.User != nil):
 			t.Errorf("%v: got %v for %v", c, upstream.header, upstream.URL)
 		case err == nil:
 			scheme, secret, _ := strings.Cut(c.authorization, " ")
-			if got := string(upstream.Mask([]byte(c.authorization + " 1 " + secret))); got != scheme+strings.ReplaceAll(" S 1 S", "S", strings.Repeat("*", len(secret))) {
+			got := string(upstream.Mask([]byte(c.authorization + " 1 " + secret)))
+			if got != scheme+strings.ReplaceAll(" S 1 S", "S", strings.Repeat("*", len(secret))) {
 				t.Errorf("%v was masked as %s", c, got)
 			}
 		}
@@ -126,12 +133,18 @@ func TestCredentials(t *testing.T) {
 
 // BenchmarkWaysToSend compares the pool with the other way never to resend, which is never to reuse a connection.
 func BenchmarkWaysToSend(b *testing.B) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(w, r.Body)
+	}))
 	defer server.Close()
 	for _, way := range []struct {
 		name string
 		http.RoundTripper
-	}{{"pool", newUpstream(b, server.URL)}, {"no-reuse", &http.Transport{DisableKeepAlives: true}}, {"resending-transport", new(http.Transport)}} {
+	}{
+		{"pool", newUpstream(b, server.URL)},
+		{"no-reuse", &http.Transport{DisableKeepAlives: true}},
+		{"resending-transport", new(http.Transport)},
+	} {
 		b.Run(way.name, func(b *testing.B) {
 			for b.Loop() {
 				if err := send(way, "POST", server.URL, "body"); err != nil {
