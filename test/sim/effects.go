@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -111,6 +109,7 @@ func (w *world) attempt(e *history.Effect, payload string, h habits) bool {
 		answered(answerOf(result, err))
 	} else {
 		holder := w.history.Holder(e, w.name("holder"), payload)
+		holder.Voidable = e.Service == mail
 		if err = w.hold(holder, h); h.echoes && holder.Closed() {
 			w.backOff()
 			w.askAs(holder, sink.Admit, w.history.Admit(holder))
@@ -124,121 +123,11 @@ func (w *world) useEveryService(carrier *history.Carrier) {
 	for _, name := range carrier.Services {
 		e := w.history.Effect(carrier, name, w.name("key"))
 		w.persist(e, func() bool {
-			if e.Receipt != nil { // An operator abandoned its permit.
+			if e.Receipt != nil { // An operator abandoned its permit, or its outcome is unknown.
 				e = w.history.Effect(carrier, name, w.name("key"))
 			}
 			w.attempt(e, "pay", habits{})
 			return e.Receipt != nil && e.Receipt.Outcome == ident.Committed
 		})
-	}
-}
-
-// habits is how the holder of a permit behaves. The zero value is prompt and reliable.
-type habits struct {
-	// dawdle is how long it pauses between its last check and the upstream.
-	dawdle time.Duration
-	// givesUp: it does not ask again after a lost answer. dies: it never settles.
-	givesUp, dies bool
-	// echoes: a copy of its Admit arrives after it has finished.
-	echoes bool
-	// upstream is Failed or Unknown if the upstream refuses, or loses its result.
-	upstream ident.Outcome
-}
-
-func (w *world) someHabits() habits {
-	h := habits{givesUp: w.chance(0.5), dies: w.chance(0.05), echoes: w.chance(0.3)}
-	if w.chance(0.3) {
-		h.dawdle = w.between(time.Millisecond, 4*time.Second)
-	}
-	if w.chance(0.15) {
-		h.upstream = oneOf(w.random, ident.Failed, ident.Failed, ident.Unknown)
-	}
-	return h
-}
-
-// hold does what package guard does: admit, check, act and settle.
-func (w *world) hold(holder *history.Holder, h habits) error {
-	permit, err := w.admit(holder, h)
-	if permit == 0 {
-		return err
-	}
-	e, outcome := holder.Effect, ident.Failed
-	if checked, _ := w.operate(e, sink.Op{Kind: sink.Check, Attempt: permit}); checked.Status == sink.Permitted {
-		w.sleep(h.dawdle + w.plan.latency)
-		if h.upstream != ident.Failed && w.history.Act(holder) {
-			outcome = max(ident.Committed, h.upstream)
-		}
-		w.sleep(w.plan.latency)
-	}
-	if !h.dies {
-		w.persist(e, func() bool { return w.settle(holder, permit, outcome) })
-	}
-	return nil
-}
-
-func (w *world) askAs(holder *history.Holder, kind sink.OpKind, answered func(history.Answer)) history.Answer {
-	digest := sha256.Sum256([]byte(holder.Payload))
-	answer := answerOf(w.operate(holder.Effect, sink.Op{Kind: kind, Holder: []byte(holder.Name), PayloadDigest: digest[:]}))
-	answered(answer)
-	return answer
-}
-
-// admit returns the holder's permit, or 0.
-func (w *world) admit(holder *history.Holder, h habits) (uint64, error) {
-	answer := w.askAs(holder, sink.Admit, w.history.Admit(holder))
-	if reason.Of(answer.Err) != reason.OutcomeUnknown {
-		return answer.Permit, answer.Err
-	}
-	if !h.givesUp {
-		if answer = w.askAs(holder, sink.Admit, w.history.Admit(holder)); answer.Err == nil {
-			return answer.Permit, nil
-		}
-	}
-	if !h.dies {
-		w.note("giving up")
-		w.persist(holder.Effect, func() bool {
-			err := w.askAs(holder, sink.GiveUp, w.history.GiveUp(holder)).Err
-			return !retryable(err) || errors.Is(err, reason.InProgress)
-		})
-	}
-	return 0, answer.Err
-}
-
-func (w *world) settle(holder *history.Holder, permit uint64, outcome ident.Outcome) bool {
-	answered := w.history.Settle(holder, outcome)
-	answer := answerOf(w.operate(holder.Effect, sink.Op{Kind: sink.Settle, Attempt: permit, Outcome: outcome, Holder: []byte("operator"), Payload: []byte(holder.Name)}))
-	answered(answer)
-	if answer.First {
-		w.note("settled: " + outcome.String())
-	}
-	return answer.Err == nil
-}
-
-// startResolvers starts a resolver for each partition of mail, and for each of jobs an operator who abandons.
-func (w *world) startResolvers() {
-	if w.resolving {
-		return
-	}
-	w.resolving = true
-	for _, g := range w.layout.Groups {
-		if g.External {
-			w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.resolve(g) })
-		}
-	}
-}
-
-func (w *world) resolve(g *topology.Group) {
-	sent := w.now
-	page, err := call[*pb.PermitPage](w, g.ID, &pb.ListPermits{})
-	expect(err, "a list of permits")
-	for _, open := range page.GetPermits() {
-		holder, permit := w.history.Listed(open, sent)
-		switch {
-		case !open.Fenced && !open.Overdue:
-		case g.Service == jobs:
-			w.launch(func() { w.settle(holder, permit, ident.Abandoned) })
-		default:
-			w.launch(func() { w.settle(holder, permit, holder.FindOrVoid()) })
-		}
 	}
 }

@@ -123,7 +123,11 @@ func (p *plan) clusterMap() *apiv1.ClusterMap {
 	add("control", topology.KindControl, "", p.control)
 	add("shard", topology.KindAuthority, "", p.shards...)
 	for _, service := range p.services {
-		m.Services = append(m.Services, &apiv1.Service{Name: service, External: service != payments})
+		listed := &apiv1.Service{Name: service, External: service != payments}
+		if listed.External {
+			listed.Declarations = &apiv1.Declarations{FinishedWithinMs: uint32(finishedWithin.Milliseconds())}
+		}
+		m.Services = append(m.Services, listed)
 		add(service, topology.KindSink, service, p.partitions[service]...)
 	}
 	return m

@@ -132,9 +132,13 @@ func (h *History) answered(e *Effect, payload string, a Answer) {
 		at.mark(h.now())
 		e.Carrier.revokedAt[e.Service], e.revoked = at, true
 		e.Answers++
-	case r == nil || r.Outcome == ident.Failed:
+	case r == nil || r.Outcome == ident.Failed || r.Outcome == ident.NotProcessed:
 	case r.PayloadDigest != sha256.Sum256([]byte(payload)):
 		Violate(P7, "%s got the receipt of another payload", e)
+	case r.Outcome == ident.Open:
+		if holder := h.permits[permitID{e.Carrier, e.Service, r.Attempt}]; holder == nil || r.Result != holder.Name {
+			Violate(P7, "%s got the answer %+v, which that attempt never kept", e, r)
+		}
 	case e.Receipt != nil && *e.Receipt != *r, a.First && e.made:
 		Violate(P7, "%s has two receipts: %+v and %+v", e, e.Receipt, r)
 	default:

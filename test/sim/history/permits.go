@@ -20,6 +20,8 @@ type permitID struct {
 type Holder struct {
 	Effect        *Effect
 	Name, Payload string
+	// Voidable says that the upstream will refuse the attempt once a resolver has voided it.
+	Voidable bool
 
 	firstSent moment
 	// possible counts its admits that were not refused.
@@ -54,6 +56,9 @@ func (h *History) Admit(holder *Holder) func(Answer) {
 		}
 		if a.Permit != 0 {
 			h.open(holder, a.Permit, sent)
+		}
+		if r := a.Receipt; r != nil && r.Outcome == ident.NotProcessed && r.Attempt != holder.permit {
+			Violate(Progress, "%s was not processed in attempt %d, and may not run again", holder.Effect, r.Attempt)
 		}
 		h.answered(holder.Effect, holder.Payload, a)
 	}
@@ -93,9 +98,11 @@ func (h *History) GiveUp(holder *Holder) func(Answer) {
 // Settle records a request to settle the holder's permit.
 func (h *History) Settle(holder *Holder, outcome ident.Outcome) func(Answer) {
 	holder.claimed[outcome] = true
+	// Once a holder has stopped, the declared time may end its attempt.
+	holder.claimed[ident.Unknown] = holder.claimed[ident.Unknown] || outcome == ident.Open
 	return func(a Answer) {
 		switch r := a.Receipt; {
-		case r == nil:
+		case r == nil, r.Outcome == ident.Open && outcome == ident.Open:
 		case r.Attempt != holder.permit || !holder.claimed[r.Outcome] || a.First && r.Outcome != outcome:
 			Violate(Truthful, "%s: attempt %d got the receipt %+v, which nobody asked for", holder.Effect, holder.permit, r)
 		case holder.settlement != nil && *holder.settlement != *r:
@@ -124,6 +131,9 @@ func (h *History) Listed(permit *apiv1.Permit, sent time.Duration) (*Holder, uin
 
 // Act is the holder's call arriving at the upstream. It reports false if the attempt was voided.
 func (h *History) Act(holder *Holder) bool {
+	if holder.settlement != nil && holder.settlement.Outcome == ident.Failed && !holder.voided {
+		Violate(Truthful, "%s: %s acted after its attempt was settled as failed", holder.Effect, holder.Name)
+	}
 	if !holder.voided {
 		holder.acted = true
 		h.happened(holder.Effect, &deed{at: h.now(), payload: holder.Payload, holder: holder})
@@ -136,6 +146,6 @@ func (holder *Holder) FindOrVoid() ident.Outcome {
 	if holder.acted {
 		return ident.Committed
 	}
-	holder.voided = true
+	holder.voided = holder.Voidable
 	return ident.Failed
 }

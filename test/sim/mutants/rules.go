@@ -57,6 +57,33 @@ var mutants = []mutant{
 		{shard + "release.go", "return nil, len(remaining) == 0", "return nil, len(remaining) == 0 || m.root(carrier.Birth).Cut != nil"},
 	}},
 
+	// The rules for permits whose outcome the holder does not know.
+	{"TIME_FROM_START", []edit{
+		{sink + "expiry.go", "len(r.permits.stopped) == 0", "len(r.permits.byEffect) == 0"},
+		{sink + "expiry.go", "range r.permits.stopped {", "range r.permits.byEffect {"},
+	}},
+	{"NO_DECLARED_WAIT", []edit{
+		{sink + "expiry.go", "&& p.timeLeft(owner, now) == 0:", ":"},
+	}},
+	{"VOID_ANY", []edit{
+		{sink + "lists.go", "(p.admit.Voidable || !q.voidableOnly)", "true"},
+	}},
+	{"no-declared-end", []edit{
+		{sink + "expiry.go", "e.busy || len(due) == 0", "true"},
+	}},
+	{"forgotten-stop", []edit{
+		{sink + "permits.go", "len(r.Stop) > 0", "false"},
+	}},
+	{"person-fails-live-holder", []edit{
+		{sink + "holders.go", "open.checkedMs, open.heardAt =", "open.checkedMs, _ ="},
+	}},
+	{"person-fails-after-election", []edit{
+		{sink + "holders.go", "r.leader.Now()-max(p.heardAt, r.since) < aliveFor", "p.heardAt != 0 && r.leader.Now()-p.heardAt < aliveFor"},
+	}},
+	{"not-processed-keeps-key", []edit{
+		{sink + "past.go", "failed := row.Outcome.FreesKey()", "failed := row.Outcome == ident.Failed"},
+	}},
+
 	// The parts of the restart rule.
 	{"adopt", []edit{
 		{restart, "r.term, r.vote = max(r.term, heard), uint64(r.node.self)", "r.vote = uint64(r.node.self)"},

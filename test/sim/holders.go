@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+const (
+	// finishedWithin is the time that the owners of the external services have declared, truthfully.
+	finishedWithin = 300 * time.Millisecond
+	pulseInterval  = 300 * time.Millisecond
+)
+
+// habits is how the holder of a permit behaves. The zero value is prompt and reliable.
+type habits struct {
+	// dawdle is how long it pauses between its last check and the upstream.
+	dawdle time.Duration
+	// givesUp: it does not ask again after a lost answer. dies: it never settles.
+	givesUp, dies bool
+	// echoes: a copy of its Admit arrives after it has finished.
+	echoes bool
+	// pulses: it checks its permit while it dawdles. restarts: if it dies, its successor says so.
+	pulses, restarts bool
+	// upstream is how the upstream's answer settles the permit, if not as committed. With ident.Open the
+	// holder stops waiting, and its request arrives landsAfter that.
+	upstream   ident.Outcome
+	landsAfter time.Duration
+}
+
+func (w *world) someHabits() habits {
+	h := habits{givesUp: w.chance(0.5), dies: w.chance(0.05), echoes: w.chance(0.3)}
+	if w.chance(0.3) {
+		h.dawdle = w.between(time.Millisecond, 4*time.Second)
+	}
+	if w.chance(0.15) {
+		h.upstream = oneOf(w.random, ident.Failed, ident.Failed, ident.Unknown)
+	} else if w.chance(0.15) {
+		h.upstream = oneOf(w.random, ident.Refused, ident.NotProcessed, ident.Open)
+		h.landsAfter = w.between(time.Millisecond, finishedWithin)
+	}
+	h.restarts = h.dies && w.chance(0.3)
+	return h
+}
+
+// hold does what package guard does: admit, check, act and settle.
+func (w *world) hold(holder *history.Holder, h habits) error {
+	permit, err := w.admit(holder, h)
+	if permit == 0 {
+		return err
+	}
+	e, outcome := holder.Effect, ident.Failed
+	if checked, _ := w.operate(e, sink.Op{Kind: sink.Check, Attempt: permit}); checked.Status == sink.Permitted {
+		w.dawdle(e, permit, h)
+		outcome = w.act(holder, h)
+		w.sleep(w.plan.latency)
+	}
+	if h.restarts {
+		outcome = ident.Open
+	}
+	if !h.dies || h.restarts {
+		w.persist(e, func() bool { return w.settle(holder, sink.Op{Attempt: permit, Outcome: outcome}) })
+	}
+	return nil
+}
+
+func (w *world) dawdle(e *history.Effect, permit uint64, h habits) {
+	until := w.now + h.dawdle
+	for h.pulses && w.now+pulseInterval < until {
+		w.sleep(pulseInterval)
+		_, _ = w.operate(e, sink.Op{Kind: sink.Check, Attempt: permit}) // It is too late for the answer to matter.
+	}
+	w.sleep(max(until-w.now, 0) + w.plan.latency)
+}
+
+// act returns how the upstream's answer settles the permit.
+func (w *world) act(holder *history.Holder, h habits) ident.Outcome {
+	switch h.upstream {
+	case ident.Failed, ident.NotProcessed:
+	case ident.Open:
+		w.after(h.landsAfter, func() { w.history.Act(holder) })
+	default:
+		if !w.history.Act(holder) {
+			return ident.Failed
+		}
+	}
+	return max(ident.Committed, h.upstream)
+}
+
+func (w *world) askAs(holder *history.Holder, kind sink.OpKind, answered func(history.Answer)) history.Answer {
+	digest := sha256.Sum256([]byte(holder.Payload))
+	answer := answerOf(w.operate(holder.Effect, sink.Op{
+		Kind: kind, Holder: []byte(holder.Name), PayloadDigest: digest[:], Voidable: holder.Voidable,
+	}))
+	answered(answer)
+	return answer
+}
+
+// admit returns the holder's permit, or 0.
+func (w *world) admit(holder *history.Holder, h habits) (uint64, error) {
+	answer := w.askAs(holder, sink.Admit, w.history.Admit(holder))
+	if reason.Of(answer.Err) != reason.OutcomeUnknown {
+		return answer.Permit, answer.Err
+	}
+	if !h.givesUp {
+		if answer = w.askAs(holder, sink.Admit, w.history.Admit(holder)); answer.Err == nil {
+			return answer.Permit, nil
+		}
+	}
+	if !h.dies {
+		w.note("giving up")
+		w.persist(holder.Effect, func() bool {
+			err := w.askAs(holder, sink.GiveUp, w.history.GiveUp(holder)).Err
+			return !retryable(err) || errors.Is(err, reason.InProgress)
+		})
+	}
+	return 0, answer.Err
+}
+
+// settle takes the attempt and the outcome from op. What an open permit keeps is marked, so that its loss shows.
+func (w *world) settle(holder *history.Holder, op sink.Op) bool {
+	op.Kind, op.Payload = sink.Settle, []byte(holder.Name)
+	if op.Outcome == ident.Open {
+		op.ExternalRef = []byte("task of " + holder.Name)
+	}
+	answered := w.history.Settle(holder, op.Outcome)
+	answer := answerOf(w.operate(holder.Effect, op))
+	answered(answer)
+	if answer.First {
+		w.note("settled: " + op.Outcome.String())
+	}
+	return answer.Err == nil
+}
+
+func byPerson(op sink.Op) sink.Op {
+	op.Kind, op.SettledBy, op.Note = sink.Settle, []byte("operator"), []byte("note")
+	return op
+}
+
+// startResolvers starts a resolver for each external partition, and for each of jobs an operator who abandons.
+func (w *world) startResolvers() {
+	if w.resolving {
+		return
+	}
+	w.resolving = true
+	for _, g := range w.layout.Groups {
+		if g.External {
+			w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.resolve(g) })
+		}
+		if g.Service == jobs {
+			w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.abandon(g) })
+		}
+	}
+}
+
+func (w *world) resolve(g *topology.Group) {
+	w.eachDue(g, &pb.ListPermits{VoidableOnly: true}, func(holder *history.Holder, permit uint64) {
+		w.settle(holder, sink.Op{Attempt: permit, Outcome: holder.FindOrVoid()})
+	})
+}
+
+func (w *world) abandon(g *topology.Group) {
+	w.eachDue(g, &pb.ListPermits{}, func(holder *history.Holder, permit uint64) {
+		w.settle(holder, byPerson(sink.Op{Attempt: permit, Outcome: ident.Abandoned}))
+	})
+}
+
+// eachDue leaves the permits of stopped holders to the declared time, which must therefore end them.
+func (w *world) eachDue(g *topology.Group, list *pb.ListPermits, end func(*history.Holder, uint64)) {
+	sent := w.now
+	page, err := call[*pb.PermitPage](w, g.ID, list)
+	expect(err, "a list of permits")
+	for _, open := range page.GetPermits() {
+		holder, permit := w.history.Listed(open, sent)
+		if (open.Fenced || open.Overdue) && open.HolderState != ident.HolderStopped {
+			w.launch(func() { end(holder, permit) })
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+func TestPermitScripts(t *testing.T) {
+	t.Parallel()
+	runScripts(t, []script{
+		{"request lands just within the declared time", three, requestLandsLate},
+		{"holder is paused for longer than the declared time", three, holderOutsleepsTheDeclaredTime},
+		{"person fails the attempt of a live holder", three, personFailsALiveHolder(false)},
+		{"person fails it just after a change of leader", three, personFailsALiveHolder(true)},
+		{"key is sent again until it is processed", three, keyIsSentAgain},
+	})
+}
+
+func requestLandsLate(w *world) {
+	root, carrier := w.agent()
+	w.send(7, carrier, mail, habits{upstream: ident.Open, landsAfter: finishedWithin})
+	w.sleep(20 * ms)
+	w.cut(root, 1000)
+	w.certify(root)
+	w.sleep(time.Second)
+}
+
+func holderOutsleepsTheDeclaredTime(w *world) {
+	root, carrier := w.agent()
+	w.send(7, carrier, mail, habits{dawdle: 5 * finishedWithin})
+	w.sleep(20 * ms)
+	w.cut(root, 1000)
+	w.sleep(5 * finishedWithin)
+}
+
+// The permit is old by then, so only the holder's checks, or the leader's being new, say that it is alive.
+func personFailsALiveHolder(newLeader bool) func(*world) {
+	return func(w *world) {
+		_, carrier := w.agent()
+		w.send(7, carrier, mail, habits{dawdle: 12 * time.Second, pulses: true})
+		w.sleep(8 * time.Second)
+		holder, permit := w.firstPermit()
+		if newLeader {
+			w.node(7).crash(false)
+			w.node(7).start()
+		}
+		w.persist("a person's settlement", func() bool {
+			answered := w.history.Settle(holder, ident.Failed)
+			answer := answerOf(w.operate(holder.Effect, byPerson(sink.Op{Attempt: permit, Outcome: ident.Failed})))
+			answered(answer)
+			return answer.Err == nil
+		})
+	}
+}
+
+func (w *world) firstPermit() (*history.Holder, uint64) {
+	sent := w.now
+	return w.history.Listed(insist[*pb.PermitPage](w, w.layout.Partitions(mail)[0].ID, &pb.ListPermits{}).Permits[0], sent)
+}
+
+func keyIsSentAgain(w *world) {
+	_, carrier := w.agent()
+	e := w.history.Effect(carrier, mail, "throttled")
+	for _, outcome := range []ident.Outcome{ident.NotProcessed, ident.Failed, ident.NotProcessed, ident.Refused, 0} {
+		w.attempt(e, "pay", habits{upstream: outcome, echoes: true})
+	}
+}
