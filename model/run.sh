@@ -1,9 +1,9 @@
 #!/bin/bash
-# Checks fence.pml exhaustively, and then each of its mutants. It fails unless the
+# Checks each model exhaustively, and then each of its mutants. It fails unless the
 # design has no violation and every mutant breaks an assertion. Needs spin and a C compiler.
 set -euo pipefail
 
-model="$(cd "$(dirname "$0")" && pwd)/fence.pml"
+models="$(cd "$(dirname "$0")" && pwd)"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
@@ -21,18 +21,21 @@ fail() {
   exit 1
 }
 
-search DESIGN
-grep -q 'errors: 0$' DESIGN.txt || fail DESIGN "the protocol breaks a promise"
-if grep -Eq 'Search not completed|search depth too small|out of memory' DESIGN.txt; then
-  fail DESIGN "the search was not exhaustive"
-fi
-echo "ok   DESIGN: no violation in $(awk '/states, stored/ {print $1}' DESIGN.txt) states"
+for model in "$models"/*.pml; do
+  basename "$model"
+  search DESIGN
+  grep -q 'errors: 0$' DESIGN.txt || fail DESIGN "the protocol breaks a promise"
+  if grep -Eq 'Search not completed|search depth too small|out of memory' DESIGN.txt; then
+    fail DESIGN "the search was not exhaustive"
+  fi
+  echo "ok   DESIGN: no violation in $(awk '/states, stored/ {print $1}' DESIGN.txt) states"
 
-# Every flag that the model tests is a mutant, so a new one cannot be left out.
-mutants=$(awk '/^#if(n)?def / {print $2}' "$model" | sort -u)
-[ -n "$mutants" ] || fail DESIGN "the model has no mutants"
-for mutant in $mutants; do
-  search "$mutant"
-  broken=$(grep -m1 -o 'assertion violated.*' "$mutant.txt") || fail "$mutant" "no counterexample"
-  echo "ok   $mutant: $broken"
+  # Every flag that the model tests is a mutant, so a new one cannot be left out.
+  mutants=$(awk '/^#if(n)?def / {print $2}' "$model" | sort -u)
+  [ -n "$mutants" ] || fail DESIGN "the model has no mutants"
+  for mutant in $mutants; do
+    search "$mutant"
+    broken=$(grep -m1 -o 'assertion violated.*' "$mutant.txt") || fail "$mutant" "no counterexample"
+    echo "ok   $mutant: $broken"
+  done
 done

@@ -1,0 +1,93 @@
+package guard_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+)
+
+// watchedSink passes on the permit of each settlement, and lists without the sink's filters.
+type watchedSink struct {
+	*fakeSink
+	settled chan *apiv1.SettleRequest
+}
+
+func (s watchedSink) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
+	select {
+	case s.settled <- r:
+	case <-ctx.Done():
+	}
+	return s.fakeSink.Settle(ctx, r)
+}
+
+// leaveOpen has a guard admit the key, and tell the sink nothing more.
+func leaveOpen(t *testing.T, g *guard.Guard, key string) {
+	t.Helper()
+	defer func() { _ = recover() }()
+	e := effect
+	e.Key = key
+	_, err := g.Do(t.Context(), e, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		panic("killed")
+	}))
+	t.Fatalf("the upstream was not called: %v", err)
+}
+
+func TestOnlyEarlierHoldersOfTheSameLockAreReportedAsStopped(t *testing.T) {
+	sink, quiet, mine := &fakeSink{}, slog.New(slog.DiscardHandler), guard.HeldLock("node")
+	for i, lock := range []*guard.Lock{nil, guard.HeldLock("other node"), mine, guard.HeldLock("node")} {
+		g := guard.NewUnderLock(sink, quiet, lock)
+		// Closing it first ends its own search for earlier holders.
+		closeGuard(t, g)
+		leaveOpen(t, g, string(rune('a'+i)))
+	}
+	watched := watchedSink{sink, make(chan *apiv1.SettleRequest)}
+	defer closeGuard(t, guard.NewUnderLock(watched, quiet, mine))
+	// This sink never shows a holder as stopped, so each search reports the same again.
+	for range 3 {
+		if r := <-watched.settled; r.Permit != "3" || r.Outcome != "open" {
+			t.Fatalf("it settled attempt %s as %s; only attempt 3 had an earlier holder of its lock", r.Permit, r.Outcome)
+		}
+	}
+}
+
+type resolverFunc func(guard.Attempt) (guard.Resolution, error)
+
+func (f resolverFunc) Resolve(_ context.Context, attempt guard.Attempt) (guard.Resolution, error) {
+	return f(attempt)
+}
+
+func TestAResolverIsGivenOnlyVoidableAttemptsAndMayWait(t *testing.T) {
+	sink := &fakeSink{}
+	g := newGuard(sink)
+	leaveOpen(t, g, "not voidable")
+	sink.open("voidable", nil)
+	ctx, stop := context.WithCancel(t.Context())
+	watched, asked := watchedSink{sink, make(chan *apiv1.SettleRequest)}, 0
+	resolving := newGuard(watched)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		resolving.RunResolver(ctx, resolverFunc(func(attempt guard.Attempt) (guard.Resolution, error) {
+			if attempt.Key != "voidable" {
+				t.Errorf("the resolver was given %q", attempt.Key)
+				return guard.Resolution{}, errors.New("not mine")
+			}
+			asked++
+			if asked == 1 {
+				return guard.Resolution{Outcome: ident.Open}, nil
+			}
+			return guard.Resolution{Outcome: ident.Refused}, nil
+		}))
+	}()
+	settled := <-watched.settled
+	stop()
+	<-ended
+	if settled.Permit != "1" || settled.Outcome != "refused" || sink.outcomes()[0] != "open" {
+		t.Errorf("it settled %v, and the outcomes are %v", settled, sink.outcomes())
+	}
+}

@@ -1,0 +1,147 @@
+package cli_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestSettlingAndDeclaring(t *testing.T) {
+	t.Parallel()
+	onShift(t, local.Spec{Colocate: true, Shards: 1}, aPersonSettles, anUnknownIsAmended, aDeclarationEndsARevoke)
+}
+
+// keyFor returns the secret of a new key, which is named after its role.
+func (s *shift) keyFor(role string) string {
+	s.Helper()
+	request := &apiv1.CreateKeyRequest{Name: "the-" + role, Roles: []string{role}}
+	made, err := s.api.Cluster(client.Options{}).CreateKey(s.Context(), request)
+	s.must(err)
+	return made.Secret
+}
+
+func aPersonSettles(s *shift) {
+	token, revoker := localtest.Carrier(s, s.api, "word", "crm"), s.keyFor("revoker")
+	live, stopped := s.admit(token, "live"), s.admit(token, "stopped")
+	settle := func(attempt string, more ...string) *job {
+		return s.run(append([]string{"permit", "settle", attempt, "--key", revoker}, more...)...)
+	}
+	settle(live.AttemptId, "--outcome", "committed").ends(1, "--note is missing")
+	settle(live.AttemptId, "--outcome", "committed", "--note", " ").ends(1, "note is empty")
+	settle(live.AttemptId, "--outcome", "abandoned", "--note", "why").ends(1, "use committed, failed or unknown")
+	settle(live.AttemptId+"0", "--outcome", "committed", "--note", "why").ends(1, "nothing was changed")
+	settle("mail.0-1", "--outcome", "committed", "--note", "why").ends(1, "neither a permit nor")
+	s.run("permit", "settle", live.AttemptId, "--outcome", "committed", "--note", "why", "--key", s.keyFor("auditor")).
+		ends(1, "FORBIDDEN")
+
+	s.run("permit", "check", live.Permit).ends(0)
+	settle(live.AttemptId, "--outcome", "failed", "--note", "a guess").ends(1, "may be alive")
+	settle(live.AttemptId, "--outcome", "committed", "--note", "in the log").ends(0, "word of +the-revoker", "in the log")
+	settle(live.Permit, "--outcome", "failed", "--note", "too late").ends(3, "outcome +committed")
+
+	s.run("permit", "settle", stopped.Permit, "--outcome", "open", "--as-holder").ends(0)
+	s.run("permit", "check", stopped.Permit).ends(3)
+	settle(stopped.AttemptId, "--outcome", "failed", "--note", "never arrived").ends(0, "outcome +failed")
+	s.run("audit", "--action", "settle").
+		ends(0, "the-revoker.*"+live.AttemptId+".*committed: in the log", "failed: never arrived")
+	s.run("ledger", "export", "word").ends(0, `"settledBy": ?"the-revoker"`, `"note": ?"in the log"`)
+}
+
+func anUnknownIsAmended(s *shift) {
+	token := localtest.Carrier(s, s.api, "lost", "crm")
+	for key, outcome := range map[string]string{"lost": "unknown", "done": "committed"} {
+		s.run("permit", "settle", s.admit(token, key).Permit, "--outcome", outcome, "--upstream-finished", "--as-holder").
+			ends(0)
+	}
+	amend := func(key, outcome string) *job {
+		return s.run("permit", "amend", "crm", "lost/1/1", key, "--outcome", outcome, "--note", "not in the log")
+	}
+	amend("done", "failed").ends(1, "only such an effect")
+	amend("never sent", "failed").ends(1, "only such an effect")
+	amend("lost", "unknown").ends(1, "use committed or failed")
+	first := amend("lost", "failed").ends(0, "outcome +failed", "amends +crm.0-")
+	if again := amend("lost", "failed").ends(0); again != first {
+		s.Errorf("a repeat got %q, and the first %q", again, first)
+	}
+	amend("lost", "committed").ends(1, "to failed already")
+	s.run("permit", "admit", "crm", "lost", "--holder", "another", "--token", token).ends(3, "outcome +unknown")
+	s.run("audit", "--action", "amend").ends(0, "failed: not in the log")
+}
+
+func aDeclarationEndsARevoke(s *shift) {
+	token, sink := localtest.Carrier(s, s.api, "held", "crm"), s.api.Sink("crm", client.Options{})
+	digest := sha256.Sum256(nil)
+	admit := func(key, holder string) (*apiv1.AdmitResponse, error) {
+		return sink.Admit(s.Context(), &apiv1.AdmitRequest{
+			Token: token, Key: key, Holder: holder, PayloadDigest: digest[:], Read: key == "read",
+		})
+	}
+	for key, report := range map[string]*apiv1.SettleRequest{
+		"error": {Declaration: "final-status=500"}, "queued": {Declaration: "final-status=202", Result: []byte("job 7")},
+		"read": {}, "timeout": {},
+	} {
+		admitted, err := admit(key, "first")
+		s.must(err)
+		report.Permit, report.Outcome = admitted.Permit, "open"
+		_, err = sink.Settle(s.Context(), report)
+		s.must(err)
+	}
+	if again, err := admit("queued", "second"); again.GetReceipt().GetOutcome() != "open" ||
+		string(again.Receipt.Result) != "job 7" {
+		s.Errorf("the key of a 202 got %v, %v", again, err)
+	}
+	_, err := s.api.Revoke(s.Context(), &apiv1.RevokeRequest{
+		Roots: []*apiv1.RootEpoch{{Root: "held", Epoch: 1}}, WaitMs: new(uint32(0)),
+	})
+	if reason.Of(err) != reason.Pending {
+		s.Fatalf("the revoke got %v", err)
+	}
+	waitsFor := func(want ...string) {
+		localtest.Eventually(s, func() error {
+			state, err := s.api.GetRevocation(s.Context(), &apiv1.RootEpoch{Root: "held"})
+			var got []string
+			for _, wait := range state.GetWaitingOn() {
+				got = append(got, wait.WouldEnd)
+			}
+			if slices.Sort(got); err != nil || !slices.Equal(got, want) {
+				return fmt.Errorf("%q would end the revoke (%w), want %q", got, err, want)
+			}
+			return nil
+		})
+	}
+	waitsFor("final-status=202", "final-status=500", "finished-within", "reads-have-no-effects")
+	s.run("service", "declare", "payments", "--final-status", "500").ends(1, "an atomic service")
+	s.run("service", "declare", "crm", "--final-status", "200").ends(1, "200 is not a status that")
+	s.run("service", "declare", "crm").ends(0, "crm: nothing", "--finished-within 30s +a timeout")
+	s.run("service", "declare", "crm", "--final-status", "500,202").ends(0, "final-status=202, final-status=500")
+	waitsFor("finished-within", "reads-have-no-effects")
+	s.run("service", "declare", "crm", "--reads-have-no-effects").ends(0, "final-status=500, reads-have-no-effects")
+	waitsFor("finished-within")
+	s.run("service", "declare", "crm", "--finished-within", "50ms", "--replace").ends(0, `crm: finished-within=50ms\.`)
+	waitsFor()
+	s.run("revoke", "held", "--reason", "test", "--yes").ends(0)
+
+	rows := map[string]string{}
+	for row, err := range s.api.Acceptances(s.Context(), &apiv1.RootEpoch{Root: "held", Epoch: 1}) {
+		s.must(err)
+		rows[row.Key] = row.Outcome + " " + row.Declaration
+	}
+	if want := map[string]string{
+		"error": "unknown final-status=500", "queued": "committed final-status=202",
+		"read": "read reads-have-no-effects", "timeout": "unknown finished-within=50ms",
+	}; !maps.Equal(rows, want) {
+		s.Errorf("the ledger has %v, want %v", rows, want)
+	}
+	if again, err := admit("queued", "third"); string(again.GetReceipt().GetResult()) != "job 7" {
+		s.Errorf("the key of a 202 got %v, %v", again, err)
+	}
+	s.run("audit", "--action", "declare").ends(0, `final-status=500 \(before: nothing\)`)
+}
