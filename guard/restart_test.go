@@ -55,12 +55,6 @@ func TestOnlyEarlierHoldersOfTheSameLockAreReportedAsStopped(t *testing.T) {
 	}
 }
 
-type resolverFunc func(guard.Attempt) (guard.Resolution, error)
-
-func (f resolverFunc) Resolve(_ context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	return f(attempt)
-}
-
 func TestAResolverIsGivenOnlyVoidableAttemptsAndMayWait(t *testing.T) {
 	sink := &fakeSink{}
 	g := newGuard(sink)
@@ -72,7 +66,7 @@ func TestAResolverIsGivenOnlyVoidableAttemptsAndMayWait(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		resolving.RunResolver(ctx, resolverFunc(func(attempt guard.Attempt) (guard.Resolution, error) {
+		resolving.RunResolver(ctx, resolverFunc(func(_ context.Context, attempt guard.Attempt) (guard.Resolution, error) {
 			if attempt.Key != "voidable" {
 				t.Errorf("the resolver was given %q", attempt.Key)
 				return guard.Resolution{}, errors.New("not mine")

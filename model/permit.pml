@@ -12,7 +12,7 @@
 bool open = true;
 bool voidable;              /* recorded at Admit: the upstream refuses the attempt once it is voided */
 bool alive = true;          /* the holder's process, which has the lock for as long as it lives */
-bool stopped;               /* the sink's log says that the holder sends no more */
+bool reported;              /* the sink's log says that the holder sends no more */
 bool sent, begun, finished; /* the request is on its way; its handler has started; it is over, or lost */
 bool voided;
 byte flight;                /* ticks since the request was sent */
@@ -23,7 +23,7 @@ proctype holder() {
   :: atomic { alive -> sent = true };
      if
      :: atomic { alive && finished -> open = false }    /* a whole answer */
-     :: atomic { alive -> stopped = true }              /* a timeout, and it says so */
+     :: atomic { alive -> reported = true }             /* a timeout, and it says so */
      :: !alive
      fi
   :: !alive
@@ -37,7 +37,7 @@ proctype successor() {
 end:
   !alive;
 #endif
-  stopped = true
+  reported = true
 }
 
 proctype upstream() {
@@ -73,10 +73,10 @@ end:
 #ifdef TIME_FROM_START
 #define RUNNING true
 #else
-#define RUNNING stopped
+#define RUNNING reported
 #endif
 #ifdef NO_DECLARED_WAIT
-#define ELAPSED stopped
+#define ELAPSED reported
 #else
 #define ELAPSED (waited > LIMIT)
 #endif

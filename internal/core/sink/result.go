@@ -100,7 +100,8 @@ var refusals = map[Status]error{
 		"another holder has an open attempt with this key; try again with the same key"),
 	keyReused:    reason.KeyReused.Errorf("this carrier has used this key with another payload; choose a new key"),
 	noSuchPermit: reason.NotFound.Errorf("this sink never issued that permit; send the permit as Admit returned it"),
-	holderAlive: reason.InProgress.Errorf("the permit's holder may be alive and still sending, so the attempt cannot "+
+	// It is INVALID so that clients show it. One that retried would settle as soon as the holder paused.
+	holderAlive: reason.Invalid.Errorf("the permit's holder may be alive and still sending, so the attempt cannot "+
 		"be settled as failed; let the holder finish, or stop it and try again after %v", aliveFor),
 	notUnknown: reason.NotFound.Errorf("this carrier has no effect with this key whose outcome is unknown; " +
 		"only such an effect can be amended, so check the ledger"),

@@ -109,11 +109,15 @@ func (h *History) checkLedger(ledger []*apiv1.Receipt) (map[rootCarrier]tally, m
 	tallies, abandoned, listed := map[rootCarrier]tally{}, map[string]bool{}, map[*Effect]bool{}
 	for _, row := range ledger {
 		e := h.effects[effectID{row.Carrier, row.Service, row.Key}]
-		if e == nil || listed[e] {
+		switch {
+		case e != nil && ident.ParseOutcome(row.Outcome) == ident.NotProcessed:
+			h.checkNotProcessed(e, row)
+		case e == nil || listed[e]:
 			Violate(P7, "the ledger's row %v is of no effect, or is its second", row)
+		default:
+			listed[e] = true
+			h.checkRow(e, row)
 		}
-		listed[e] = true
-		h.checkRow(e, row)
 		key := rootCarrier{ident.NewRoot(row.Root, row.Epoch), row.Carrier}
 		t := tallies[key]
 		*t.Of(ident.ParseOutcome(row.Outcome))++
@@ -128,7 +132,22 @@ func (h *History) checkLedger(ledger []*apiv1.Receipt) (map[rootCarrier]tally, m
 			Violate(P3, "%s was confirmed or happened, and is not in the ledger", e)
 		}
 	}
+	for _, holder := range h.tries {
+		if r := holder.settlement; r != nil && r.Outcome == ident.NotProcessed && !holder.exported {
+			Violate(P3, "%s was not processed for %s, which is not in the ledger", holder.Effect, holder.Name)
+		}
+	}
 	return tallies, abandoned
+}
+
+// checkNotProcessed checks a row that freed its key, of which an effect may have any number.
+func (h *History) checkNotProcessed(e *Effect, row *apiv1.Receipt) {
+	_, attempt, _ := ident.ParseAcceptanceID(row.AttemptId)
+	holder := h.permits[permitID{e.Carrier, e.Service, attempt}]
+	if holder == nil || holder.Effect != e || !holder.claimed[ident.NotProcessed] || holder.exported {
+		Violate(Truthful, "nobody asked for the ledger's row %v, or it is there twice", row)
+	}
+	holder.exported = true
 }
 
 func (h *History) checkRow(e *Effect, row *apiv1.Receipt) {
@@ -148,8 +167,10 @@ func (h *History) checkRow(e *Effect, row *apiv1.Receipt) {
 		Violate(P3, "%s was confirmed as %+v, and the ledger has %+v", e, e.Receipt, receipt)
 	case e.revoked:
 		Violate(Final, "%s was answered REVOKED, and is in the ledger", e)
-	case d == nil && (outcome != ident.Abandoned || holder == nil):
+	case d == nil && (outcome != ident.Abandoned && row.Declaration == "" || holder == nil):
 		Violate(P3, "the ledger has %s, which never happened", e)
+	case row.Declaration != "" && (outcome != ident.Unknown || holder == nil || !holder.claimed[ident.Open]):
+		Violate(Truthful, "%s ended by %s, and its holder had not stopped", e, row.Declaration)
 	case d != nil && (d.holder != holder || sha256.Sum256([]byte(d.payload)) != receipt.PayloadDigest):
 		Violate(P7, "%s happened under another attempt or payload than the ledger's %+v", e, receipt)
 	case holder != nil:

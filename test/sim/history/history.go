@@ -61,6 +61,8 @@ type History struct {
 	effects  map[effectID]*Effect
 	holders  map[string]*Holder
 	permits  map[permitID]*Holder
+	// tries has the holders in order.
+	tries []*Holder
 
 	trust *certificate.Trust
 	lease time.Duration

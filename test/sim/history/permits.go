@@ -33,12 +33,15 @@ type Holder struct {
 	claimed       [ident.Open + 1]bool
 	settlement    *Receipt
 	acted, voided bool
+	// exported says that the ledger has its row, if that is a not processed one.
+	exported bool
 }
 
 // Holder names a new holder.
 func (h *History) Holder(e *Effect, name, payload string) *Holder {
 	e.use(payload)
 	h.holders[name] = &Holder{Effect: e, Name: name, Payload: payload}
+	h.tries = append(h.tries, h.holders[name])
 	return h.holders[name]
 }
 

@@ -78,7 +78,10 @@ var mutants = []mutant{
 		{sink + "holders.go", "open.checkedMs, open.heardAt =", "open.checkedMs, _ ="},
 	}},
 	{"person-fails-after-election", []edit{
-		{sink + "holders.go", "r.leader.Now()-max(p.heardAt, r.since) < aliveFor", "p.heardAt != 0 && r.leader.Now()-p.heardAt < aliveFor"},
+		{sink + "holders.go", "r.leader.Now()-max(p.heardAt, r.since)", "p.heardAt != 0 && r.leader.Now()-p.heardAt"},
+	}},
+	{"amendment-takes-key", []edit{
+		{sink + "settle.go", "Key: amendmentKey(op.Key), ", "Key: op.Key, "},
 	}},
 	{"not-processed-keeps-key", []edit{
 		{sink + "past.go", "failed := row.Outcome.FreesKey()", "failed := row.Outcome == ident.Failed"},
