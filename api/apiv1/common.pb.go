@@ -994,7 +994,7 @@ type ListPermitsRequest struct {
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Only permits that were admitted as voidable. A resolver must take no others.
 	VoidableOnly bool `protobuf:"varint,5,opt,name=voidable_only,json=voidableOnly,proto3" json:"voidable_only,omitempty"`
-	// With due_only: first wait up to this long, and at most a second, for a fence that meets a voidable permit.
+	// With due_only and voidable_only: first wait this long, at most a second, unless a fence meets such a permit.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Only permits whose holder begins with this.
 	HolderPrefix  string `protobuf:"bytes,7,opt,name=holder_prefix,json=holderPrefix,proto3" json:"holder_prefix,omitempty"`

@@ -81,7 +81,7 @@ func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, pa
 	); err != nil {
 		return nil, err
 	}
-	if r.DueOnly && r.WaitMs > 0 && r.PageToken == "" {
+	if r.DueOnly && r.VoidableOnly && r.WaitMs > 0 && r.PageToken == "" {
 		f.awaitFence(ctx, partitions, min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait))
 	}
 	list := listingOf(&apiv1.ListPermitsRequest{
