@@ -180,7 +180,9 @@ func (s *fakeSink) change(f func()) {
 // open adds a permit whose holder is gone.
 func (s *fakeSink) open(key string, digest []byte) {
 	s.change(func() {
-		s.attempts = append(s.attempts, &fakeAttempt{id: strconv.Itoa(len(s.attempts)), key: key, digest: digest, voidable: true})
+		s.attempts = append(s.attempts, &fakeAttempt{
+			id: strconv.Itoa(len(s.attempts)), key: key, digest: digest, voidable: true,
+		})
 	})
 }
 

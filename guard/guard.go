@@ -127,7 +127,8 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 		// The permit ended unused. Only a new Admit tells why: the carrier is
 		// revoked, the view is stale, or it runs on under another root.
 	}
-	return nil, reason.Unavailable.Errorf("the sink withdrew %d permits in a row before they were used; try again", maxRounds)
+	return nil, reason.Unavailable.Errorf("the sink withdrew %d permits in a row before they were used; try again",
+		maxRounds)
 }
 
 // admit asks until it knows whether the holder has a permit. If it never learns,
@@ -153,7 +154,8 @@ func (g *Guard) admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.
 	if r := reason.Of(err); r == reason.InProgress || r == reason.KeyReused {
 		return nil, err
 	}
-	return nil, failed(reason.OutcomeUnknown, "the sink did not say whether it admitted the effect", cmp.Or(ctx.Err(), err))
+	return nil, failed(reason.OutcomeUnknown, "the sink did not say whether it admitted the effect",
+		cmp.Or(ctx.Err(), err))
 }
 
 // check asks whether to act. A stale view is an answer, and is not waited out with a permit in hand.

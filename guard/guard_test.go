@@ -56,16 +56,21 @@ func TestRaces(t *testing.T) {
 	}{
 		{name: "nothing goes wrong", want: "committed", acts: 1, ledger: []string{"committed"}},
 		{name: "revoked", hooks: map[string]hook{"admit 1": before((*race).fence)}, want: "REVOKED"},
-		{name: "a stale view is the caller's to retry", hooks: map[string]hook{"admit 1": refuse(errStale)}, want: "STALE_VIEW"},
+		{
+			name:  "a stale view is the caller's to retry",
+			hooks: map[string]hook{"admit 1": refuse(errStale)}, want: "STALE_VIEW",
+		},
 		{
 			name:  "a lost permit is asked for again by the same holder",
 			hooks: map[string]hook{"admit 1": loseReply, "admit 2": refuse(errStale)},
 			want:  "committed", acts: 1, ledger: []string{"committed"},
 		},
 		{
-			name:  "the caller leaves while its permit is lost",
-			hooks: map[string]hook{"admit 1": loseReply, "admit 2": cancelAnd(refuse(errStale)), "give up 1": refuse(errLost)},
-			want:  "OUTCOME_UNKNOWN", ledger: []string{"failed"},
+			name: "the caller leaves while its permit is lost",
+			hooks: map[string]hook{
+				"admit 1": loseReply, "admit 2": cancelAnd(refuse(errStale)), "give up 1": refuse(errLost),
+			},
+			want: "OUTCOME_UNKNOWN", ledger: []string{"failed"},
 		},
 		{
 			name:  "no admit is ever answered",
@@ -119,7 +124,10 @@ func TestRaces(t *testing.T) {
 			name: "only one of two errors is not done", act: answer(errors.Join(guard.NotDone(io.EOF), io.EOF)),
 			want: "OUTCOME_UNKNOWN", acts: 1, ledger: []string{"open"},
 		},
-		{name: "the result is lost", act: answer(guard.ResultLost(io.EOF)), want: "unknown", acts: 1, ledger: []string{"unknown"}},
+		{
+			name: "the result is lost", act: answer(guard.ResultLost(io.EOF)),
+			want: "unknown", acts: 1, ledger: []string{"unknown"},
+		},
 		{
 			name: "the caller leaves during the act", act: func(r *race) error { r.cancel(); return nil },
 			want: "committed", acts: 1, ledger: []string{"committed"},
@@ -144,7 +152,8 @@ func TestRaces(t *testing.T) {
 			want: "UNAVAILABLE", acts: 1, ledger: []string{"failed"},
 		},
 		{
-			name: "a resolver found what the holder lost", act: func(r *race) error { r.resolve("committed"); return guard.ResultLost(io.EOF) },
+			name: "a resolver found what the holder lost",
+			act:  func(r *race) error { r.resolve("committed"); return guard.ResultLost(io.EOF) },
 			want: "committed", acts: 1, ledger: []string{"committed"},
 		},
 		{
@@ -152,7 +161,8 @@ func TestRaces(t *testing.T) {
 			want: "abandoned", acts: 1, ledger: []string{"abandoned"},
 		},
 		{
-			name: "a broken resolver failed an effect that happened", act: func(r *race) error { r.resolve("failed"); return nil },
+			name: "a broken resolver failed an effect that happened",
+			act:  func(r *race) error { r.resolve("failed"); return nil },
 			want: "OUTCOME_UNKNOWN", acts: 1, ledger: []string{"failed"},
 		},
 	} {
@@ -172,7 +182,9 @@ func TestRaces(t *testing.T) {
 					return apply()
 				}
 				g := newGuard(r.sink)
-				response, err := g.Do(ctx, effect, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+				response, err := g.Do(ctx, effect, guard.Func(func(
+					context.Context, guard.Attempt, []byte,
+				) (guard.Result, error) {
 					if acts++; test.act != nil {
 						return guard.Result{}, test.act(r)
 					}
@@ -181,7 +193,8 @@ func TestRaces(t *testing.T) {
 				closeGuard(t, g)
 				got := response.GetReceipt().GetOutcome() + string(reason.Of(err))
 				if ledger := r.sink.outcomes(); got != test.want || acts != test.acts || !slices.Equal(ledger, test.ledger) {
-					t.Errorf("got %s (%v), %d acts and %v; want %s, %d and %v", got, err, acts, ledger, test.want, test.acts, test.ledger)
+					t.Errorf("got %s (%v), %d acts and %v; want %s, %d and %v",
+						got, err, acts, ledger, test.want, test.acts, test.ledger)
 				}
 			})
 		})
@@ -195,7 +208,9 @@ func returning(result guard.Result, err error) guard.Upstream {
 func TestAReplayGetsTheFirstResultEvenAfterTheFence(t *testing.T) {
 	sink := &fakeSink{}
 	g := newGuard(sink)
-	first, err := g.Do(t.Context(), effect, guard.Func(func(_ context.Context, a guard.Attempt, payload []byte) (guard.Result, error) {
+	first, err := g.Do(t.Context(), effect, guard.Func(func(
+		_ context.Context, a guard.Attempt, payload []byte,
+	) (guard.Result, error) {
 		return guard.Result{ExternalRef: a.Carrier.String() + " " + a.Key, Body: payload}, nil
 	}))
 	if err != nil || first.Replayed {
@@ -203,7 +218,8 @@ func TestAReplayGetsTheFirstResultEvenAfterTheFence(t *testing.T) {
 	}
 	sink.fenced = true
 	again, err := g.Do(t.Context(), effect, returning(guard.Result{Body: []byte("second")}, nil))
-	if err != nil || !again.Replayed || string(again.Receipt.Result) != "hello" || again.Receipt.ExternalRef != "run/1/1 k" {
+	if err != nil || !again.Replayed || string(again.Receipt.Result) != "hello" ||
+		again.Receipt.ExternalRef != "run/1/1 k" {
 		t.Errorf("the replay got %v, %v", again, err)
 	}
 	other := effect
@@ -220,7 +236,8 @@ func TestAPanicLeavesThePermitOpen(t *testing.T) {
 			t.Errorf("recovered %v, with the ledger %v", recovered, ledger)
 		}
 	}()
-	_, _ = newGuard(sink).Do(t.Context(), effect, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) { panic("boom") }))
+	panics := func(context.Context, guard.Attempt, []byte) (guard.Result, error) { panic("boom") }
+	_, _ = newGuard(sink).Do(t.Context(), effect, guard.Func(panics))
 }
 
 func TestASlowActShowsSignsOfLifeUntilItEnds(t *testing.T) {
@@ -235,7 +252,9 @@ func TestASlowActShowsSignsOfLifeUntilItEnds(t *testing.T) {
 			}
 			return apply()
 		}
-		_, err := newGuard(sink).Do(t.Context(), effect, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		_, err := newGuard(sink).Do(t.Context(), effect, guard.Func(func(
+			context.Context, guard.Attempt, []byte,
+		) (guard.Result, error) {
 			time.Sleep(time.Minute)
 			noteSilence()
 			return guard.Result{}, io.EOF
@@ -265,7 +284,8 @@ func TestAnUpstreamsErrorIsReachableButNotItsReason(t *testing.T) {
 	if found, _ := errors.AsType[*fs.PathError](err); found != cause || !errors.Is(err, cause) {
 		t.Errorf("%v hides its cause", err)
 	}
-	if errors.Is(err, reason.Revoked) || reason.Of(err) != reason.OutcomeUnknown || reason.ToProto(err).Reason != "OUTCOME_UNKNOWN" {
+	if errors.Is(err, reason.Revoked) || reason.Of(err) != reason.OutcomeUnknown ||
+		reason.ToProto(err).Reason != "OUTCOME_UNKNOWN" {
 		t.Errorf("%v takes on the reason of its cause", err)
 	}
 }

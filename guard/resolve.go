@@ -153,7 +153,8 @@ type schedule struct {
 	setbacks map[string]setback
 }
 
-// replace takes a new listing. Permits that have failed least go first, and among those the ones that a revoke waits for.
+// replace takes a new listing. Permits that have failed least go first,
+// and among those the ones that a revoke waits for.
 func (s *schedule) replace(permits []*apiv1.Permit, now time.Time) {
 	setbacks := map[string]setback{}
 	s.queue = nil

@@ -78,7 +78,8 @@ func TestStuckPermitsDoNotHoldUpOthers(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 				return guard.Resolution{Outcome: ident.Failed}, nil
 			})
-			if slices.Contains(ledger[:test.stuck], "failed") || slices.Contains(ledger[test.stuck:], "open") || most.Load() != 0 {
+			if slices.Contains(ledger[:test.stuck], "failed") || slices.Contains(ledger[test.stuck:], "open") ||
+				most.Load() != 0 {
 				t.Errorf("with %d stuck, %d ran at once, and the ledger has %v", test.stuck, most.Load(), ledger)
 			}
 		})

@@ -91,7 +91,8 @@ type Resolver interface {
 	// Resolve either finds the attempt's effect or voids the attempt, in one
 	// atomic step at the upstream, so that a holder that wakes later is refused
 	// there. "Found" must mean finished: the upstream does no more for the attempt.
-	// It is given only attempts that were admitted as voidable. Several processes may resolve one attempt, and must get one answer.
+	// It is given only attempts that were admitted as voidable.
+	// Several processes may resolve one attempt, and must get one answer.
 	// Any error, marked or not, decides nothing.
 	Resolve(ctx context.Context, attempt Attempt) (Resolution, error)
 }

@@ -17,7 +17,8 @@ func newAbandonCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comman
 	command := &cobra.Command{
 		Use:   "abandon PERMIT... --note TEXT",
 		Short: "Give up on permits that nobody can settle",
-		Long: `Give up on permits that nobody can settle. Name each by its permit, or by the attempt id that a revoke prints.
+		Long: `Give up on permits that nobody can settle. Name each by its permit,
+or by the attempt id that a revoke prints.
 
 This is the last resort. The effect may still land, its carrier stays indeterminate, and its root's
 revoke ends as forced, never as acknowledged. If you can find out what happened, settle it instead.`,

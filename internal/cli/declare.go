@@ -145,7 +145,8 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 		}
 	}
 	offer(!declared.IsFinal(d, 500), "--final-status 500", "a 500 holds no revoke; true if nothing in between sends one")
-	offer(!declared.IsFinal(d, declared.Accepted), "--final-status 202", "a 202 holds no revoke; true if it is the effect")
+	offer(!declared.IsFinal(d, declared.Accepted), "--final-status 202",
+		"a 202 holds no revoke; true if it is the effect")
 	offer(!d.GetReadsHaveNoEffects(), "--reads-have-no-effects", "a read counts as no effect, and its error holds none")
 	offer(declared.Time(d) == 0, "--finished-within 30s", "a timeout, any error or a crashed node holds one only so long")
 	if len(offers) == 0 {

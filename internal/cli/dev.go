@@ -97,8 +97,11 @@ func printLocalCluster(w io.Writer, cluster *local.Cluster) error {
 			say(w, "  proxy:        %s on %s", n.ProxyURL, n.Name)
 		}
 	}
-	authority := slices.IndexFunc(cluster.File.Nodes, func(n client.ClusterNode) bool { return n.Role == topology.KindAuthority })
-	say(w, "  console:      %s%s (sign in with the cluster file's operatorKey)", cluster.File.Nodes[authority].URL, console.Path)
+	authority := slices.IndexFunc(cluster.File.Nodes, func(n client.ClusterNode) bool {
+		return n.Role == topology.KindAuthority
+	})
+	say(w, "  console:      %s%s (sign in with the cluster file's operatorKey)",
+		cluster.File.Nodes[authority].URL, console.Path)
 	say(w, "  cluster file: %s (set ROOTFENCE_CLUSTER to it)", cluster.Path)
 	say(w, "  logs:         %s", cluster.LogPath("NODE"))
 	return err

@@ -21,7 +21,8 @@ const exitDoNotAct = 3
 func newPermitCommand() *cobra.Command {
 	command := newParentCommand("permit", "Admit, check and settle external effects; list, abandon and amend them")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
-	command.AddCommand(newAdmitCommand(cluster, output), newCheckPermitCommand(cluster, output), newSettleCommand(cluster, output),
+	command.AddCommand(newAdmitCommand(cluster, output), newCheckPermitCommand(cluster, output),
+		newSettleCommand(cluster, output),
 		newPermitListCommand(cluster, output), newAbandonCommand(cluster, output), newAmendCommand(cluster, output))
 	return command
 }
@@ -65,7 +66,8 @@ Exit status: 0 with a permit; 3 without one, such as when the key has its receip
 	addTokenFlag(command, &request.Token, "the carrier's")
 	command.Flags().StringVar(&request.Holder, "holder", "", "a `nonce` that names this attempt")
 	command.Flags().StringVar(&request.Operation, "operation", "", "what the effect is, for people")
-	command.Flags().BoolVar(&request.GiveUp, "give-up", false, "this holder has not acted and never will: fail its attempt, or bar it from opening one")
+	command.Flags().BoolVar(&request.GiveUp, "give-up", false,
+		"this holder has not acted and never will: fail its attempt, or bar it from opening one")
 	command.Flags().BoolVar(&request.Voidable, "voidable", false, "the service's resolver can decide this attempt")
 	requireFlags(command, "holder")
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -104,9 +106,10 @@ func writeAdmission(w io.Writer, admission *apiv1.AdmitResponse) error {
 
 func newCheckPermitCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:     "check PERMIT",
-		Short:   "Ask, just before acting, whether a permit's holder should go on",
-		Long:    "Ask, just before acting, whether a permit's holder should go on.\n\nExit status: 0 if it should; 3 if it should not; 1 if there is no answer, so it should not either.",
+		Use:   "check PERMIT",
+		Short: "Ask, just before acting, whether a permit's holder should go on",
+		Long: "Ask, just before acting, whether a permit's holder should go on.\n\n" +
+			"Exit status: 0 if it should; 3 if it should not; 1 if there is no answer, so it should not either.",
 		Example: `  rootfence permit check "$PERMIT" && ./update-crm`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -121,7 +124,8 @@ func newCheckPermitCommand(cluster *clusterFlags, output *outputFlags) *cobra.Co
 			case response.Proceed:
 				return output.printLine(command, response, "Proceed.")
 			}
-			return cmp.Or[error](output.printLine(command, response, "Do not act. If you have not acted, settle the permit as failed."), ExitError{Code: exitDoNotAct})
+			err = output.printLine(command, response, "Do not act. If you have not acted, settle the permit as failed.")
+			return cmp.Or[error](err, ExitError{Code: exitDoNotAct})
 		},
 	}
 }
@@ -152,7 +156,9 @@ With --json it prints one to a line. If a partition does not answer, it prints t
 	return command
 }
 
-func listPermits(ctx context.Context, cluster *clusterFlags, filter *apiv1.ListPermitsRequest) (permits []*apiv1.Permit, unreachable []string, err error) {
+func listPermits(
+	ctx context.Context, cluster *clusterFlags, filter *apiv1.ListPermitsRequest,
+) (permits []*apiv1.Permit, unreachable []string, err error) {
 	for {
 		page, err := call(ctx, cluster, (*client.Client).ListPermits, filter)
 		permits, unreachable = append(permits, page.GetPermits()...), append(unreachable, page.GetUnreachable()...)

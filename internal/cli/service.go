@@ -67,15 +67,19 @@ whether it is external cannot be changed.`,
 	}
 	flags := command.Flags()
 	flags.BoolVar(&service.External, "external", false, "its effects happen outside the cluster, under permits")
-	flags.StringVar(&service.Handler, "handler", "", "what implements it inside its nodes, as in the cluster's description")
+	flags.StringVar(&service.Handler, "handler", "",
+		"what implements it inside its nodes, as in the cluster's description")
 	flags.StringVar(&service.Upstream, "upstream", "", "where the handler acts")
-	flags.StringVar(&service.CredentialFile, "credential-file", "", "the `FILE` on each node's machine with the upstream's credential")
+	flags.StringVar(&service.CredentialFile, "credential-file", "",
+		"the `FILE` on each node's machine with the upstream's credential")
 	flags.StringVar(&service.Resolver, "resolver", "", "the `URL` that finds or voids an attempt at the upstream")
 	registerProxyFlags(command, &proxy)
-	flags.BoolVar(&service.Listener, "listener", false, "give it a port of its own on each node, for a handler that serves HTTP")
+	flags.BoolVar(&service.Listener, "listener", false,
+		"give it a port of its own on each node, for a handler that serves HTTP")
 	addDeclarationFlags(command, &service.Declarations)
 	flags.IntVar(&service.Partitions, "partitions", 1, "how many groups share its load")
-	flags.StringSliceVar(&hosts, "host", nil, "the machine of each new node, at least three (default: those of the first authority nodes)")
+	flags.StringSliceVar(&hosts, "host", nil,
+		"the machine of each new node, at least three (default: those of the first authority nodes)")
 	flags.IntVar(&port, "port", 0, "the first port to use on each host (default: the host's next)")
 	return command
 }
@@ -90,7 +94,8 @@ func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescript
 	case service.External && builtIn.Atomic != nil:
 		return fmt.Errorf("the handler %q commits atomically; leave out --external", service.Handler)
 	case !service.External && (service.Handler == "" || service.Upstream != "" || builtIn.Upstream != nil):
-		return errors.New("an atomic service needs a --handler, and has no upstream; give --external if its effects happen outside the cluster")
+		return errors.New("an atomic service needs a --handler, and has no upstream; " +
+			"give --external if its effects happen outside the cluster")
 	case err != nil:
 		say(command.ErrOrStderr(), "rootfence serve will not run its nodes: %v.", err)
 	}
@@ -102,7 +107,8 @@ func registerService(
 ) (*apiv1.ClusterMap, error) {
 	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}
 	for _, n := range nodes {
-		if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddNode, &apiv1.AddNodeRequest{Node: n.Entry}); err != nil {
+		add := &apiv1.AddNodeRequest{Node: n.Entry}
+		if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddNode, add); err != nil {
 			return nil, err
 		}
 		request.Nodes = append(request.Nodes, n.Name)

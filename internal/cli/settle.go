@@ -88,7 +88,7 @@ func newAmendCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command 
 
 The unknown row and a certificate that is already final stay as they are. The root's next certificate
 names the one that it follows, and has your amendment. An outcome is amended once, and its key stays used.`,
-		Example:           `  rootfence permit amend crm run-42/1/3 update-7 --outcome failed --note "not in the CRM's log"`,
+		Example:           `  rootfence permit amend crm run-42/1/3 update-7 --outcome failed --note "not in the log"`,
 		Args:              cobra.ExactArgs(3),
 		ValidArgsFunction: cluster.completeServiceFirst,
 		RunE: func(command *cobra.Command, args []string) error {

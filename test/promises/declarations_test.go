@@ -34,13 +34,13 @@ type api struct {
 	runs     map[string]int
 	requests atomic.Int64
 	// arrived, if set, hears of each request before it is carried out.
-	arrived atomic.Pointer[func()]
+	arrived atomic.Pointer[func(path string)]
 }
 
 func (a *api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.requests.Add(1)
 	if arrived := a.arrived.Load(); arrived != nil {
-		(*arrived)()
+		(*arrived)(r.URL.Path)
 	}
 	time.Sleep(20 * time.Millisecond) // The API's work, which keeps requests under way for a fault to hit.
 	segments := strings.Split(r.URL.Path, "/")
@@ -105,6 +105,24 @@ func (p *proxied) awaitRequests(more int64) {
 	p.Until("more requests", func() bool { return p.api.requests.Load() >= target })
 }
 
+// killInMidRequest kills a proxy once a write of the root has arrived through it, and before that is carried out.
+func (p *proxied) killInMidRequest(node int, root string) {
+	token, path := p.Root(root, 1, crm)[0].Token, "/"+root+"/orphan/200"
+	killed := make(chan error, 1)
+	p.api.arrived.Store(new(func(arrived string) {
+		if arrived == path {
+			killed <- p.Cluster.Kill(p.nodes[node])
+		}
+	}))
+	p.Until("the kill", func() bool {
+		if len(killed) == 0 {
+			p.send(p.Ctx, p.proxies[node], token, http.MethodPost, path)
+		}
+		return len(killed) > 0
+	})
+	p.Must(<-killed)
+}
+
 func TestDeclarationsLeaveNoRevokeWaitingForAPerson(t *testing.T) {
 	p := startProxied(t)
 	calls := []string{"POST 200", "POST 201", "POST 404", "POST 429", "POST 500", "POST 502", "POST 202", "POST hang-up",
@@ -131,7 +149,7 @@ func TestDeclarationsLeaveNoRevokeWaitingForAPerson(t *testing.T) {
 	for i, root := range roots {
 		p.awaitRequests(300)
 		if i < len(p.nodes) {
-			p.Must(p.Cluster.Kill(p.nodes[i]))
+			p.killInMidRequest(i, root)
 			p.Must(p.Cluster.Restart(p.nodes[i]))
 			p.Must(p.Cluster.WaitReady(p.Ctx))
 		}
@@ -165,8 +183,8 @@ func TestDeclarationsLeaveNoRevokeWaitingForAPerson(t *testing.T) {
 			t.Errorf("no row is %q", want)
 		}
 	}
-	if orphans == 0 {
-		t.Error("no kill left a permit open")
+	if orphans < len(p.nodes) {
+		t.Error("a kill left no permit open")
 	}
 	p.api.mu.Lock()
 	defer p.api.mu.Unlock()
@@ -186,7 +204,7 @@ func TestTheDeclaredTimeDoesNotRunForAHolderThatMayBeAlive(t *testing.T) {
 	p := startProxied(t)
 	carrier, holder := p.Root("run", 1, crm)[0], p.nodes[0]
 	paused := make(chan error, 1)
-	p.api.arrived.Store(new(func() { paused <- p.Cluster.Pause(holder) }))
+	p.api.arrived.Store(new(func(string) { paused <- p.Cluster.Pause(holder) }))
 	var agent sync.WaitGroup
 	agent.Go(func() {
 		for p.api.requests.Load() == 0 && p.Ctx.Err() == nil {

@@ -86,12 +86,15 @@ func (w *world) awaitReplicas() {
 func (w *world) replayAfterRevoke() {
 	effects := slices.Clone(w.history.Effects)
 	w.random.Shuffle(len(effects), func(i, j int) { effects[i], effects[j] = effects[j], effects[i] })
-	each(w, effects[:min(len(effects), replays)], func(e *history.Effect) {
-		answers := e.Answers
-		w.persist(e, func() bool {
-			w.attempt(e, e.Payload(), habits{})
-			return e.Answers > answers
-		})
+	each(w, effects[:min(len(effects), replays)], w.replay)
+}
+
+// replay sends a key again until it gets a lasting answer.
+func (w *world) replay(e *history.Effect) {
+	answers := e.Answers
+	w.persist(e, func() bool {
+		w.attempt(e, e.Payload(), habits{})
+		return e.Answers > answers
 	})
 }
 

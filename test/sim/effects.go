@@ -49,7 +49,8 @@ func (w *world) operate(e *history.Effect, op sink.Op) (*sink.Result, error) {
 	if len(op.SettledBy) == 0 || op.Outcome != ident.Failed || !errors.Is(err, reason.Invalid) {
 		expect(err, op, reason.Revoked, reason.KeyReused)
 	}
-	w.note(e.Service+": "+verdict(err), e, op.Kind, string(op.Holder), result.Status, result.Row.Attempt, result.Row.Outcome)
+	w.note(e.Service+": "+verdict(err), e, op.Kind, string(op.Holder),
+		result.Status, result.Row.Attempt, result.Row.Outcome)
 	return result, err
 }
 
@@ -115,9 +116,6 @@ func (w *world) attempt(e *history.Effect, payload string, h habits) bool {
 		if err = w.hold(holder, h); h.echoes && holder.Closed() {
 			w.backOff()
 			w.askAs(holder, sink.Admit, w.history.Admit(holder))
-		}
-		if h.amendedTo != 0 && e.Receipt != nil && e.Receipt.Outcome == ident.Unknown {
-			w.amend(e, h.amendedTo)
 		}
 	}
 	return e.Receipt != nil || err != nil && !retryable(err)

@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -34,8 +34,6 @@ type habits struct {
 	// holder stops waiting, and its request arrives landsAfter that.
 	upstream   ident.Outcome
 	landsAfter time.Duration
-	// amendedTo is what a person then says of an unknown outcome, if anything.
-	amendedTo ident.Outcome
 }
 
 func (w *world) someHabits() habits {
@@ -49,7 +47,6 @@ func (w *world) someHabits() habits {
 		h.upstream = oneOf(w.random, ident.Refused, ident.NotProcessed, ident.Open)
 		h.landsAfter = w.between(time.Millisecond, finishedWithin)
 	}
-	h.amendedTo = oneOf(w.random, 0, ident.Committed, ident.Failed)
 	h.restarts = h.dies && w.chance(0.3)
 	return h
 }
@@ -144,21 +141,17 @@ func (w *world) settle(holder *history.Holder, op sink.Op) bool {
 }
 
 func byPerson(op sink.Op) sink.Op {
-	op.Kind, op.SettledBy, op.Note = cmp.Or(op.Kind, sink.Settle), []byte("operator"), []byte("note")
+	op.Kind, op.SettledBy, op.Note = sink.Settle, []byte("operator"), []byte("note")
 	return op
 }
 
-// amend must change neither the key's answer nor the ledger's export, which the history goes on checking.
-func (w *world) amend(e *history.Effect, outcome ident.Outcome) {
-	op := byPerson(sink.Op{Kind: sink.Amend, Carrier: e.Carrier.ID, Key: []byte(e.Key), Outcome: outcome})
-	result, err := w.sendInBatch(w.partitionOf(e), op)
-	if err != nil || retryable(result.Err()) {
-		return
+// replayAmended requires that an amendment has neither freed the row's key nor changed its answer.
+func (w *world) replayAmended(row *apiv1.Receipt) {
+	for _, e := range w.history.Effects {
+		if e.Key == row.Key && e.Carrier.String() == row.Carrier {
+			w.replay(e)
+		}
 	}
-	if result.Row.Amends != e.Receipt.Sequence {
-		history.Violate(history.Truthful, "the amendment of %s got %+v", e, result)
-	}
-	w.note("amended")
 }
 
 // startResolvers starts a resolver for each external partition, and for each of jobs an operator who abandons.

@@ -60,7 +60,8 @@ func personFailsALiveHolder(newLeader bool) func(*world) {
 
 func (w *world) firstPermit() (*history.Holder, uint64) {
 	sent := w.now
-	return w.history.Listed(insist[*pb.PermitPage](w, w.layout.Partitions(mail)[0].ID, &pb.ListPermits{}).Permits[0], sent)
+	page := insist[*pb.PermitPage](w, w.layout.Partitions(mail)[0].ID, &pb.ListPermits{})
+	return w.history.Listed(page.Permits[0], sent)
 }
 
 func keyIsSentAgain(w *world) {

@@ -42,6 +42,7 @@ func (w *world) amendSome(ledger []*apiv1.Receipt) {
 		root := w.history.RootOf(row)
 		w.amend(row, []ident.Outcome{ident.Committed, ident.Failed}[i%2])
 		each(w, []int64{1, 2}, func(timeMs int64) { w.revise(root, timeMs) })
+		w.replayAmended(row)
 		roots = append(roots, root)
 	}
 	if len(roots) > 0 && w.chance(0.25) {

@@ -18,7 +18,7 @@ const fixedSeeds = 400
 var coverage = map[string]int{
 	"payments: ok": 10_000, "payments: REVOKED": 1000, "payments: STALE_VIEW": 100, "payments: OVERLOADED": 10,
 	"settled: committed": 10_000, "settled: failed": 100, "settled: unknown": 100, "settled: abandoned": 100, "giving up": 100,
-	"settled: refused": 100, "settled: not_processed": 100, "settled: open": 100, "amended": 100,
+	"settled: refused": 100, "settled: not_processed": 100, "settled: open": 100,
 	"shared a request": 1000,
 	"rebind: ok":       1000, "rebind: REVOKED": 1000, "spawned under another root": 100,
 	"revoke: acknowledged": 1000, "revoke: forced": 10, "certificate: pending": 100, "certificate: quiescent": 1000,

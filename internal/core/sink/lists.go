@@ -26,7 +26,8 @@ const (
 )
 
 // lists paces the listing of permits. A list costs as much as there are open permits, and every process
-// of a service polls. Unpaced, that keeps a leader from its heartbeats and from settling, so the permits never get fewer.
+// of a service polls. Unpaced, that keeps a leader from its heartbeats and from settling,
+// so the permits never get fewer.
 type lists struct {
 	// waiting has the requests whose read is confirmed. Any later page is right for them.
 	waiting []waitingList

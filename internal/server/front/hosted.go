@@ -56,7 +56,8 @@ func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*t
 	case partitions == nil:
 		return nil, reason.Unavailable.Errorf("this node's map does not have the service %q yet; try again", h.name)
 	case commits && partitions[0].External && h.external == nil:
-		return nil, reason.Invalid.Errorf("the service %q commits outside the sink; call the service itself or its proxy, which uses Admit and Settle", h.name)
+		return nil, reason.Invalid.Errorf("the service %q commits outside the sink; "+
+			"call the service itself or its proxy, which uses Admit and Settle", h.name)
 	case !commits && !partitions[0].External:
 		return nil, errAtomic(h.name)
 	case err != nil:
@@ -101,7 +102,8 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 		return err
 	}
 	if len(r.PayloadDigest) != sha256.Size {
-		return reason.Invalid.Errorf("payloadDigest has %d bytes; send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
+		return reason.Invalid.Errorf("payloadDigest has %d bytes; "+
+			"send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
@@ -117,7 +119,8 @@ func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error
 		return err
 	}
 	if permit.Service != h.name {
-		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; send it to its own service", permit.Service, h.name)
+		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; "+
+			"send it to its own service", permit.Service, h.name)
 	}
 	*op = opOn(permit, kind)
 	return nil
@@ -217,7 +220,9 @@ func (h *hosted) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (
 	config := &h.front.config
 	partitions := config.Caller.Map().Partitions(h.name)
 	if r.DueOnly {
-		partitions = slices.DeleteFunc(slices.Clone(partitions), func(g *topology.Group) bool { return config.Caller.LeaderOf(g.ID) != config.Self })
+		partitions = slices.DeleteFunc(slices.Clone(partitions), func(g *topology.Group) bool {
+			return config.Caller.LeaderOf(g.ID) != config.Self
+		})
 	}
 	return h.front.listPermits(ctx, r, partitions)
 }

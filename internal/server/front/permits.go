@@ -23,7 +23,9 @@ const (
 	maxFenceWait = time.Second
 )
 
-func (a *authorityServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+func (a *authorityServer) ListPermits(
+	ctx context.Context, r *apiv1.ListPermitsRequest,
+) (*apiv1.ListPermitsResponse, error) {
 	if err := a.authorizeRead(ctx); err != nil {
 		return nil, err
 	}
@@ -47,7 +49,8 @@ func (s *sinkServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsReques
 	partitions = slices.DeleteFunc(partitions, func(p *topology.Group) bool { return s.hosted[p.Service] == nil })
 	for _, service := range services {
 		// With nothing to list, the key must still be good for what was asked.
-		if len(partitions) == 0 || slices.ContainsFunc(partitions, func(p *topology.Group) bool { return p.Service == service }) {
+		listed := slices.ContainsFunc(partitions, func(p *topology.Group) bool { return p.Service == service })
+		if listed || len(partitions) == 0 {
 			if _, err := s.config.Access.Authorize(g.key, access.Service(service)); err != nil {
 				return nil, err
 			}
@@ -74,7 +77,9 @@ func externalPartitions(m *topology.Map, service string) ([]*topology.Group, err
 }
 
 // listPermits asks all partitions at once, so that the unreachable ones cost one wait between them.
-func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group) (*apiv1.ListPermitsResponse, error) {
+func (f *Front) listPermits(
+	ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group,
+) (*apiv1.ListPermitsResponse, error) {
 	if err := cmp.Or(
 		limits.OptionalText("root", r.Root, limits.RootName),
 		limits.OptionalText("holderPrefix", r.HolderPrefix, limits.Holder),
@@ -101,7 +106,8 @@ func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, pa
 		if i == 0 {
 			request.After = at.number
 		}
-		pages[i], err = ask[*pb.PermitPage](ctx, f.config.Caller, &question{to: partitions[i], request: request, urgent: r.DueOnly})
+		q := &question{to: partitions[i], request: request, urgent: r.DueOnly}
+		pages[i], err = ask[*pb.PermitPage](ctx, f.config.Caller, q)
 		return err
 	})
 	out := &apiv1.ListPermitsResponse{}
@@ -109,7 +115,8 @@ func (f *Front) listPermits(ctx context.Context, r *apiv1.ListPermitsRequest, pa
 		if failures[i] != nil {
 			out.Unreachable = append(out.Unreachable, partitions[0].Name)
 		}
-		out.Permits, out.NextPageToken = append(out.Permits, page.GetPermits()...), list.advance(&partitions, cursor{number: page.GetNext()})
+		out.Permits = append(out.Permits, page.GetPermits()...)
+		out.NextPageToken = list.advance(&partitions, cursor{number: page.GetNext()})
 		if page.GetNext() != 0 || len(out.Permits) >= fullPage {
 			break
 		}

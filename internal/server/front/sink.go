@@ -91,7 +91,8 @@ func (f *Front) hostedService(name string) (*hosted, error) {
 	case f.config.Caller.Map().Partitions(name) == nil:
 		return nil, errUnknownService(name)
 	}
-	return nil, reason.Invalid.Errorf("this node hosts %s, and not %q; send the call to a node of that service", strings.Join(f.config.Services, ", "), name)
+	return nil, reason.Invalid.Errorf("this node hosts %s, and not %q; send the call to a node of that service",
+		strings.Join(f.config.Services, ", "), name)
 }
 
 func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
@@ -141,13 +142,15 @@ func (f *Front) inferService(call *apiv1.SinkCall) (*hosted, error) {
 	var only *hosted
 	for audience := range t.Audiences() {
 		if h := f.hosted[audience]; h != nil && only != nil {
-			return nil, reason.Invalid.Errorf("this node hosts several of the token's services; name one in the %s header, or narrow the token to it", rpc.ServiceHeader)
+			return nil, reason.Invalid.Errorf("this node hosts several of the token's services; "+
+				"name one in the %s header, or narrow the token to it", rpc.ServiceHeader)
 		} else if h != nil {
 			only = h
 		}
 	}
 	if only == nil {
-		return nil, reason.Forbidden.Errorf("the token covers none of this node's services (%s); use the token of a carrier that has one", strings.Join(f.config.Services, ", "))
+		return nil, reason.Forbidden.Errorf("the token covers none of this node's services (%s); "+
+			"use the token of a carrier that has one", strings.Join(f.config.Services, ", "))
 	}
 	return only, nil
 }

@@ -91,7 +91,8 @@ func (h *History) GiveUp(holder *Holder) func(Answer) {
 		if a.Permit != 0 {
 			Violate(Truthful, "%s: %s gave up, and got a permit", holder.Effect, holder.Name)
 		}
-		if a.Err == nil || errors.Is(a.Err, reason.Revoked) || errors.Is(a.Err, reason.InProgress) || errors.Is(a.Err, reason.KeyReused) {
+		if a.Err == nil || errors.Is(a.Err, reason.Revoked) || errors.Is(a.Err, reason.InProgress) ||
+			errors.Is(a.Err, reason.KeyReused) {
 			holder.closed.mark(h.now())
 		}
 		h.answered(holder.Effect, holder.Payload, a)
