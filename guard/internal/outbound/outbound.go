@@ -27,8 +27,6 @@ const (
 	// the server's closing of its connection cannot be told from one that was carried out.
 	maxIdleTime    = time.Second
 	maxHeaderBytes = 64 << 10
-	// statusClientClosed is what nginx and gRPC gateways answer for a cancelled call.
-	statusClientClosed = 499
 )
 
 // The errors of RoundTrip.
@@ -38,12 +36,6 @@ var (
 	// ErrNoAnswer means that the request may have arrived.
 	ErrNoAnswer = errors.New("the connection broke or timed out before the whole answer came")
 )
-
-// Finished reports whether a status says that the upstream is done with the request.
-// A timeout or a server error may come from something in front of a handler that still runs.
-func Finished(status int) bool {
-	return status >= http.StatusOK && status < statusClientClosed && status != http.StatusRequestTimeout
-}
 
 // Upstream is an http.RoundTripper for one server. It keeps its own pool of HTTP/1.1
 // connections, because http.Transport resends a request whose reused connection breaks.
