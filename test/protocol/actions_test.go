@@ -195,7 +195,8 @@ func (w *world) permit(carrier ident.Carrier, key string, outcome ident.Outcome)
 	w.t.Helper()
 	attempt := w.expect(admit(carrier, key, "holder of "+key), sink.Permitted).Row.Attempt
 	return sink.Op{
-		Kind: sink.Settle, Carrier: carrier, Key: []byte(key), Attempt: attempt, Outcome: outcome, Holder: []byte("operator"),
+		Kind: sink.Settle, Carrier: carrier, Key: []byte(key), Attempt: attempt, Outcome: outcome,
+		Holder: []byte("operator"),
 	}
 }
 
