@@ -25,7 +25,7 @@ const (
 	leafBytes    = 512
 	tallyBytes   = 8
 	releaseBytes = 64
-	fenceBytes   = 64
+	fenceBytes   = 192
 	// copies allows for the log, which holds it all until a checkpoint, or for a compaction of the store.
 	copies = 2
 )
