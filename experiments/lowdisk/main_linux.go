@@ -170,7 +170,8 @@ func space(node client.ClusterNode) (used, free int64) {
 }
 
 func reserve(node client.ClusterNode) int64 {
-	response := must(http.Get(node.URL + "/metrics"))
+	response, err := http.Get(node.URL + "/metrics")
+	check(err)
 	defer response.Body.Close()
 	found := regexp.MustCompile(`(?m)^rootfence_disk_reserve_bytes (\S+)`).FindSubmatch(must(io.ReadAll(response.Body)))
 	if found == nil {

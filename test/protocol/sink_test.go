@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
-	"time"
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
