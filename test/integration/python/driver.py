@@ -16,6 +16,7 @@ from rootfence import (
     Error,
     NotAcknowledged,
     NotDone,
+    PartlyRebound,
     Resolution,
     Result,
     Revocation,
@@ -118,6 +119,8 @@ def answer(request: dict[str, Any]) -> None:
         reply |= perform(request)
     except Error as error:
         reply |= {"reason": error.reason, "kind": error.kind, "message": error.message}
+        if isinstance(error, PartlyRebound):
+            reply["rebound"] = error.rebound
     os.write(sys.stdout.fileno(), json.dumps(reply).encode() + b"\n")
 
 

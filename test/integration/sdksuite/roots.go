@@ -37,6 +37,7 @@ func lifeOfARoot(w *world) {
 			"",
 		).Token
 	}
+	spawn(reply{Token: w.token}, "a live one with the same service")
 	kept := spawn(grant, "kept")
 	w.token = spawn(grant, "in doubt")
 	w.expect(a.decide(w.answered("k", 501)), "unknown")
@@ -61,6 +62,8 @@ func lifeOfARoot(w *world) {
 	if next.Epoch != 2 {
 		w.t.Errorf("the next epoch is %d", next.Epoch)
 	}
+	partly := request{Op: "rebind", Carriers: []string{"job/1/2", "run/1/2"}, Key: "job", Epoch: 2}
+	w.expectKeys("a rebind that partly failed", w.expect(a.decide(partly), "REVOKED").Rebound, "run/1/2")
 	for _, w.token = range []string{kept, spawn(next, "new")} {
 		w.expect(a.decide(w.answered("k", 200)), "committed")
 	}

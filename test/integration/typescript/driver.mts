@@ -6,6 +6,7 @@ import {
   Client,
   NotAcknowledged,
   NotDone,
+  PartlyRebound,
   protectedHeaders,
   type Resolution,
   type Revocation,
@@ -101,7 +102,8 @@ createInterface(process.stdin).on("line", async (line) => {
   const request: Request = JSON.parse(line);
   const reply = await perform(request).catch((error) => {
     if (!(error instanceof RootfenceError)) throw error;
-    return { reason: error.reason, kind: error.kind, message: error.message };
+    const rebound = error instanceof PartlyRebound ? error.rebound : [];
+    return { reason: error.reason, kind: error.kind, message: error.message, rebound };
   });
   console.log(JSON.stringify({ id: request.id, ...reply }));
 });
