@@ -339,7 +339,8 @@ func TestKeysWorkThroughTheControlGroupsFailover(t *testing.T) {
 	sink := r.client.Cluster(client.Options{Node: "tickets-0", Once: true})
 	r.must(r.Pause(leader))
 	// Past the end of the lease that the old leader gave.
-	for end := time.Now().Add(control.KeyLease + time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+	end := time.Now().Add(control.KeyLease + time.Second)
+	for ; time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		_, err := sink.ListKeys(r.ctx(), &apiv1.ListKeysRequest{})
 		r.must(err)
 	}
