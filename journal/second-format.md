@@ -54,7 +54,7 @@ that version 1 appended, one leaf may have both kinds, and `verify` counts the o
 
 A leaf has a bitmap of ordinals, and a packed list of numbers for each outcome that occurred. That is 340 bytes for 300 carriers.
 
-What is left of the certificate is mostly the carriers' own JSON: 66 kB of the 83. It repeats the root's id in each `id` and `parent`, so the goal of
+What is left of the certificate is mostly the carriers' own JSON: 60 kB of the 83. It repeats the root's id in each `id` and `parent`, so the goal of
 100 kB holds for ids of up to about 28 bytes, and a 36-byte id gives 107 kB. So does a read and a refusal for every carrier at every service. Leaving out an empty
 `reboundTo`, an empty `why` and a `scope` of 0 would save about 14 kB. They stayed, because readers of the first format expect them.
 
