@@ -116,8 +116,12 @@ func (a *answer) forAgent(q *request, meta mcpwire.Fields, keyless bool) mcpwire
 		return failure(q, a.Text, meta)
 	case !q.stateless() && result.Has("resultType") && result.Text("resultType") != "complete":
 		// An older client would take it for a finished call with no content.
-		return failure(q, fmt.Sprintf("the tool server answered %s, which needs a client of MCP %s: %.*s",
-			result["resultType"], mcpwire.Stateless, maxQuoted, a.Result), meta)
+		text := fmt.Sprintf("the call is not finished: the tool server answered %.40q, which needs a client of MCP %s",
+			result.Text("resultType"), mcpwire.Stateless)
+		if q.method != callTool {
+			return failure(q, text, meta)
+		}
+		result = result.WithDefaults(toolError(text))
 	}
 	m := methods[q.method]
 	if !m.empty {
@@ -144,8 +148,9 @@ func failure(q *request, text string, meta mcpwire.Fields) mcpwire.Object {
 	if q.method != callTool {
 		return mcpwire.Failure(codeRefused, text, meta)
 	}
-	return mcpwire.Success(mcpwire.Fields{
-		"resultType": "complete", "isError": true, "_meta": meta,
-		"content": []mcpwire.Fields{{"type": "text", "text": text}},
-	})
+	return mcpwire.Success(toolError(text).Object().With(mcpwire.Fields{"resultType": "complete", "_meta": meta}))
+}
+
+func toolError(text string) mcpwire.Fields {
+	return mcpwire.Fields{"isError": true, "content": []mcpwire.Fields{{"type": "text", "text": text}}}
 }

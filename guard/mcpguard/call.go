@@ -67,7 +67,7 @@ var methods = map[string]method{
 
 func passes(offer *toolserver.Offer, q *request) bool {
 	m, known := methods[q.method]
-	return known && (!m.ownSession || offer.PrivateSessions && !q.stateless())
+	return known && (!m.ownSession || offer.PrivateSessions && q.client.Session != "")
 }
 
 // relay makes the request one effect, and meanwhile streams to the agent what the server says about it.

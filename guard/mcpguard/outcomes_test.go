@@ -31,6 +31,7 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
 	forEach(t, cluster, "a call outlasts its caller", allSetups, outlastsCaller)
 	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
+	forEach(t, cluster, "a task is settled with no revoke", httpSetups, taskSettlesEarly)
 	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
 	forEach(t, cluster, "another run has a task of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "keys of the first release are replayed", []setup{httpStateless}, releasedKeys)
@@ -139,7 +140,7 @@ func inputRequired(t *testing.T, r *rig) {
 	r.expectCalls(t, 2)
 	reply{r.received("tools/call")[1]}.says(t, `"inputResponses":{"n":1.10}`, `"requestState":"s1"`)
 
-	r.agent(t, sessions).call("k", asks, "").says(t, `"isError":true`, "needs a client of MCP 2026-07-28")
+	r.agent(t, sessions).call("k", asks, "").says(t, `"isError":true`, `"s1"`, "needs a client of MCP 2026-07-28")
 }
 
 func lostSession(t *testing.T, r *rig) {
@@ -259,6 +260,20 @@ func tasksEnd(t *testing.T, r *rig) {
 		a.call(r.taskOrders(), r.taskOrders(), "").says(t, `"taskId":"t1"`)
 	}
 	r.expectCalls(t, 3)
+}
+
+// taskSettlesEarly matters because a server soon forgets a task that has ended.
+func taskSettlesEarly(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"completed","result":{}`)
+	a.call("", r.taskOrders(), "")
+	localtest.Eventually(t, func() error {
+		if open := a.OpenPermits(); len(open) > 0 {
+			return fmt.Errorf("%v is open", open)
+		}
+		return nil
+	})
+	a.expectOutcomes("committed")
 }
 
 func taskOutlastsGateway(t *testing.T, r *rig) {

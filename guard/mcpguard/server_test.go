@@ -122,7 +122,11 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case method == "tools/list":
 		return raw(`{"tools":[{"name":"long","inputSchema":{},"description":"` + strings.Repeat("x", 1<<20) + `"}]}`)
 	case method == "tasks/get" && task != nil:
-		return raw(string(task))
+		state := mcpwire.AsObject(task)
+		if s.version == sessions {
+			state = state.Only("taskId", "status", "createdAt")
+		}
+		return mcpwire.Success(state)
 	case method == "tasks/result":
 		return mcpwire.AsObject(task).Only("result", "error").With(mcpwire.Fields{"jsonrpc": "2.0"})
 	}

@@ -84,10 +84,13 @@ func (r taskResolver) kindOfTask(ctx context.Context, ref taskRef) (guard.Kind, 
 	}
 	// The stateless protocol has the final answer in the task, and the older one has a method for it.
 	final := task
-	if ref.Version != mcpwire.Stateless {
+	if ref.Version != mcpwire.Stateless && !task.Has("result") {
 		reply, err = r.server.AskAboutTask(ctx, ref.Route, "tasks/result", ref.Task)
 		if err != nil {
 			return guard.NoAnswer, err
+		}
+		if reply.Response == nil {
+			return guard.NoAnswer, fmt.Errorf("tasks/result was answered with status %d", reply.Status)
 		}
 		final = reply.Response
 	}

@@ -247,7 +247,7 @@ type Route struct {
 	Run string `json:"run,omitempty"`
 }
 
-// Call sends an agent's request once, in the agent's own protocol version if the server has it.
+// Call sends an agent's request once, in a session only if the agent has one or the server needs one.
 // The error is ErrNotSent or ErrNoAnswer.
 func (s *Server) Call(ctx context.Context, client Client, request Request) (Reply, Route, error) {
 	l, err := s.current(ctx)
@@ -255,7 +255,7 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 		return Reply{}, Route{}, s.unreachable(err)
 	}
 	c := cmp.Or(l.session, l.stateless)
-	if client.Version == mcpwire.Stateless {
+	if client.Session == "" {
 		c = l.own()
 	}
 	if l.process == nil && c == l.session {
