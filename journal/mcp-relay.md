@@ -56,6 +56,8 @@ headers to the server, and a stdio server never sees them.
   `refused`, and a ping decides whether the next one needs a new session.
 - **A `cancelled` task stays open**, since MCP lets its work go on. A task that another run of a stdio server reports
   must have the same `createdAt`, since ids may start again.
+- **A task with a short lifetime is watched from its start.** A test showed that a resolver first asks after 10 s
+  unless a revoke waits, and by then the server may have forgotten how the task ended.
 - **An answer over 32 MiB is read as an outline**, without its long strings and deep values. Its id and `isError` still
   settle the permit.
 - **A write to stdio stops in mid-line when its call ends.** At first a goroutine finished the line, so that the next

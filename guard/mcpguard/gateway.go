@@ -49,6 +49,7 @@ type Gateway struct {
 	guard   *guard.Guard
 	effects *gate.Gate
 	server  *toolserver.Server
+	tasks   *taskResolver
 	timeout time.Duration
 
 	listeners *listeners
@@ -60,9 +61,8 @@ type Gateway struct {
 	knownSenders *inflight.Places
 	otherSenders chan struct{}
 
-	streaming     context.Context
-	endStreams    context.CancelFunc
-	stopResolving func()
+	streaming  context.Context
+	endStreams context.CancelFunc
 }
 
 // New connects to the tool server, and begins to resolve the service's tasks. ctx bounds only this call.
@@ -82,14 +82,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	}
 	gateway.server, gateway.Handler = server, http.HandlerFunc(gateway.serve)
 	gateway.streaming, gateway.endStreams = context.WithCancel(context.Background())
-
-	resolving, stop := context.WithCancel(context.Background())
-	var resolver sync.WaitGroup
-	resolver.Go(func() { g.RunResolver(resolving, taskResolver{server}) })
-	gateway.stopResolving = func() {
-		stop()
-		resolver.Wait()
-	}
+	gateway.tasks = startResolver(g, server)
 	return gateway, nil
 }
 
@@ -101,7 +94,7 @@ func (g *Gateway) EndStreams() { g.endStreams() }
 func (g *Gateway) Close() {
 	g.endStreams()
 	g.effects.Close()
-	g.stopResolving()
+	g.tasks.stop()
 	g.server.Close()
 }
 

@@ -3,6 +3,7 @@ package mcpguard_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -31,7 +32,7 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
 	forEach(t, cluster, "a call outlasts its caller", allSetups, outlastsCaller)
 	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
-	forEach(t, cluster, "a task is settled with no revoke", httpSetups, taskSettlesEarly)
+	forEach(t, cluster, "a task is soon forgotten", []setup{httpStateless}, shortLivedTask)
 	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
 	forEach(t, cluster, "another run has a task of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "keys of the first release are replayed", []setup{httpStateless}, releasedKeys)
@@ -262,14 +263,14 @@ func tasksEnd(t *testing.T, r *rig) {
 	r.expectCalls(t, 3)
 }
 
-// taskSettlesEarly matters because a server soon forgets a task that has ended.
-func taskSettlesEarly(t *testing.T, r *rig) {
+func shortLivedTask(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
-	r.setTask(t, `"status":"completed","result":{}`)
-	a.call("", r.taskOrders(), "")
+	// The server says once that the task is completed, and then forgets it.
+	r.setTask(t, `"status":"completed","result":{},"once":true`)
+	a.call("", `{"result":{"resultType":"task","taskId":"t1","ttlMs":2000}}`, "")
 	localtest.Eventually(t, func() error {
-		if open := a.OpenPermits(); len(open) > 0 {
-			return fmt.Errorf("%v is open", open)
+		if _, err := os.Stat(filepath.Join(r.server.dir, "task")); err == nil {
+			return errors.New("the gateway has not asked")
 		}
 		return nil
 	})

@@ -123,6 +123,9 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		return raw(`{"tools":[{"name":"long","inputSchema":{},"description":"` + strings.Repeat("x", 1<<20) + `"}]}`)
 	case method == "tasks/get" && task != nil:
 		state := mcpwire.AsObject(task)
+		if state.True("once") {
+			_ = os.Remove(filepath.Join(s.dir, "task"))
+		}
 		if s.version == sessions {
 			state = state.Only("taskId", "status", "createdAt")
 		}

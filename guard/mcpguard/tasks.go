@@ -1,16 +1,27 @@
 package mcpguard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// shortLifetime is well over the ten seconds after which a permit is due to resolvers.
+	shortLifetime = 30 * time.Second
+	maxWatched    = 1024
 )
 
 // taskRef is the external reference of a permit whose call became a task. With it any gateway can ask about the task.
@@ -33,6 +44,10 @@ func (g *Gateway) noteTask(q *request, result mcpwire.Object, route toolserver.R
 	if route.Session == "" {
 		g.taskOwners.put(ref.Task, string(q.client.Carrier.Birth))
 	}
+	lifetime := cmp.Or(task.Int("ttlMs"), task.Int("ttl"))
+	if lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
+		g.tasks.watch(ref)
+	}
 	return string(mcpwire.Encode(ref))
 }
 
@@ -49,9 +64,47 @@ func (g *Gateway) checkTaskOwner(q *request) error {
 }
 
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
-type taskResolver struct{ server *toolserver.Server }
+type taskResolver struct {
+	server *toolserver.Server
+	// ended has the kind of the final answer of each task that watch saw end, by its reference.
+	ended   *recent[guard.Kind]
+	life    context.Context
+	end     context.CancelFunc
+	workers errgroup.Group
+}
 
-func (r taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
+func startResolver(g *guard.Guard, server *toolserver.Server) *taskResolver {
+	r := &taskResolver{server: server, ended: newRecent[guard.Kind]()}
+	r.life, r.end = context.WithCancel(context.Background())
+	r.workers.SetLimit(1 + maxWatched)
+	r.workers.Go(func() error {
+		g.RunResolver(r.life, r)
+		return nil
+	})
+	return r
+}
+
+func (r *taskResolver) stop() {
+	r.end()
+	_ = r.workers.Wait()
+}
+
+// watch asks about a task that the server may forget before its permit is due, and notes how it ends.
+func (r *taskResolver) watch(ref taskRef) {
+	r.workers.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(r.life, shortLifetime)
+		defer cancel()
+		for tries := 1; backoff.Wait(ctx, tries); tries++ {
+			if kind, err := r.kindOfTask(ctx, ref); err == nil && kind != guard.Started {
+				r.ended.put(string(mcpwire.Encode(ref)), kind)
+				break
+			}
+		}
+		return nil
+	})
+}
+
+func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
 	if attempt.VoidScope == checkScope {
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
@@ -60,14 +113,18 @@ func (r taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard
 	if ref.Task == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
-	kind, err := r.kindOfTask(ctx, ref)
+	var err error
+	kind, seen := r.ended.get(attempt.ExternalRef)
+	if !seen {
+		kind, err = r.kindOfTask(ctx, ref)
+	}
 	// The ledger's row names only the task, since the id of the server's session is not for auditors.
 	outcome := guard.Classify(guard.Observation{Kind: kind}, nil).Outcome
 	return guard.Resolution{Outcome: outcome, Result: guard.Result{ExternalRef: ref.Task}}, err
 }
 
 // kindOfTask returns the kind of the task's final answer, or Started.
-func (r taskResolver) kindOfTask(ctx context.Context, ref taskRef) (guard.Kind, error) {
+func (r *taskResolver) kindOfTask(ctx context.Context, ref taskRef) (guard.Kind, error) {
 	reply, err := r.server.AskAboutTask(ctx, ref.Route, "tasks/get", ref.Task)
 	task := reply.Result()
 	switch status := task.Text("status"); {
