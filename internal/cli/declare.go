@@ -147,8 +147,8 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 	offer(!declared.IsFinal(d, 500), "--final-status 500", "a 500 holds no revoke; true if nothing in between sends one")
 	offer(!declared.IsFinal(d, declared.Accepted), "--final-status 202",
 		"a 202 holds no revoke; true if it is the effect")
-	offer(!d.GetReadsHaveNoEffects(), "--reads-have-no-effects", "a read counts as no effect, and its error holds none")
-	offer(declared.Time(d) == 0, "--finished-within 30s", "a timeout, any error or a crashed node holds one only so long")
+	offer(!d.GetReadsHaveNoEffects(), "--reads-have-no-effects", "a read is no effect, and its errors hold no revoke")
+	offer(declared.Time(d) == 0, "--finished-within 30s", "a timeout, an error or a crash holds a revoke only so long")
 	if len(offers) == 0 {
 		return nil
 	}
@@ -159,4 +159,19 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 		rows.row(o[0], o[1])
 	}
 	return rows.flush()
+}
+
+// writeProxiesDeclarations is writeDeclarations for each reverse proxy of a new local cluster.
+func writeProxiesDeclarations(w io.Writer, services []local.Service) error {
+	for _, s := range services {
+		if s.Handler != local.HandlerHTTP {
+			continue
+		}
+		entry := &apiv1.Service{Name: s.Name, External: true, Declarations: s.Declarations.Proto()}
+		if err := writeDeclarations(w, entry); err != nil {
+			return err
+		}
+		say(w, "")
+	}
+	return nil
 }

@@ -70,6 +70,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 func runDev(command *cobra.Command, spec local.Spec) error {
 	ctx := command.Context()
 	spec.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	isNew := !local.Exists(spec.Dir)
 	cluster, err := local.Start(ctx, spec)
 	if errors.Is(err, context.Canceled) {
 		spec.Log.Info("stopped before the cluster was ready")
@@ -78,7 +79,11 @@ func runDev(command *cobra.Command, spec local.Spec) error {
 	if err != nil {
 		return err
 	}
-	if err = printLocalCluster(command.OutOrStdout(), cluster); err == nil {
+	if isNew {
+		err = writeProxiesDeclarations(command.OutOrStdout(), spec.Services)
+	}
+	err = errors.Join(err, printLocalCluster(command.OutOrStdout(), cluster))
+	if err == nil {
 		<-ctx.Done()
 	}
 	return errors.Join(err, cluster.Stop())
