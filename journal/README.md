@@ -9,9 +9,14 @@ One entry for each design decision: the problem, the options with their figures,
 - [Sink-side fencing against a central ledger](central-ledger.md)
 - [REVOKED and replays are answered without a quorum](refusing-without-a-quorum.md)
 - [A repeated rebind gets the first answer](repeated-rebind.md)
+- ["Rebound" names a live root](rebound-to-a-live-root.md)
+- [A revoked parent gets no live token](revoked-parents.md)
+- [A root belongs to its issuer](roots-and-issuers.md)
 - [Permits and the guard](permits-and-the-guard.md)
+- [Outside results and declarations](outside-results.md)
 - [Tokens carry one MAC for each service](tokens.md)
 - [The certificate's format](certificate-format.md)
+- [The certificate's second format](second-format.md)
 - [The control group, and how a revoked API key stays revoked](control-group.md)
 
 ## Replication and storage
@@ -22,6 +27,10 @@ One entry for each design decision: the problem, the options with their figures,
 - [The store is Pebble with no log of its own](store.md)
 - [The duplicate index is per root, in merged runs behind filters](duplicate-index.md)
 - [The transport between nodes](peer-transport.md)
+- [A node's identity limits what it can say](peer-identity.md)
+- [A version in each group's log](versions.md)
+- [The disk's reserve covers revoking all that is live](disk-reserve.md)
+- [Reads of recent things read no history](reads-and-history.md)
 
 ## Speed
 
@@ -37,8 +46,11 @@ One entry for each design decision: the problem, the options with their figures,
 ## Services, agents and operators
 
 - [The proxy sends once, and believes only a whole answer](reverse-proxy.md)
+- [The proxy passes a request exactly, or refuses it](proxy-passes-exactly.md)
 - [Fencing PostgreSQL transactions and River jobs](postgres-and-river.md)
+- [Who may void an attempt, in PostgreSQL, River and the SDKs](who-may-void-an-attempt.md)
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
+- [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
 - [Lists, running again, and the speed of evidence](incident-commands.md)
 - [Reading a list of roots without guessing](lists-without-guesses.md)
