@@ -22,25 +22,28 @@ import (
 type drillFlags struct {
 	report, share, startAt string
 	rate                   float64
-	seed                   int64
+	seed, draw             int64
+	// drawn is the whole workload, if it came from --draw.
+	drawn *workload.Workload
 }
 
 func newDrillCommand() *cobra.Command {
 	var flags drillFlags
 	var options drill.Options
 	command := &cobra.Command{
-		Use:   "drill FILE --report OUT.json",
+		Use:   "drill [FILE | --draw SEED] --report OUT.json",
 		Short: "Run a workload, check every promise and measure the result",
 		Long: `Run a workload file against a fresh local cluster, or a running one, and judge the
 result from what clients were told and what upstreams did. The exit status is 0
 only if every promise and each of the file's limits holds.`,
 		Example: `  rootfence drill workloads/toy.json --report toy.json
+  rootfence drill --draw 7 --report draw.json
   rootfence drill workloads/storm.json --rate 100000 --report storm.json
   rootfence drill workloads/throughput.json --colocate --in-flight 20000 --report most.json
   rootfence drill big.json --cluster cluster.json --share 1/4 --start-at 2030-01-01T12:00:00Z --report 1.json`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			w, err := flags.workload(command, args[0], &options)
+			w, err := flags.workload(command, args, &options)
 			if err != nil {
 				return err
 			}
@@ -65,6 +68,7 @@ only if every promise and each of the file's limits holds.`,
 			if err != nil {
 				options.Log.Warn("the cluster did not stop cleanly", "error", err)
 			}
+			report.Drawn = flags.drawn
 			return deliverReport(command, report, flags.report)
 		},
 	}
@@ -78,11 +82,12 @@ only if every promise and each of the file's limits holds.`,
 	set.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of every node into `DIR`")
 	set.Float64Var(&flags.rate, "rate", 0, "effects a second, in place of the file's")
 	set.Int64Var(&flags.seed, "seed", 0, "the seed, in place of the file's")
+	set.Int64Var(&flags.draw, "draw", 0, "run the workload that `SEED` stands for, in place of a file")
 	set.StringVar(&flags.share, "share", "", "carry part `I/N` of the workload, as one of N generators")
 	set.StringVar(&flags.startAt, "start-at", "", "start timed traffic at `TIME` (RFC 3339 or Unix seconds), and keep what \"drill merge\" needs")
 	command.MarkFlagsMutuallyExclusive("rate", "in-flight")
 	addReportFlag(command, &flags.report)
-	command.AddCommand(newDrillMergeCommand())
+	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand())
 	return command
 }
 
@@ -104,8 +109,19 @@ func addReportFlag(command *cobra.Command, path *string) {
 	requireFlags(command, "report")
 }
 
-func (f *drillFlags) workload(command *cobra.Command, path string, options *drill.Options) (*workload.Workload, error) {
-	w, err := workload.Read(path)
+func (f *drillFlags) readOrDraw(command *cobra.Command, paths []string) (*workload.Workload, error) {
+	switch drawn := command.Flags().Changed("draw"); {
+	case drawn == (len(paths) > 0):
+		return nil, errors.New("name a workload file, such as workloads/toy.json, or pass --draw SEED, but not both")
+	case drawn:
+		f.drawn = workload.Draw(f.draw)
+		return f.drawn, nil
+	}
+	return workload.Read(paths[0])
+}
+
+func (f *drillFlags) workload(command *cobra.Command, args []string, options *drill.Options) (*workload.Workload, error) {
+	w, err := f.readOrDraw(command, args)
 	if err != nil {
 		return nil, err
 	}
@@ -186,4 +202,22 @@ func newDrillMergeCommand() *cobra.Command {
 	}
 	addReportFlag(command, &out)
 	return command
+}
+
+func newDrillDrawCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "draw SEED",
+		Short:   "Print the workload that --draw SEED runs",
+		Example: "  rootfence drill draw 7 > draw-7.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			seed, err := strconv.ParseInt(args[0], 10, 64)
+			if err != nil {
+				return fmt.Errorf("%q is not a seed; write a whole number", args[0])
+			}
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", " ")
+			return encoder.Encode(workload.Draw(seed))
+		},
+	}
 }

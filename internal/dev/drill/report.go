@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/textfile"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 type Report struct {
 	Version  int    `json:"version"`
 	Workload string `json:"workload"`
+	// Drawn is the whole workload, if it came from a seed and not from a file.
+	Drawn *workload.Workload `json:"drawn,omitempty"`
 	// Passed says that there is no violation, and that every limit is met.
 	Passed     bool                     `json:"passed"`
 	Violations []record.Complaint       `json:"violations"`
@@ -122,7 +125,7 @@ func ReadReport(path string) (*Report, error) {
 // Merge returns the report of drills that loaded one cluster together.
 func Merge(parts []*Report) (*Report, error) {
 	first := parts[0]
-	merged := &Report{Workload: first.Workload, Limits: first.Limits}
+	merged := &Report{Workload: first.Workload, Drawn: first.Drawn, Limits: first.Limits}
 	var samples []*measure.Samples
 	for _, part := range parts {
 		if !part.Runs[0].StartAt.Equal(first.Runs[0].StartAt) || !maps.Equal(part.Limits, first.Limits) {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 // Zipf holds running totals of the weights of ranks. The standard library's Zipf
@@ -30,15 +32,12 @@ func (z Zipf) Draw(rng *rand.Rand, n int) int {
 	return rank
 }
 
-// z99 is the 99th percentile of the standard normal distribution.
-const z99 = 2.3263478740408408
-
 // payloadSize draws from the log-normal with that median and p99, cut off at four times the p99.
 func payloadSize(rng *rand.Rand, median, p99 int) int {
 	if median == p99 {
 		return median
 	}
-	size := float64(median) * math.Pow(float64(p99)/float64(median), rng.NormFloat64()/z99)
+	size := float64(median) * math.Pow(float64(p99)/float64(median), rng.NormFloat64()/workload.Z99)
 	return int(min(math.Round(size), float64(4*p99)))
 }
 

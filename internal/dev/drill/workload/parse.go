@@ -17,6 +17,9 @@ const maxFileBytes = 1 << 20
 // Pair is [min, max] or [median, p99].
 type Pair[T ~int | ~float64] struct{ Low, High T }
 
+// MarshalJSON writes a list of two numbers.
+func (p Pair[T]) MarshalJSON() ([]byte, error) { return json.Marshal([]T{p.Low, p.High}) }
+
 // UnmarshalJSON reads a list of two numbers.
 func (p *Pair[T]) UnmarshalJSON(data []byte) error {
 	var list []T
@@ -141,9 +144,11 @@ func typeOfKey(t reflect.Type, key, path string) (reflect.Type, error) {
 	} else {
 		known = nil
 		for field := range t.Fields() {
-			if known = append(known, field.Tag.Get("json")); field.Tag.Get("json") == key {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			if name == key {
 				return field.Type, nil
 			}
+			known = append(known, name)
 		}
 	}
 	return nil, fmt.Errorf("%s has the key %.60q, which the drill does not implement; use one of %s",

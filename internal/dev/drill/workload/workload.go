@@ -46,8 +46,8 @@ type Workload struct {
 	PayloadBytes      Pair[int]     `json:"payload_bytes"`
 	ReplayFraction    float64       `json:"replay_fraction"`
 	ReplayDelay       Pair[Seconds] `json:"replay_delay_s"`
-	ExternalServices  []int         `json:"external_services"`
-	SlowServices      []int         `json:"slow_services"`
+	ExternalServices  []int         `json:"external_services,omitempty"`
+	SlowServices      []int         `json:"slow_services,omitempty"`
 	SlowEffect        Pair[Millis]  `json:"slow_effect_ms"`
 	LostReplyFraction float64       `json:"lost_reply_fraction"`
 
@@ -58,10 +58,10 @@ type Workload struct {
 	RebindFraction float64 `json:"rebind_fraction"`
 	RebindWindow   Millis  `json:"rebind_window_ms"`
 
-	Storms []Storm            `json:"storms"`
-	Surges []Surge            `json:"surges"`
-	Faults []Fault            `json:"faults"`
-	Limits map[string]float64 `json:"limits"`
+	Storms []Storm            `json:"storms,omitempty"`
+	Surges []Surge            `json:"surges,omitempty"`
+	Faults []Fault            `json:"faults,omitempty"`
+	Limits map[string]float64 `json:"limits,omitempty"`
 }
 
 // Pick says which roots a storm revokes.
@@ -137,7 +137,7 @@ type Fault struct {
 	Target Target  `json:"target"`
 	Count  int     `json:"count"`
 	// Service, when set, confines a sink or ledger fault to one service's processes.
-	Service   *int    `json:"service"`
+	Service   *int    `json:"service,omitempty"`
 	Amount    Millis  `json:"ms"`
 	Redeliver Seconds `json:"redeliver_s"`
 }

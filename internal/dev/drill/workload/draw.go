@@ -1,0 +1,130 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// The fleet and the rate that every draw starts from: those of workloads/storm.json.
+const (
+	drawnRoots      = 40_000
+	drawnCarriers   = 300
+	drawnServices   = 12
+	drawnRate       = 150_000
+	drawnStormRoots = 5000
+	// maxDrawnPayloadRate is in bytes a second.
+	maxDrawnPayloadRate = 150e6
+)
+
+// Z99 is the 99th percentile of the standard normal distribution.
+const Z99 = 2.3263478740408408
+
+// dice draws uniformly.
+type dice struct{ *rand.Rand }
+
+// count returns a whole number from low to high, both included.
+func (d dice) count(low, high int) int { return low + d.IntN(high-low+1) }
+
+// number returns a number from low to high, to four decimal places.
+func (d dice) number(low, high float64) float64 {
+	return math.Round((low+d.Float64()*(high-low))*1e4) / 1e4
+}
+
+func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+// Draw returns the workload that a seed stands for. docs/drill.md lists the ranges.
+//
+// Figures are published by their seeds, so a change to the order of the draws changes what those mean.
+func Draw(seed int64) *Workload {
+	d := dice{rand.New(rand.NewPCG(uint64(seed), 0))}
+	w := &Workload{
+		Name: fmt.Sprintf("draw-%d", seed), Seed: seed,
+		Services: drawnServices, Duration: 90, EffectsPerSecond: drawnRate,
+		ReplayDelay: Pair[Seconds]{0, 20}, RaceWindow: 5, RebindWindow: 100, ZombieRetry: 1000,
+		Limits: map[string]float64{
+			"certificate_net_p99_ms": 30, "live_p99_ms": 25, "live_failed_fraction": 0, "duplicate_commits": 0,
+		},
+	}
+	w.drawFleet(d)
+	w.drawTraffic(d)
+	w.drawServices(d)
+	w.drawEvents(d)
+	w.drawPayloads(d)
+	w.fillDefaults()
+	return w
+}
+
+func (w *Workload) drawFleet(d dice) {
+	a, b := d.count(2, drawnCarriers), d.count(2, drawnCarriers)
+	low, high := min(a, b), max(a, b)
+	w.Roots, w.CarriersPerRoot, w.DelegationDepth = drawnRoots, drawnCarriers, d.count(1, 16)
+	switch d.IntN(8) {
+	case 0:
+		w.Roots, w.CarriersPerRoot = w.Roots*10, w.CarriersPerRoot/10
+		low, high = max(low/10, 1), max(high/10, 1)
+	case 1:
+		w.Roots, w.CarriersPerRoot = w.Roots/10, w.CarriersPerRoot*10
+		low, high = low*10, high*10
+		// The storm revokes ten times the carriers, so each zombie sends a tenth as often.
+		w.ZombieRetry *= 10
+	}
+	w.StartCarriers = Pair[int]{low, high}
+}
+
+func (w *Workload) drawTraffic(d dice) {
+	w.RootSkew, w.CarrierSkew, w.ServiceSkew = d.number(0.4, 1.2), d.number(0.5, 1.3), d.number(0.8, 1.5)
+	w.ReplayFraction, w.RaceFraction = d.number(0, 0.05), d.number(0, 0.2)
+	w.RebindFraction, w.ZombieFraction = d.number(0, 0.15), d.number(0, 0.05)
+	if d.oneIn(2) {
+		w.OneShotFraction = d.number(0, 0.8)
+		// A root that started nearly full would finish, and be created again, after a few effects.
+		w.CarriersPerRoot = w.StartCarriers.High + max(w.CarriersPerRoot, drawnCarriers)
+	}
+}
+
+func (w *Workload) drawServices(d dice) {
+	external := d.Perm(w.Services)[:d.count(0, w.Services)]
+	slow := external[:d.count(0, min(len(external), 3))]
+	w.ExternalServices, w.SlowServices = slices.Sorted(slices.Values(external)), slices.Sorted(slices.Values(slow))
+	if len(slow) > 0 {
+		w.SlowEffect, w.LostReplyFraction = Pair[Millis]{50, 1000}, d.number(0, 0.005)
+	}
+}
+
+func (w *Workload) drawEvents(d dice) {
+	storm := Storm{At: 20, Roots: drawnStormRoots, Over: 60, Pick: Random}
+	// A fleet that is smaller than the storm can only meet it with new roots.
+	if d.oneIn(2) || w.Roots < storm.Roots {
+		storm.ReplaceAfter = 1
+	}
+	busiest := storm
+	busiest.Roots, busiest.Pick = d.count(0, 200), Busiest
+	w.Storms = []Storm{storm, busiest}
+	if d.oneIn(3) {
+		w.Surges = []Surge{{At: 30, For: 30, Roots: d.count(1, 50), EffectsPerSecond: float64(d.count(0, 100_000))}}
+	}
+}
+
+func (w *Workload) drawPayloads(d dice) {
+	median, spread := d.count(64, 512), d.count(4, 16)
+	for {
+		w.PayloadBytes = Pair[int]{median, median * spread}
+		if w.payloadRate() <= maxDrawnPayloadRate {
+			return
+		}
+		median--
+	}
+}
+
+// payloadRate returns the bytes a second of live effects, their replays and every surge together.
+func (w *Workload) payloadRate() float64 {
+	effects := w.EffectsPerSecond * (1 + w.ReplayFraction)
+	for _, s := range w.Surges {
+		effects += s.EffectsPerSecond
+	}
+	median := float64(w.PayloadBytes.Low)
+	sigma := math.Log(float64(w.PayloadBytes.High)/median) / Z99
+	return effects * median * math.Exp(sigma*sigma/2)
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"encoding/json"
+	"math"
+	"reflect"
+	"testing"
+)
+
+func TestADrawCanBeSavedAndRunAgain(t *testing.T) {
+	for seed := range int64(100) {
+		text, err := json.Marshal(Draw(seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		saved, err := Parse(text)
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		if !reflect.DeepEqual(saved, Draw(seed)) {
+			t.Errorf("%s was read as %+v", text, saved)
+		}
+	}
+}
+
+func TestDrawsFillTheirRanges(t *testing.T) {
+	const draws = 4000
+	var all []*Workload
+	for seed := range int64(draws) {
+		all = append(all, Draw(seed))
+	}
+	for name, test := range map[string]struct {
+		of        func(*Workload) float64
+		low, high float64
+	}{
+		"root skew":    {func(w *Workload) float64 { return w.RootSkew }, 0.4, 1.2},
+		"carrier skew": {func(w *Workload) float64 { return w.CarrierSkew }, 0.5, 1.3},
+		"service skew": {func(w *Workload) float64 { return w.ServiceSkew }, 0.8, 1.5},
+		"carriers":     {func(w *Workload) float64 { return float64(w.Roots * w.StartCarriers.High) }, 80e3, 12e6},
+		"depth":        {func(w *Workload) float64 { return float64(w.DelegationDepth) }, 1, 16},
+		"payload":      {func(w *Workload) float64 { return float64(w.PayloadBytes.Low) }, 64, 512},
+		"payload rate": {(*Workload).payloadRate, 11e6, 150e6},
+		"external":     {func(w *Workload) float64 { return float64(len(w.ExternalServices)) }, 0, 12},
+		"slow":         {func(w *Workload) float64 { return float64(len(w.SlowServices)) }, 0, 3},
+		"lost replies": {func(w *Workload) float64 { return w.LostReplyFraction }, 0, 0.005},
+		"one-shots":    {func(w *Workload) float64 { return w.OneShotFraction }, 0, 0.8},
+		"replays":      {func(w *Workload) float64 { return w.ReplayFraction }, 0, 0.05},
+		"races":        {func(w *Workload) float64 { return w.RaceFraction }, 0, 0.2},
+		"rebinds":      {func(w *Workload) float64 { return w.RebindFraction }, 0, 0.15},
+		"zombies":      {func(w *Workload) float64 { return w.ZombieFraction }, 0, 0.05},
+		"busiest":      {func(w *Workload) float64 { return float64(w.Storms[1].Roots) }, 0, 200},
+	} {
+		low, high := math.Inf(1), math.Inf(-1)
+		for _, w := range all {
+			low, high = min(low, test.of(w)), max(high, test.of(w))
+		}
+		margin := (test.high - test.low) / 20
+		if low < test.low || high > test.high || low > test.low+margin || high < test.high-margin {
+			t.Errorf("%s runs from %v to %v, want %v to %v", name, low, high, test.low, test.high)
+		}
+	}
+	for name, test := range map[string]struct {
+		has   func(*Workload) bool
+		share float64
+	}{
+		"another shape": {func(w *Workload) bool { return w.Roots != drawnRoots }, 0.25},
+		"one-shots":     {func(w *Workload) bool { return w.OneShotFraction > 0 }, 0.5},
+		"a surge":       {func(w *Workload) bool { return len(w.Surges) > 0 }, 1.0 / 3},
+	} {
+		n := 0.0
+		for _, w := range all {
+			if test.has(w) {
+				n++
+			}
+		}
+		if math.Abs(n/draws-test.share) > 0.03 {
+			t.Errorf("%v of %d draws have %s", n, draws, name)
+		}
+	}
+}
