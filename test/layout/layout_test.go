@@ -42,7 +42,11 @@ func forbid(t *testing.T, field string, packages []string, prefixes ...string) {
 
 func TestOnlyTheEmbeddableSinkBringsInTheServer(t *testing.T) {
 	public := []string{"ident", "reason", "token", "service", "certificate", "client", "guard/..."}
-	forbid(t, "Deps", public, "go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replica", "internal/server/node", "internal/server/front")
+	forbid(t, "Deps", public, "go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replica", "internal/server")
+}
+
+func TestTheServerImportsNoStandInOrDrill(t *testing.T) {
+	forbid(t, "Deps", []string{"internal/server/...", "sinknode"}, "internal/dev")
 }
 
 func TestTheVerifierNeedsNoNetwork(t *testing.T) {
@@ -51,13 +55,13 @@ func TestTheVerifierNeedsNoNetwork(t *testing.T) {
 
 func TestCoresDoNoIO(t *testing.T) {
 	cores := []string{"internal/core/authority", "internal/core/sink", "internal/core/ledger", "internal/core/audit"}
-	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/replica/host", "internal/server/front", "internal/server/node")
+	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/replica/host", "internal/server")
 }
 
 func TestStandInsAndTheDrillUseOnlyPublicInterfaces(t *testing.T) {
 	packages := []string{"internal/dev/standin/...", "internal/dev/drill/..."}
 	forbid(t, "Imports", packages, "internal/core/authority", "internal/core/sink", "internal/core/ledger",
-		"internal/server/front", "internal/wire/pb")
+		"internal/server/front", "internal/server/authorityapi", "internal/server/sinkapi", "internal/wire/pb")
 	for _, pkg := range packages {
 		for _, imported := range list(t, "Imports", pkg) {
 			// The drill's proxy reads the headers that name the two ends of a link between peers.

@@ -1,9 +1,6 @@
-// Package front serves the API: it checks each call, and turns it into requests to the leaders of groups.
+// Package front puts a node's Authority, Sink and Cluster APIs behind its gRPC and Connect servers.
 //
-// The cores trust what it sends, so every role, token, name and size is checked
-// here before anything is sent. All token and certificate cryptography is done
-// here, off the groups' goroutines. A front keeps no state that matters: any
-// node gives the same answer, and a lost front loses nothing but its replies.
+// It keeps no state that matters: any node gives the same answer, and a lost node loses nothing but its replies.
 package front
 
 import (
@@ -11,9 +8,9 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"sync"
-	"time"
+	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -21,14 +18,13 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/authorityapi"
+	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
-
-// stopPatience is how long a stopping node waits for its external effects to settle.
-const stopPatience = 10 * time.Second
 
 // Config is what a node gives its front.
 type Config struct {
@@ -57,16 +53,11 @@ type Config struct {
 
 // Front is one node's API. It is a prometheus.Collector.
 type Front struct {
-	*metrics
-	config  Config
-	cluster string
-	hosted  map[string]*hosted
-	// lanes has a *lane for each laneKey that has been used.
-	lanes    sync.Map
-	unstored unstoredSignatures
-
-	// life ends when the node stops. Work that must outlast its caller runs under it.
-	life context.Context
+	authority *authorityapi.Server
+	sinks     *sinkapi.Server
+	// calls has only labels whose values the cluster chooses, never a caller.
+	calls *prometheus.CounterVec
+	// stop ends the streams and the waits.
 	stop context.CancelFunc
 
 	grpc    *rpc.GRPCServer
@@ -75,16 +66,25 @@ type Front struct {
 
 // New returns a front that is ready to serve.
 func New(config Config) *Front {
-	config.Log = cmp.Or(config.Log, slog.Default())
-	f := &Front{metrics: newMetrics(), config: config, cluster: config.Caller.Map().Proto.ClusterId, hosted: map[string]*hosted{}}
-	f.life, f.stop = context.WithCancel(context.Background())
-	for _, name := range config.Services {
-		f.hosted[name] = f.host(name)
-	}
+	log := cmp.Or(config.Log, slog.Default())
+	life, stop := context.WithCancel(context.Background())
+	f := &Front{stop: stop}
+	f.calls = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "rootfence_api_calls_total", Help: "Calls and streams that have ended, by method and by reason, or OK.",
+	}, []string{"method", "reason"})
+	f.sinks = sinkapi.New(sinkapi.Config{
+		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
+		Services: config.Services, Upstreams: config.Upstreams, Lock: config.Lock, Log: log,
+	})
+	f.authority = authorityapi.New(authorityapi.Config{
+		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
+		Authority: config.Authority, Signers: config.Signers, ActiveSigner: config.ActiveSigner,
+		Sinks: f.sinks, Log: log,
+	})
 	f.grpc, f.connect = rpc.NewGRPCServer(f.countCall), rpc.NewConnectServer(f.countCall)
 	for _, server := range []grpc.ServiceRegistrar{f.grpc, f.connect} {
-		apiv1.RegisterAuthorityServer(server, &authorityServer{Front: f})
-		apiv1.RegisterSinkServer(server, &sinkServer{Front: f})
+		apiv1.RegisterAuthorityServer(server, f.authority)
+		apiv1.RegisterSinkServer(server, f.sinks)
 		if config.Cluster != nil {
 			apiv1.RegisterClusterServer(server, config.Cluster)
 		}
@@ -98,61 +98,34 @@ func (f *Front) GRPCServer() *grpc.Server { return f.grpc.Server }
 // Handler serves the unary calls over Connect. It answers any other path with NOT_FOUND.
 func (f *Front) Handler() http.Handler { return f.connect }
 
-// Sink returns a hosted service's sink for use in this process, where it needs
-// no key, or nil for another service. It lists due permits only from the
-// partitions that this node leads, so every node may run a resolver on it.
-func (f *Front) Sink(service string) guard.Sink {
-	if h := f.hosted[service]; h != nil {
-		return h
-	}
-	return nil
-}
+// Sink returns a hosted service's sink for use in this process, or nil for another service.
+func (f *Front) Sink(service string) guard.Sink { return f.sinks.Sink(service) }
 
 // Run runs the upstreams' resolvers until ctx ends. It then ends the streams
 // and the waits, and returns once the external effects under way have settled.
 // The Caller must work until then, or their permits stay open.
 func (f *Front) Run(ctx context.Context) {
-	var upstreams sync.WaitGroup
-	for _, h := range f.hosted {
-		if h.external != nil {
-			upstreams.Go(func() { h.external.run(ctx) })
-		}
-	}
-	<-ctx.Done()
-	f.stop()
-	upstreams.Wait()
+	context.AfterFunc(ctx, f.stop)
+	f.sinks.Run()
 }
 
-var errStopping = reason.Unavailable.Errorf("this node is stopping; try another node")
+// KeepSignatures has every final certificate's signature stored. On an authority node it runs until ctx ends.
+func (f *Front) KeepSignatures(ctx context.Context) { f.authority.KeepSignatures(ctx) }
 
-type authorityServer struct {
-	apiv1.UnimplementedAuthorityServer
-	*Front
+// Describe implements prometheus.Collector.
+func (f *Front) Describe(out chan<- *prometheus.Desc) {
+	f.calls.Describe(out)
+	f.sinks.Metrics().Describe(out)
+	f.authority.Metrics().Describe(out)
 }
 
-var errNoAuthority = reason.Invalid.Errorf("this node is no authority; send Authority calls to a node whose role is \"authority\"")
-
-// authorize opens every Authority call that needs a key.
-func (a *authorityServer) authorize(ctx context.Context, anyOf ...access.Role) (actor string, err error) {
-	if !a.config.Authority {
-		return "", errNoAuthority
-	}
-	return a.config.Access.Authorize(rpc.Key(ctx), anyOf...)
+// Collect implements prometheus.Collector.
+func (f *Front) Collect(out chan<- prometheus.Metric) {
+	f.calls.Collect(out)
+	f.sinks.Metrics().Collect(out)
+	f.authority.Metrics().Collect(out)
 }
 
-func (a *authorityServer) authorizeRead(ctx context.Context) error {
-	_, err := a.authorize(ctx, access.Auditor, access.Revoker)
-	return err
-}
-
-// noteLeader records a group's leader if it is another node, so that the caller can go there directly.
-func (f *Front) noteLeader(leaders *map[uint32]uint64, group topology.GroupID) {
-	leader := f.config.Caller.LeaderOf(group)
-	if leader == 0 || leader == f.config.Self {
-		return
-	}
-	if *leaders == nil {
-		*leaders = map[uint32]uint64{}
-	}
-	(*leaders)[uint32(group)] = uint64(leader)
+func (f *Front) countCall(method string, err error) {
+	f.calls.WithLabelValues(strings.TrimPrefix(method, "/rootfence.v1."), cmp.Or(string(reason.Of(err)), "OK")).Inc()
 }

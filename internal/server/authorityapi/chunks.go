@@ -1,9 +1,8 @@
-package front
+package authorityapi
 
 import (
-	"sync"
-
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -29,37 +28,7 @@ func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, siz
 		}
 		c.items, c.places = append(c.items, item), append(c.places, place)
 	}
-	return leastSettled(concurrently(len(chunks), func(i int) error { return do(*chunks[i]) }))
-}
-
-// concurrently does n things at once, the last on the caller's goroutine, and returns the error of each.
-func concurrently(n int, do func(i int) error) []error {
-	failures := make([]error, n)
-	var others sync.WaitGroup
-	for i := range n {
-		if i == n-1 {
-			failures[i] = do(i)
-		} else {
-			others.Go(func() { failures[i] = do(i) })
-		}
-	}
-	others.Wait()
-	return failures
-}
-
-// leastSettled returns the first error that may have had an effect, or else
-// the first that is worth a retry, or else the first.
-func leastSettled(failures []error) error {
-	var worst error
-	for _, err := range failures {
-		switch r := reason.Of(err); {
-		case r.Uncertain():
-			return err
-		case worst == nil, r.Temporary() && !reason.Of(worst).Temporary():
-			worst = err
-		}
-	}
-	return worst
+	return relay.LeastSettled(relay.Concurrently(len(chunks), func(i int) error { return do(*chunks[i]) }))
 }
 
 func checkAnswers(group *topology.Group, got, want int) error {

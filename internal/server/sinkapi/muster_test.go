@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"testing"
@@ -23,10 +23,10 @@ func TestAMusterWaitsForThoseAnnouncedAndNotForEver(t *testing.T) {
 				time.AfterFunc(time.Duration(i+1)*time.Microsecond, func() { m.arrive(1) })
 			}
 			began := time.Now()
-			if waited := m.wait(); waited != (c.announced > 0) || time.Since(began) != c.want {
+			if waited := m.Wait(); waited != (c.announced > 0) || time.Since(began) != c.want {
 				t.Errorf("%s: waited %v for %v", name, waited, time.Since(began))
 			}
-			if m.wait() {
+			if m.Wait() {
 				t.Errorf("%s: the next burst waits for the last one's stragglers", name)
 			}
 		})

@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"time"
@@ -28,7 +28,7 @@ const (
 
 // flight is operations that go to one partition in one call.
 type flight struct {
-	front     *Front
+	server    *Server
 	partition *topology.Group
 	data      []byte
 	ops       []sentOp
@@ -53,8 +53,8 @@ type sentOp struct {
 	answered bool
 }
 
-func (f *Front) newFlight(partition *topology.Group, expectedOps int) flight {
-	return flight{front: f, partition: partition, data: make([]byte, 0, expectedOps*usualOpSize), ops: make([]sentOp, 0, expectedOps)}
+func (s *Server) newFlight(partition *topology.Group, expectedOps int) flight {
+	return flight{server: s, partition: partition, data: make([]byte, 0, expectedOps*usualOpSize), ops: make([]sentOp, 0, expectedOps)}
 }
 
 func (f *flight) add(id uint64, op *sink.Op) {
@@ -76,7 +76,7 @@ func (f *flight) launch(inParts bool, landed func(*pb.Results, error)) {
 	options := replica.CallOptions{Timeout: flightTimeout, Urgent: f.urgent}
 	request := &pb.Ops{Data: f.data, InParts: inParts}
 	f.data = nil
-	f.front.config.Caller.Call(f.partition.ID, request, options, func(reply proto.Message, err error) {
+	f.server.config.Caller.Call(f.partition.ID, request, options, func(reply proto.Message, err error) {
 		results, _ := reply.(*pb.Results)
 		landed(results, err)
 	})
@@ -90,7 +90,7 @@ func (f *flight) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure erro
 	if f.answers == nil {
 		f.answers = make([]apiv1.SinkAnswer, len(f.ops))
 	}
-	tally := f.front.tally(f.partition.Service)
+	tally := f.server.tally(f.partition.Service)
 	var result sink.Result
 	answer := func(position int, failure error) {
 		if position < len(f.ops) && !f.ops[position].answered {
@@ -135,15 +135,15 @@ func (f *flight) spell(position int, result *sink.Result, err error) *apiv1.Sink
 		answer.Proceed = true
 	case result.Status == sink.Permitted && op.kind == sink.Admit:
 		permit := permitid.ID{
-			Cluster: f.front.cluster, Service: f.partition.Service, Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt,
+			Cluster: f.server.cluster, Service: f.partition.Service, Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt,
 		}
 		answer.Permit, answer.AttemptId = permit.String(), f.names().AttemptID(permit.Attempt)
-		answer.Declarations = f.front.config.Caller.Map().Declarations(f.partition.Service)
+		answer.Declarations = f.server.config.Caller.Map().Declarations(f.partition.Service)
 	}
 	return answer
 }
 
-func (f *flight) names() sink.Names { return sink.Names{Cluster: f.front.cluster, Group: f.partition} }
+func (f *flight) names() sink.Names { return sink.Names{Cluster: f.server.cluster, Group: f.partition} }
 
 func (f *flight) receipt(i int, result *sink.Result) *apiv1.Receipt {
 	if f.whole {

@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"runtime"
@@ -30,13 +30,18 @@ type sharedFlight struct {
 	done     chan struct{}
 }
 
+// Send carries out one checked operation for a caller of this process.
+func (s *Server) Send(partition *topology.Group, op *sink.Op) (*apiv1.SinkAnswer, error) {
+	return s.send(partition, op, false)
+}
+
 // send carries out one checked operation. It returns within about flightTimeout, with an answer that is never nil.
-func (f *Front) send(partition *topology.Group, op *sink.Op, embedded bool) (*apiv1.SinkAnswer, error) {
-	l := f.laneTo(laneKey{partition.ID, op.Kind})
+func (s *Server) send(partition *topology.Group, op *sink.Op, embedded bool) (*apiv1.SinkAnswer, error) {
+	l := s.laneTo(laneKey{partition.ID, op.Kind})
 	l.mu.Lock()
 	shared := l.boarding
 	if shared == nil {
-		shared = &sharedFlight{flight: f.newFlight(partition, l.lastSize+1), embedded: embedded, done: make(chan struct{})}
+		shared = &sharedFlight{flight: s.newFlight(partition, l.lastSize+1), embedded: embedded, done: make(chan struct{})}
 		shared.whole, l.boarding = true, shared
 	}
 	seat := len(shared.ops)
@@ -59,10 +64,10 @@ type laneKey struct {
 	kind      sink.OpKind
 }
 
-func (f *Front) laneTo(key laneKey) *lane {
-	l, ok := f.lanes.Load(key)
+func (s *Server) laneTo(key laneKey) *lane {
+	l, ok := s.lanes.Load(key)
 	if !ok {
-		l, _ = f.lanes.LoadOrStore(key, &lane{})
+		l, _ = s.lanes.LoadOrStore(key, &lane{})
 	}
 	return l.(*lane)
 }
@@ -70,7 +75,7 @@ func (f *Front) laneTo(key laneKey) *lane {
 // fly waits only for the goroutines that are ready to board. The partition's
 // leader paces its entries, and a second timer here would add to that wait.
 func (l *lane) fly(shared *sharedFlight) {
-	if !l.passengers.wait() {
+	if !l.passengers.Wait() {
 		runtime.Gosched()
 	}
 	l.mu.Lock()
@@ -102,9 +107,9 @@ func (l *lane) announce(landed *sharedFlight) {
 	}
 	switch landed.ops[0].kind {
 	case sink.Admit:
-		landed.front.laneTo(laneKey{landed.partition.ID, sink.Check}).passengers.expect(going)
+		landed.server.laneTo(laneKey{landed.partition.ID, sink.Check}).passengers.expect(going)
 	case sink.Check:
-		landed.front.laneTo(laneKey{landed.partition.ID, sink.Settle}).passengers.expect(going)
+		landed.server.laneTo(laneKey{landed.partition.ID, sink.Settle}).passengers.expect(going)
 	case sink.Settle:
 		l.answered.expect(going)
 	}

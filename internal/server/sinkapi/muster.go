@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"math"
@@ -38,8 +38,8 @@ func (m *muster) arrive(n int) {
 	}
 }
 
-// wait returns once nobody is due, and reports whether anybody was.
-func (m *muster) wait() bool {
+// Wait returns once nobody is due, and reports whether anybody was.
+func (m *muster) Wait() bool {
 	m.mu.Lock()
 	if m.due > 0 && m.complete == nil {
 		m.complete = make(chan struct{})

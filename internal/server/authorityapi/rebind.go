@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -20,7 +21,7 @@ import (
 // grantWait is how long a shard waits for its partitions before it says which carriers are undecided.
 const grantWait = 2 * time.Second
 
-func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
+func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
 		return nil, err
@@ -35,13 +36,13 @@ func (a *authorityServer) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*
 		for _, carrier := range c.items {
 			request.Carriers = append(request.Carriers, carrier.Key())
 		}
-		q := &question{to: c.shard, request: request, writes: true, urgent: true, holds: grantWait}
-		results, err := ask[*pb.CarrierResults](ctx, a.config.Caller, q)
+		q := &relay.Request{To: c.shard, Message: request, Writes: true, Urgent: true, Holds: grantWait}
+		results, err := relay.Ask[*pb.CarrierResults](ctx, a.config.Caller, q)
 		err = cmp.Or(err, checkAnswers(c.shard, len(results.GetErrors()), len(c.items)))
 		for i, place := range c.places {
 			failures[place] = err
 			if err == nil {
-				failures[place] = q.qualify(reason.FromProto(results.Errors[i]))
+				failures[place] = q.Qualify(reason.FromProto(results.Errors[i]))
 			}
 		}
 		return nil
@@ -80,7 +81,7 @@ func concludeRebind(carriers []ident.Carrier, failures []error) (*apiv1.RebindRe
 			rebound = append(rebound, carrier.String())
 		}
 	}
-	worst := leastSettled(failures)
+	worst := relay.LeastSettled(failures)
 	if worst == nil {
 		return &apiv1.RebindResponse{Rebound: rebound}, nil
 	}

@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/effects"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -15,25 +17,25 @@ import (
 // usualAnswerSize is close enough to split messages by.
 const usualAnswerSize = 256
 
-type sinkOutbox = outbox[*apiv1.SinkAnswer]
+type sinkOutbox = relay.Outbox[*apiv1.SinkAnswer]
 
-func (s *sinkServer) Stream(calls apiv1.Sink_StreamServer) error {
+func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 	key, service := rpc.Key(calls.Context()), rpc.Header(calls.Context(), rpc.ServiceHeader)
-	return stream[*apiv1.SinkBatch, *apiv1.SinkAnswer]{
-		receive: calls.Recv,
-		calls:   func(batch *apiv1.SinkBatch) int { return len(batch.Calls) },
-		take: func(batch *apiv1.SinkBatch, out *sinkOutbox) {
+	return relay.Stream[*apiv1.SinkBatch, *apiv1.SinkAnswer]{
+		Receive: calls.Recv,
+		Calls:   func(batch *apiv1.SinkBatch) int { return len(batch.Calls) },
+		Take: func(batch *apiv1.SinkBatch, out *sinkOutbox) {
 			// The key is checked for each batch, so that revoking it reaches open streams.
 			t := intake{gate: s.gate(key, cmp.Or(batch.Service, service)), routes: s.config.Caller.Map(), out: out}
 			t.takeAll(batch.Calls)
 		},
-		size: func(answer *apiv1.SinkAnswer) int {
+		Size: func(answer *apiv1.SinkAnswer) int {
 			return usualAnswerSize + len(answer.Receipt.GetResult()) + len(answer.Receipt.GetExternalRef()) + len(answer.Permit)
 		},
-		send: func(answers []*apiv1.SinkAnswer, leaders map[uint32]uint64) error {
+		Send: func(answers []*apiv1.SinkAnswer, leaders map[uint32]uint64) error {
 			return calls.Send(&apiv1.SinkAnswers{Answers: answers, Leaders: leaders})
 		},
-	}.serve(s.Front)
+	}.Serve(s.config.Life, s.config.Caller, s.config.Self)
 }
 
 // intake sorts one batch into a flight for each partition.
@@ -59,7 +61,7 @@ func (t *intake) takeAll(calls []*apiv1.SinkCall) {
 	for _, act := range t.acts {
 		act()
 	}
-	t.out.give(refused)
+	t.out.Give(refused)
 }
 
 // take starts one call. left is how many the batch still has, with this one.
@@ -82,7 +84,7 @@ func (t *intake) take(call *apiv1.SinkCall, left int) error {
 	if at < 0 {
 		// Clients route by leader, so the first partition of a batch is often its only one.
 		expected := min(left/(1+len(t.filling))+1, opsPerFlight)
-		at, t.filling = len(t.filling), append(t.filling, new(t.front.newFlight(partition, expected)))
+		at, t.filling = len(t.filling), append(t.filling, new(t.server.newFlight(partition, expected)))
 	}
 	f := t.filling[at]
 	if f.add(call.Id, &op); f.full() {
@@ -93,42 +95,42 @@ func (t *intake) take(call *apiv1.SinkCall, left int) error {
 }
 
 func (t *intake) launch(f *flight) {
-	out, weight := t.out, weigh(len(f.ops), len(f.data))
-	out.owe(weight)
+	out, weight := t.out, relay.Weigh(len(f.ops), len(f.data))
+	out.Owe(weight)
 	f.launch(true, func(reply *pb.Results, err error) {
-		p := parcel[*apiv1.SinkAnswer]{via: f.partition.ID, unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
+		p := relay.Part[*apiv1.SinkAnswer]{Via: f.partition.ID, Unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
 			return f.unpack(all, reply, err)
 		}}
 		if !reply.GetMore() {
-			p.weight = weight
+			p.Weight = weight
 		}
-		out.post(p)
+		out.Post(p)
 	})
 }
 
 // act gives an external effect a goroutine, since its upstream may block.
-func (t *intake) act(e *external, via topology.GroupID, carrier ident.Carrier, call *apiv1.SinkCall) error {
-	if err := e.places.Enter(carrier); err != nil {
+func (t *intake) act(e *effects.Runner, via topology.GroupID, carrier ident.Carrier, call *apiv1.SinkCall) error {
+	if err := e.Places.Enter(carrier); err != nil {
 		return err
 	}
-	out, weight := t.out, weigh(1, len(call.Commit.Payload))
-	t.front.laneTo(laneKey{via, sink.Admit}).passengers.expect(1)
-	burst := &t.front.laneTo(laneKey{via, sink.Settle}).answered
-	out.owe(weight)
-	id, effect := call.Id, effectOf(call.Commit)
+	out, weight := t.out, relay.Weigh(1, len(call.Commit.Payload))
+	t.server.laneTo(laneKey{via, sink.Admit}).passengers.expect(1)
+	burst := &t.server.laneTo(laneKey{via, sink.Settle}).answered
+	out.Owe(weight)
+	id, effect := call.Id, effects.Of(call.Commit)
 	job := func() {
-		answer, err := e.commit(carrier, effect)
+		answer, err := e.Commit(carrier, effect)
 		if err != nil {
 			answer = &apiv1.SinkAnswer{Error: rpc.Detail(err)}
 		} else if r := answer.Receipt; r != nil {
 			r.Carrier, r.Service, r.Key, r.PayloadDigest = "", "", "", nil
 		}
 		answer.Id = id
-		out.post(parcel[*apiv1.SinkAnswer]{weight: weight, via: via, burst: burst, unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
+		out.Post(relay.Part[*apiv1.SinkAnswer]{Weight: weight, Via: via, Burst: burst, Unpack: func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
 			return append(all, answer)
 		}})
 		burst.arrive(1)
 	}
-	t.acts = append(t.acts, func() { e.start(job) })
+	t.acts = append(t.acts, func() { e.Start(job) })
 	return nil
 }

@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/effects"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -21,18 +22,19 @@ import (
 // hosted is a service that this node serves. It checks calls and makes
 // operations of them, and it is the guard.Sink for callers that need no key.
 type hosted struct {
-	front *Front
-	name  string
+	server *Server
+	name   string
 	// external is set if this node carries out the service's Commit itself.
-	external *external
+	external *effects.Runner
 	// verified is set for the guard of an embedded upstream, whose every token has passed prepare as a Commit.
 	verified bool
 }
 
-func (f *Front) host(name string) *hosted {
-	h := &hosted{front: f, name: name}
-	if upstream := f.config.Upstreams[name]; upstream != nil {
-		h.external = newExternal(h, upstream)
+func (s *Server) host(name string) *hosted {
+	h := &hosted{server: s, name: name}
+	if upstream := s.config.Upstreams[name]; upstream != nil {
+		verified := &hosted{server: s, name: name, verified: true}
+		h.external = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock)
 	}
 	return h
 }
@@ -77,7 +79,7 @@ func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error
 		return err
 	}
 	if !h.verified {
-		if err := h.front.config.Keyring.Verify(t, h.name); err != nil {
+		if err := h.server.config.Keyring.Verify(t, h.name); err != nil {
 			return err
 		}
 	}
@@ -114,7 +116,7 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 }
 
 func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error {
-	permit, err := permitid.Parse(text, h.front.cluster)
+	permit, err := permitid.Parse(text, h.server.cluster)
 	if err != nil {
 		return err
 	}
@@ -122,11 +124,12 @@ func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error
 		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; "+
 			"send it to its own service", permit.Service, h.name)
 	}
-	*op = opOn(permit, kind)
+	*op = OpOn(permit, kind)
 	return nil
 }
 
-func opOn(permit permitid.ID, kind sink.OpKind) sink.Op {
+// OpOn returns an operation on a permit.
+func OpOn(permit permitid.ID, kind sink.OpKind) sink.Op {
 	return sink.Op{Kind: kind, Carrier: permit.Carrier, Key: permit.Key, Attempt: permit.Attempt}
 }
 
@@ -136,10 +139,11 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 	}
 	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
 	op.Declaration = codec.BytesOf(r.Declaration)
-	return checkSettlement(r)
+	return CheckSettlement(r)
 }
 
-func checkSettlement(r *apiv1.SettleRequest) error {
+// CheckSettlement checks all of a settlement but its permit.
+func CheckSettlement(r *apiv1.SettleRequest) error {
 	return cmp.Or(
 		checkOutcome(ident.ParseOutcome(r.Outcome), r),
 		limits.OptionalText("externalRef", r.ExternalRef, limits.ExternalRef),
@@ -175,17 +179,17 @@ func checkOutcome(outcome ident.Outcome, r *apiv1.SettleRequest) error {
 // do carries out one call and waits for it.
 func (h *hosted) do(call *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 	var op sink.Op
-	partition, err := h.prepare(h.front.config.Caller.Map(), call, &op)
+	partition, err := h.prepare(h.server.config.Caller.Map(), call, &op)
 	if err != nil {
 		return nil, err
 	}
 	if op.Kind != sink.Commit || !partition.External {
-		return h.front.send(partition, &op, h.verified)
+		return h.server.send(partition, &op, h.verified)
 	}
-	if err := h.external.places.Enter(op.Carrier); err != nil {
+	if err := h.external.Places.Enter(op.Carrier); err != nil {
 		return nil, err
 	}
-	return h.external.commit(op.Carrier, effectOf(call.Commit))
+	return h.external.Commit(op.Carrier, effects.Of(call.Commit))
 }
 
 func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
@@ -217,12 +221,12 @@ func (h *hosted) Settle(_ context.Context, r *apiv1.SettleRequest) (*apiv1.Settl
 
 // ListPermits leaves each partition's due permits to its leader, so that three nodes do not resolve the same ones.
 func (h *hosted) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
-	config := &h.front.config
+	config := &h.server.config
 	partitions := config.Caller.Map().Partitions(h.name)
 	if r.DueOnly {
 		partitions = slices.DeleteFunc(slices.Clone(partitions), func(g *topology.Group) bool {
 			return config.Caller.LeaderOf(g.ID) != config.Self
 		})
 	}
-	return h.front.listPermits(ctx, r, partitions)
+	return h.server.Permits(ctx, r, partitions)
 }

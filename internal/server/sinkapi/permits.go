@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -23,20 +24,7 @@ const (
 	maxFenceWait = time.Second
 )
 
-func (a *authorityServer) ListPermits(
-	ctx context.Context, r *apiv1.ListPermitsRequest,
-) (*apiv1.ListPermitsResponse, error) {
-	if err := a.authorizeRead(ctx); err != nil {
-		return nil, err
-	}
-	partitions, err := externalPartitions(a.config.Caller.Map(), r.Service)
-	if err != nil {
-		return nil, err
-	}
-	return a.listPermits(ctx, r, partitions)
-}
-
-func (s *sinkServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+func (s *Server) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
 	g, services := s.gate(rpc.Key(ctx), cmp.Or(r.Service, rpc.Header(ctx, rpc.ServiceHeader))), s.config.Services
 	if g.err != nil {
 		return nil, g.err
@@ -45,7 +33,7 @@ func (s *sinkServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsReques
 	if g.fixed != nil {
 		only, services = g.fixed.name, []string{g.fixed.name}
 	}
-	partitions, err := externalPartitions(m, only)
+	partitions, err := ExternalPartitions(m, only)
 	partitions = slices.DeleteFunc(partitions, func(p *topology.Group) bool { return s.hosted[p.Service] == nil })
 	for _, service := range services {
 		// With nothing to list, the key must still be good for what was asked.
@@ -59,16 +47,16 @@ func (s *sinkServer) ListPermits(ctx context.Context, r *apiv1.ListPermitsReques
 	if err != nil {
 		return nil, err
 	}
-	return s.listPermits(ctx, r, partitions)
+	return s.Permits(ctx, r, partitions)
 }
 
-// externalPartitions returns a new list of one external service's partitions, or with "" of every one's.
-func externalPartitions(m *topology.Map, service string) ([]*topology.Group, error) {
+// ExternalPartitions returns a new list of one external service's partitions, or with "" of every one's.
+func ExternalPartitions(m *topology.Map, service string) ([]*topology.Group, error) {
 	switch partitions := m.Partitions(service); {
 	case service == "":
 		return slices.DeleteFunc(slices.Clone(m.Groups), func(g *topology.Group) bool { return !g.External }), nil
 	case partitions == nil:
-		return nil, errUnknownService(service)
+		return nil, relay.UnknownService(service)
 	case !partitions[0].External:
 		return nil, errAtomic(service)
 	default:
@@ -76,8 +64,8 @@ func externalPartitions(m *topology.Map, service string) ([]*topology.Group, err
 	}
 }
 
-// listPermits asks all partitions at once, so that the unreachable ones cost one wait between them.
-func (f *Front) listPermits(
+// Permits asks all partitions at once, so that the unreachable ones cost one wait between them.
+func (s *Server) Permits(
 	ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group,
 ) (*apiv1.ListPermitsResponse, error) {
 	if err := cmp.Or(
@@ -87,27 +75,27 @@ func (f *Front) listPermits(
 		return nil, err
 	}
 	if r.DueOnly && r.VoidableOnly && r.WaitMs > 0 && r.PageToken == "" {
-		f.awaitFence(ctx, partitions, min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait))
+		s.awaitFence(ctx, partitions, min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait))
 	}
-	list := listingOf(&apiv1.ListPermitsRequest{
+	list := relay.ListingOf(&apiv1.ListPermitsRequest{
 		Service: r.Service, Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly, HolderPrefix: r.HolderPrefix,
 	})
-	partitions, at, err := list.resume(r.PageToken, partitions)
+	partitions, at, err := list.Resume(r.PageToken, partitions)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
 	pages := make([]*pb.PermitPage, len(partitions))
-	failures := concurrently(len(partitions), func(i int) (err error) {
+	failures := relay.Concurrently(len(partitions), func(i int) (err error) {
 		request := &pb.ListPermits{
 			Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly, HolderPrefix: r.HolderPrefix,
 		}
 		if i == 0 {
-			request.After = at.number
+			request.After = at.Number
 		}
-		q := &question{to: partitions[i], request: request, urgent: r.DueOnly}
-		pages[i], err = ask[*pb.PermitPage](ctx, f.config.Caller, q)
+		q := &relay.Request{To: partitions[i], Message: request, Urgent: r.DueOnly}
+		pages[i], err = relay.Ask[*pb.PermitPage](ctx, s.config.Caller, q)
 		return err
 	})
 	out := &apiv1.ListPermitsResponse{}
@@ -116,8 +104,8 @@ func (f *Front) listPermits(
 			out.Unreachable = append(out.Unreachable, partitions[0].Name)
 		}
 		out.Permits = append(out.Permits, page.GetPermits()...)
-		out.NextPageToken = list.advance(&partitions, cursor{number: page.GetNext()})
-		if page.GetNext() != 0 || len(out.Permits) >= fullPage {
+		out.NextPageToken = list.Advance(&partitions, relay.Cursor{Number: page.GetNext()})
+		if page.GetNext() != 0 || len(out.Permits) >= relay.FullPage {
 			break
 		}
 	}
@@ -125,13 +113,13 @@ func (f *Front) listPermits(
 }
 
 // awaitFence returns once a fence at one of the partitions has met a voidable permit, or after the wait.
-func (f *Front) awaitFence(ctx context.Context, partitions []*topology.Group, wait time.Duration) {
+func (s *Server) awaitFence(ctx context.Context, partitions []*topology.Group, wait time.Duration) {
 	ctx, wake := context.WithTimeout(ctx, wait)
 	defer wake()
 	request := &pb.AwaitFence{WaitMs: uint32(wait.Milliseconds())}
-	options := replica.CallOptions{Timeout: wait + firstTimeout, Urgent: true}
+	options := replica.CallOptions{Timeout: wait + relay.FirstTimeout, Urgent: true}
 	for _, partition := range partitions {
-		f.config.Caller.Call(partition.ID, request, options, func(_ proto.Message, err error) {
+		s.config.Caller.Call(partition.ID, request, options, func(_ proto.Message, err error) {
 			if err == nil {
 				wake()
 			}

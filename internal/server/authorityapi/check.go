@@ -1,10 +1,11 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -42,15 +43,11 @@ func scope(m *topology.Map, services []string) ([]string, error) {
 	}
 	for _, service := range services {
 		if m.Partitions(service) == nil {
-			return nil, errUnknownService(service)
+			return nil, relay.UnknownService(service)
 		}
 	}
 	slices.Sort(services)
 	return slices.Compact(services), nil
-}
-
-func errUnknownService(service string) error {
-	return reason.NotFound.Errorf("this cluster has no service %.60q; check its spelling, or have an operator add it", service)
 }
 
 // distinct drops repeats, and keeps the order.

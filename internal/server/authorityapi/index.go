@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ import (
 const indexWorkers = 8
 
 // SignIndex renders each certificate itself: the authority never signs a digest that a caller supplies.
-func (a *authorityServer) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
+func (a *Server) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
 	actor, err := a.authorize(ctx, access.Auditor, access.Revoker)
 	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
 	if err != nil {
@@ -48,7 +48,7 @@ func (a *authorityServer) SignIndex(ctx context.Context, r *apiv1.SignIndexReque
 	return &apiv1.SignIndexResponse{Envelope: string(envelope)}, nil
 }
 
-func (a *authorityServer) checkFinal(ctx context.Context, roots []ident.Root) error {
+func (a *Server) checkFinal(ctx context.Context, roots []ident.Root) error {
 	states, err := a.look(ctx, roots)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (a *authorityServer) checkFinal(ctx context.Context, roots []ident.Root) er
 	return err
 }
 
-func (a *authorityServer) indexEntries(ctx context.Context, roots []ident.Root) ([]certificate.IndexEntry, error) {
+func (a *Server) indexEntries(ctx context.Context, roots []ident.Root) ([]certificate.IndexEntry, error) {
 	entries := make([]certificate.IndexEntry, len(roots))
 	workers, failed := errgroup.WithContext(ctx)
 	workers.SetLimit(indexWorkers)

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -33,7 +34,7 @@ const (
 	maxDetails = 1 << 20
 )
 
-func (a *authorityServer) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
+func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err := cmp.Or(err, checkRevoke(r)); err != nil {
 		return nil, err
@@ -81,38 +82,38 @@ func slice(until time.Time) time.Duration {
 }
 
 // cut ignores the caller's context: a revoke that has begun must not stop halfway because its caller hung up.
-func (a *authorityServer) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
+func (a *Server) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
 	wait := slice(until)
 	request := &pb.Cut{Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds())}
-	q := &question{to: c.shard, request: request, writes: true, holds: wait}
+	q := &relay.Request{To: c.shard, Message: request, Writes: true, Holds: wait}
 	return a.revocations(context.Background(), q, len(c.items))
 }
 
-func (a *authorityServer) await(
+func (a *Server) await(
 	ctx context.Context, shard *topology.Group, roots []*apiv1.RootEpoch, wait time.Duration,
 ) ([]*apiv1.Revocation, error) {
 	request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds())}
-	return a.revocations(ctx, &question{to: shard, request: request, holds: wait}, len(roots))
+	return a.revocations(ctx, &relay.Request{To: shard, Message: request, Holds: wait}, len(roots))
 }
 
-func (a *authorityServer) revocations(ctx context.Context, q *question, want int) ([]*apiv1.Revocation, error) {
-	q.urgent = true
-	reply, err := ask[*pb.Revocations](ctx, a.config.Caller, q)
+func (a *Server) revocations(ctx context.Context, q *relay.Request, want int) ([]*apiv1.Revocation, error) {
+	q.Urgent = true
+	reply, err := relay.Ask[*pb.Revocations](ctx, a.config.Caller, q)
 	if err != nil {
 		return nil, err
 	}
-	return reply.Revocations, checkAnswers(q.to, len(reply.Revocations), want)
+	return reply.Revocations, checkAnswers(q.To, len(reply.Revocations), want)
 }
 
 // follow keeps the chunk's states up to date until all are final or the time is up.
 // When the shard does not answer, the last states stand: they are true, only old.
-func (a *authorityServer) follow(
+func (a *Server) follow(
 	ctx context.Context, c chunk[ident.Root], states []*apiv1.Revocation, until time.Time,
 ) {
 	for places := slices.Clone(c.places); ; {
 		places = slices.DeleteFunc(places, func(place int) bool { return isFinal(states[place]) })
 		wait := slice(until)
-		if len(places) == 0 || wait == 0 || ctx.Err() != nil || a.life.Err() != nil {
+		if len(places) == 0 || wait == 0 || ctx.Err() != nil || a.config.Life.Err() != nil {
 			return
 		}
 		roots := make([]*apiv1.RootEpoch, len(places))

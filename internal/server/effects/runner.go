@@ -1,7 +1,9 @@
-package front
+// Package effects carries out the effects of external services whose upstream is embedded in the node.
+package effects
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +16,8 @@ import (
 )
 
 const (
+	// stopPatience is how long a stopping node waits for its external effects to settle.
+	stopPatience = 10 * time.Second
 	// maxActing bounds one service's external effects under way on a node.
 	maxActing = 1 << 14
 	// actTimeout frees the place of an effect whose upstream hangs. Its permit stays open.
@@ -24,9 +28,9 @@ const (
 	maxIdle = 2048
 )
 
-// external carries out Commit for a service whose upstream is embedded in the node.
-type external struct {
-	service  *hosted
+// Runner carries out Commit for a service whose upstream is embedded in the node.
+type Runner struct {
+	log      *slog.Logger
 	upstream guard.Upstream
 	guard    *guard.Guard
 	// life outlasts callers: one that hangs up must not leave a permit open.
@@ -38,8 +42,8 @@ type external struct {
 	jobs chan func()
 	idle atomic.Int32
 
-	// places are taken before commit, which gives them back.
-	places *inflight.Places
+	// Places are taken before Commit, which gives them back.
+	Places *inflight.Places
 }
 
 type cohort struct {
@@ -47,17 +51,17 @@ type cohort struct {
 	began time.Time
 }
 
-func newExternal(service *hosted, upstream guard.Upstream) *external {
-	e := &external{service: service, upstream: upstream, jobs: make(chan func()), places: inflight.New(maxActing)}
-	config, sink := &service.front.config, &hosted{front: service.front, name: service.name, verified: true}
-	e.guard = guard.NewUnderLock(sink, config.Log.With("service", service.name), config.Lock)
+// New returns a runner. Its sink may trust every token.
+func New(sink guard.Sink, upstream guard.Upstream, log *slog.Logger, lock *guard.Lock) *Runner {
+	e := &Runner{log: log, upstream: upstream, jobs: make(chan func()), Places: inflight.New(maxActing)}
+	e.guard = guard.NewUnderLock(sink, log, lock)
 	e.life, e.end = context.WithCancel(context.Background())
 	return e
 }
 
-// start runs the job of an effect that has entered, on a used goroutine if one
+// Start runs the job of an effect that has entered, on a used goroutine if one
 // is idle: growing a new one's stack is a large part of an effect's cost.
-func (e *external) start(job func()) {
+func (e *Runner) Start(job func()) {
 	select {
 	case e.jobs <- job:
 	default:
@@ -65,7 +69,7 @@ func (e *external) start(job func()) {
 	}
 }
 
-func (e *external) work(job func()) {
+func (e *Runner) work(job func()) {
 	for ; job != nil; e.idle.Add(-1) {
 		job()
 		if job = nil; e.idle.Add(1) <= maxIdle {
@@ -75,7 +79,7 @@ func (e *external) work(job func()) {
 }
 
 // context returns one that ends with life, or a little over actTimeout from now.
-func (e *external) context() context.Context {
+func (e *Runner) context() context.Context {
 	c := e.cohort.Load()
 	if c == nil || time.Since(c.began) > cohortSpan {
 		ctx, end := context.WithTimeout(e.life, cohortSpan+actTimeout)
@@ -87,9 +91,9 @@ func (e *external) context() context.Context {
 	return c.ctx
 }
 
-// commit needs an effect whose token has been verified.
-func (e *external) commit(carrier ident.Carrier, effect guard.Effect) (*apiv1.SinkAnswer, error) {
-	defer e.places.Leave(carrier)
+// Commit needs an effect whose token has been verified.
+func (e *Runner) Commit(carrier ident.Carrier, effect guard.Effect) (*apiv1.SinkAnswer, error) {
+	defer e.Places.Leave(carrier)
 	done, err := e.guard.Do(e.context(), effect, e.upstream)
 	if err != nil {
 		return nil, err
@@ -97,22 +101,22 @@ func (e *external) commit(carrier ident.Carrier, effect guard.Effect) (*apiv1.Si
 	return &apiv1.SinkAnswer{Receipt: done.Receipt, Replayed: done.Replayed}, nil
 }
 
-// effectOf copies a request, which may point into a batch that a slow upstream must not keep in memory.
-func effectOf(r *apiv1.CommitRequest) guard.Effect {
+// Of copies a request, which may point into a batch that a slow upstream must not keep in memory.
+func Of(r *apiv1.CommitRequest) guard.Effect {
 	return guard.Effect{Token: strings.Clone(r.Token), Key: strings.Clone(r.Key), Payload: slices.Clone(r.Payload)}
 }
 
-// run resolves permits until ctx ends, and then lets the effects under way settle.
-func (e *external) run(ctx context.Context) {
+// Run resolves permits until ctx ends, and then lets the effects under way settle.
+func (e *Runner) Run(ctx context.Context) {
 	if resolver, ok := e.upstream.(guard.Resolver); ok {
 		e.guard.RunResolver(ctx, resolver)
 	}
 	<-ctx.Done()
 	defer e.end()
 	defer time.AfterFunc(stopPatience, e.end).Stop()
-	e.places.Close()
+	e.Places.Close()
 	close(e.jobs)
 	if err := e.guard.Close(e.life); err != nil {
-		e.service.front.config.Log.Warn("stopping with unsettled permits", "service", e.service.name, "err", err)
+		e.log.Warn("stopping with unsettled permits", "err", err)
 	}
 }

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -34,7 +35,7 @@ func (b *brood) add(id uint64, parent ident.Carrier, children []*apiv1.CarrierSp
 	b.children += len(children)
 }
 
-func (a *authorityServer) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
+func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
 	if !a.config.Authority {
 		return nil, errNoAuthority
 	}
@@ -49,53 +50,53 @@ func (a *authorityServer) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*ap
 	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
 }
 
-func (a *authorityServer) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
+func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 	if !a.config.Authority {
 		return errNoAuthority
 	}
-	return stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
-		receive: s.Recv,
-		calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
-		take: func(batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) {
+	return relay.Stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
+		Receive: s.Recv,
+		Calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
+		Take: func(batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
 			a.takeSpawns(s.Context(), batch, out)
 		},
-		size: func(answer *apiv1.SpawnAnswer) int {
+		Size: func(answer *apiv1.SpawnAnswer) int {
 			size := 16 + len(answer.Error.GetMessage())
 			for _, c := range answer.Carriers {
 				size += 8 + len(c.Id) + len(c.Token)
 			}
 			return size
 		},
-		send: func(answers []*apiv1.SpawnAnswer, leaders map[uint32]uint64) error {
+		Send: func(answers []*apiv1.SpawnAnswer, leaders map[uint32]uint64) error {
 			return s.Send(&apiv1.SpawnAnswers{Answers: answers, Leaders: leaders})
 		},
-	}.serve(a.Front)
+	}.Serve(a.config.Life, a.config.Caller, a.config.Self)
 }
 
 // takeSpawns leaves the stream's reader free: checking a parent's token for a dozen services costs more than all
 // else that it does.
-func (a *authorityServer) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *outbox[*apiv1.SpawnAnswer]) {
+func (a *Server) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
 	for calls := range slices.Chunk(batch.Calls, spawnsPerCheck) {
 		weight := 0
 		for _, call := range calls {
 			weight += 1 + len(call.Request.GetCarriers())
 		}
-		out.owe(weight)
+		out.Owe(weight)
 		go func() {
 			a.startSpawns(ctx, calls, out)
 			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return all }
-			out.post(parcel[*apiv1.SpawnAnswer]{weight: weight, unpack: unpack})
+			out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: weight, Unpack: unpack})
 		}()
 	}
 }
 
-func (a *authorityServer) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out *outbox[*apiv1.SpawnAnswer]) {
+func (a *Server) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out *relay.Outbox[*apiv1.SpawnAnswer]) {
 	launch := func(b *brood) {
-		out.owe(b.children)
+		out.Owe(b.children)
 		go func() {
 			answers := a.spawn(ctx, b)
 			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return append(all, answers...) }
-			out.post(parcel[*apiv1.SpawnAnswer]{weight: b.children, via: b.shard.ID, unpack: unpack})
+			out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: b.children, Via: b.shard.ID, Unpack: unpack})
 		}()
 	}
 	m, filling := a.config.Caller.Map(), map[*topology.Group]*brood{}
@@ -121,11 +122,11 @@ func (a *authorityServer) startSpawns(ctx context.Context, calls []*apiv1.SpawnC
 	for _, b := range filling {
 		launch(b)
 	}
-	out.give(refused)
+	out.Give(refused)
 }
 
 // checkSpawn returns the parent, and leaves each child's services sorted and distinct.
-func (a *authorityServer) checkSpawn(m *topology.Map, r *apiv1.SpawnRequest) (ident.Carrier, error) {
+func (a *Server) checkSpawn(m *topology.Map, r *apiv1.SpawnRequest) (ident.Carrier, error) {
 	parent, err := token.Parse(r.GetToken())
 	if err != nil {
 		return ident.Carrier{}, err
@@ -174,9 +175,9 @@ func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
 }
 
 // spawn asks the shard, and mints tokens only for the carriers that it has durably entered.
-func (a *authorityServer) spawn(ctx context.Context, b *brood) []*apiv1.SpawnAnswer {
-	q := &question{to: b.shard, request: &pb.Spawns{Spawns: b.spawns}, writes: true}
-	reply, err := ask[*pb.SpawnReplies](ctx, a.config.Caller, q)
+func (a *Server) spawn(ctx context.Context, b *brood) []*apiv1.SpawnAnswer {
+	q := &relay.Request{To: b.shard, Message: &pb.Spawns{Spawns: b.spawns}, Writes: true}
+	reply, err := relay.Ask[*pb.SpawnReplies](ctx, a.config.Caller, q)
 	if err == nil {
 		err = checkAnswers(b.shard, len(reply.Replies), len(b.spawns))
 	}
@@ -194,7 +195,7 @@ func (a *authorityServer) spawn(ctx context.Context, b *brood) []*apiv1.SpawnAns
 			refusal = checkAnswers(b.shard, len(keys), len(children))
 		}
 		if refusal != nil {
-			answer.Error = rpc.Detail(q.qualify(refusal))
+			answer.Error = rpc.Detail(q.Qualify(refusal))
 			continue
 		}
 		answer.Carriers, spawned = carriers[spawned:spawned+len(keys)], spawned+len(keys)

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -9,12 +9,13 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-func (a *authorityServer) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Revocation, error) {
+func (a *Server) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Revocation, error) {
 	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(r.Root)); err != nil {
 		return nil, err
 	}
@@ -26,7 +27,7 @@ func (a *authorityServer) GetRevocation(ctx context.Context, r *apiv1.RootEpoch)
 }
 
 // ListAcceptances fails when a partition does not answer, since a list with a hole would look complete.
-func (a *authorityServer) ListAcceptances(
+func (a *Server) ListAcceptances(
 	ctx context.Context, r *apiv1.ListAcceptancesRequest,
 ) (*apiv1.ListAcceptancesResponse, error) {
 	dossier, err := a.inspect(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}})
@@ -37,16 +38,16 @@ func (a *authorityServer) ListAcceptances(
 	if err != nil {
 		return nil, err
 	}
-	list := listingOf(&apiv1.RootEpoch{Root: r.Root, Epoch: dossier.Root.GetEpoch()})
-	partitions, at, err := list.resume(r.PageToken, partitions)
+	list := relay.ListingOf(&apiv1.RootEpoch{Root: r.Root, Epoch: dossier.Root.GetEpoch()})
+	partitions, at, err := list.Resume(r.PageToken, partitions)
 	if err != nil {
 		return nil, err
 	}
 	root, out := ident.NewRoot(r.Root, dossier.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
-	for len(partitions) > 0 && len(out.Acceptances) < fullPage && proto.Size(out) < fullPageBytes {
+	for len(partitions) > 0 && len(out.Acceptances) < relay.FullPage && proto.Size(out) < relay.FullPageBytes {
 		// Pages double, so that a glance costs a partition little, and a long list few round trips.
-		request := &pb.ListAcceptances{Root: []byte(root), After: at.number, Rows: max(fullPage, at.listed)}
-		page, err := ask[*pb.AcceptancePage](ctx, a.config.Caller, inBackground(partitions[0], request))
+		request := &pb.ListAcceptances{Root: []byte(root), After: at.Number, Rows: max(relay.FullPage, at.Listed)}
+		page, err := relay.Ask[*pb.AcceptancePage](ctx, a.config.Caller, inBackground(partitions[0], request))
 		if err != nil {
 			return nil, err
 		}
@@ -54,14 +55,14 @@ func (a *authorityServer) ListAcceptances(
 		if err != nil {
 			return nil, err
 		}
-		at = cursor{number: page.Next, listed: at.listed + uint64(len(receipts))}
-		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.advance(&partitions, at)
+		at = relay.Cursor{Number: page.Next, Listed: at.Listed + uint64(len(receipts))}
+		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.Advance(&partitions, at)
 	}
 	return out, nil
 }
 
-func (f *Front) groups(ids []uint32) ([]*topology.Group, error) {
-	m, groups := f.config.Caller.Map(), make([]*topology.Group, len(ids))
+func (a *Server) groups(ids []uint32) ([]*topology.Group, error) {
+	m, groups := a.config.Caller.Map(), make([]*topology.Group, len(ids))
 	for i, id := range ids {
 		if groups[i] = m.Group(topology.GroupID(id)); groups[i] == nil {
 			return nil, reason.Unavailable.Errorf("this node's map does not have group %d yet; try again", id)

@@ -1,4 +1,4 @@
-package front
+package sinkapi
 
 import (
 	"cmp"
@@ -7,18 +7,14 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
 
-type sinkServer struct {
-	apiv1.UnimplementedSinkServer
-	*Front
-}
-
-func (s *sinkServer) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
+func (s *Server) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
 	call := &apiv1.SinkCall{Commit: r}
 	h, err := s.serviceFor(ctx, call)
 	if err != nil {
@@ -31,7 +27,7 @@ func (s *sinkServer) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1
 	return &apiv1.CommitResponse{Receipt: answer.Receipt, Replayed: answer.Replayed}, nil
 }
 
-func (s *sinkServer) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
+func (s *Server) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
 	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Admit: r})
 	if err != nil {
 		return nil, err
@@ -39,7 +35,7 @@ func (s *sinkServer) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.A
 	return h.Admit(ctx, r)
 }
 
-func (s *sinkServer) CheckPermit(ctx context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
+func (s *Server) CheckPermit(ctx context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
 	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Check: r})
 	if err != nil {
 		return nil, err
@@ -47,7 +43,7 @@ func (s *sinkServer) CheckPermit(ctx context.Context, r *apiv1.CheckPermitReques
 	return h.CheckPermit(ctx, r)
 }
 
-func (s *sinkServer) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
+func (s *Server) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
 	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Settle: r})
 	if err != nil {
 		return nil, err
@@ -55,15 +51,15 @@ func (s *sinkServer) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1
 	return h.Settle(ctx, r)
 }
 
-func (s *sinkServer) serviceFor(ctx context.Context, call *apiv1.SinkCall) (*hosted, error) {
+func (s *Server) serviceFor(ctx context.Context, call *apiv1.SinkCall) (*hosted, error) {
 	g := s.gate(rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader))
 	return g.pass(call)
 }
 
 // gate finds the service of each call in one request or batch, and checks the key for it.
 type gate struct {
-	front *Front
-	key   string
+	server *Server
+	key    string
 	// fixed is the service of every call, if that is known. err fails every call.
 	fixed *hosted
 	err   error
@@ -71,28 +67,28 @@ type gate struct {
 	allowed *hosted
 }
 
-func (f *Front) gate(key, service string) gate {
-	if service == "" && len(f.config.Services) == 1 {
-		service = f.config.Services[0]
+func (s *Server) gate(key, service string) gate {
+	if service == "" && len(s.config.Services) == 1 {
+		service = s.config.Services[0]
 	}
-	g := gate{front: f, key: key}
-	if service != "" || len(f.hosted) == 0 {
-		g.fixed, g.err = f.hostedService(service)
+	g := gate{server: s, key: key}
+	if service != "" || len(s.hosted) == 0 {
+		g.fixed, g.err = s.hostedService(service)
 	}
 	return g
 }
 
-func (f *Front) hostedService(name string) (*hosted, error) {
-	switch h := f.hosted[name]; {
+func (s *Server) hostedService(name string) (*hosted, error) {
+	switch h := s.hosted[name]; {
 	case h != nil:
 		return h, nil
-	case len(f.hosted) == 0:
+	case len(s.hosted) == 0:
 		return nil, reason.Invalid.Errorf("this node is no sink; send Sink calls to a node of the service")
-	case f.config.Caller.Map().Partitions(name) == nil:
-		return nil, errUnknownService(name)
+	case s.config.Caller.Map().Partitions(name) == nil:
+		return nil, relay.UnknownService(name)
 	}
 	return nil, reason.Invalid.Errorf("this node hosts %s, and not %q; send the call to a node of that service",
-		strings.Join(f.config.Services, ", "), name)
+		strings.Join(s.config.Services, ", "), name)
 }
 
 func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
@@ -101,12 +97,12 @@ func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 		err = reason.Invalid.Errorf("a call has no request, or several; set exactly one of commit, admit, check and settle")
 	}
 	if err == nil && h == nil {
-		h, err = g.front.inferService(call)
+		h, err = g.server.inferService(call)
 	}
 	if err != nil || call.Commit != nil || g.allowed == h {
 		return h, err
 	}
-	if _, err := g.front.config.Access.Authorize(g.key, access.Service(h.name)); err != nil {
+	if _, err := g.server.config.Access.Authorize(g.key, access.Service(h.name)); err != nil {
 		// The key's check may be slow when it cannot tell, so it is not repeated for each call.
 		if reason.Of(err).Temporary() {
 			g.err = err
@@ -127,13 +123,13 @@ func count(conditions ...bool) (n int) {
 }
 
 // inferService never guesses between two services: an effect at the wrong one could not be taken back.
-func (f *Front) inferService(call *apiv1.SinkCall) (*hosted, error) {
+func (s *Server) inferService(call *apiv1.SinkCall) (*hosted, error) {
 	if call.Commit == nil && call.Admit == nil {
-		permit, err := permitid.Parse(cmp.Or(call.Check.GetPermit(), call.Settle.GetPermit()), f.cluster)
+		permit, err := permitid.Parse(cmp.Or(call.Check.GetPermit(), call.Settle.GetPermit()), s.cluster)
 		if err != nil {
 			return nil, err
 		}
-		return f.hostedService(permit.Service)
+		return s.hostedService(permit.Service)
 	}
 	t, err := token.Parse(cmp.Or(call.Commit.GetToken(), call.Admit.GetToken()))
 	if err != nil {
@@ -141,7 +137,7 @@ func (f *Front) inferService(call *apiv1.SinkCall) (*hosted, error) {
 	}
 	var only *hosted
 	for audience := range t.Audiences() {
-		if h := f.hosted[audience]; h != nil && only != nil {
+		if h := s.hosted[audience]; h != nil && only != nil {
 			return nil, reason.Invalid.Errorf("this node hosts several of the token's services; "+
 				"name one in the %s header, or narrow the token to it", rpc.ServiceHeader)
 		} else if h != nil {
@@ -150,7 +146,7 @@ func (f *Front) inferService(call *apiv1.SinkCall) (*hosted, error) {
 	}
 	if only == nil {
 		return nil, reason.Forbidden.Errorf("the token covers none of this node's services (%s); "+
-			"use the token of a carrier that has one", strings.Join(f.config.Services, ", "))
+			"use the token of a carrier that has one", strings.Join(s.config.Services, ", "))
 	}
 	return only, nil
 }

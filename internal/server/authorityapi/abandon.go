@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -9,6 +9,8 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
@@ -16,7 +18,20 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-func (a *authorityServer) AbandonPermits(
+func (a *Server) ListPermits(
+	ctx context.Context, r *apiv1.ListPermitsRequest,
+) (*apiv1.ListPermitsResponse, error) {
+	if err := a.authorizeRead(ctx); err != nil {
+		return nil, err
+	}
+	partitions, err := sinkapi.ExternalPartitions(a.config.Caller.Map(), r.Service)
+	if err != nil {
+		return nil, err
+	}
+	return a.config.Sinks.Permits(ctx, r, partitions)
+}
+
+func (a *Server) AbandonPermits(
 	ctx context.Context, r *apiv1.AbandonPermitsRequest,
 ) (*apiv1.AbandonPermitsResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
@@ -35,9 +50,9 @@ func (a *authorityServer) AbandonPermits(
 	}
 	receipts := make([]*apiv1.Receipt, len(permits))
 	abandon := func(thoseOpen bool) error {
-		return leastSettled(concurrently(len(permits), func(i int) (err error) {
+		return relay.LeastSettled(relay.Concurrently(len(permits), func(i int) (err error) {
 			if permits[i].open == thoseOpen {
-				op := opOn(permits[i].ID, sink.Settle)
+				op := sinkapi.OpOn(permits[i].ID, sink.Settle)
 				op.Outcome = ident.Abandoned
 				receipts[i], err = a.sendForPerson(ctx, permits[i].partition, op, actor, r.Note)
 			}
@@ -68,7 +83,7 @@ type namedPermit struct {
 }
 
 // findPermits takes permits, and the ids of open attempts.
-func (a *authorityServer) findPermits(ctx context.Context, names []string) ([]namedPermit, error) {
+func (a *Server) findPermits(ctx context.Context, names []string) ([]namedPermit, error) {
 	permits := make([]namedPermit, len(names))
 	partitions := make([]*topology.Group, len(names))
 	for i, name := range names {
@@ -93,7 +108,7 @@ func (a *authorityServer) findPermits(ctx context.Context, names []string) ([]na
 }
 
 // partitionOfPermit takes a permit or an attempt's id.
-func (a *authorityServer) partitionOfPermit(name string) (*topology.Group, error) {
+func (a *Server) partitionOfPermit(name string) (*topology.Group, error) {
 	m := a.config.Caller.Map()
 	permit, err := permitid.Parse(name, a.cluster)
 	if err == nil {
@@ -115,12 +130,12 @@ func (a *authorityServer) partitionOfPermit(name string) (*topology.Group, error
 }
 
 // openPermits returns each open permit, by itself and by its attempt's id.
-func (a *authorityServer) openPermits(ctx context.Context, partitions []*topology.Group) (map[string]string, error) {
+func (a *Server) openPermits(ctx context.Context, partitions []*topology.Group) (map[string]string, error) {
 	open := map[string]string{}
 	for _, partition := range partitions {
 		for after, more := uint64(0), true; more; more = after != 0 {
-			q := &question{to: partition, request: &pb.ListPermits{After: after}}
-			page, err := ask[*pb.PermitPage](ctx, a.config.Caller, q)
+			q := &relay.Request{To: partition, Message: &pb.ListPermits{After: after}}
+			page, err := relay.Ask[*pb.PermitPage](ctx, a.config.Caller, q)
 			if err != nil {
 				return nil, err
 			}

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -17,7 +18,7 @@ const explainPatience = 300 * time.Millisecond
 
 // explainWaits returns the states, with what would end each permit that they wait for. It asks each
 // partition for one page, and leaves a wait as it is if that does not come or does not have it.
-func (f *Front) explainWaits(ctx context.Context, states ...*apiv1.Revocation) []*apiv1.Revocation {
+func (a *Server) explainWaits(ctx context.Context, states ...*apiv1.Revocation) []*apiv1.Revocation {
 	named := map[string]bool{}
 	for _, state := range states {
 		for _, wait := range state.GetWaitingOn() {
@@ -29,14 +30,14 @@ func (f *Front) explainWaits(ctx context.Context, states ...*apiv1.Revocation) [
 	if len(named) == 0 {
 		return states
 	}
-	partitions := slices.DeleteFunc(slices.Clone(f.config.Caller.Map().Groups), func(g *topology.Group) bool {
+	partitions := slices.DeleteFunc(slices.Clone(a.config.Caller.Map().Groups), func(g *topology.Group) bool {
 		return !named[g.Name]
 	})
 	request := &pb.ListPermits{DueOnly: true}
 	if len(states) == 1 {
 		request.Root = states[0].Root
 	}
-	permits := f.firstPermits(ctx, partitions, request)
+	permits := a.firstPermits(ctx, partitions, request)
 	explained := make([]*apiv1.Revocation, len(states))
 	for i, state := range states {
 		// A leader's reply must not be changed.
@@ -52,7 +53,7 @@ func (f *Front) explainWaits(ctx context.Context, states ...*apiv1.Revocation) [
 }
 
 // firstPermits returns, by attempt id, the first page of each partition that answers soon.
-func (f *Front) firstPermits(
+func (a *Server) firstPermits(
 	ctx context.Context, partitions []*topology.Group, request *pb.ListPermits,
 ) map[string]*apiv1.Permit {
 	patience := explainPatience
@@ -62,8 +63,8 @@ func (f *Front) firstPermits(
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	pages := make([]*pb.PermitPage, len(partitions))
-	concurrently(len(partitions), func(i int) (err error) {
-		pages[i], err = ask[*pb.PermitPage](ctx, f.config.Caller, &question{to: partitions[i], request: request})
+	relay.Concurrently(len(partitions), func(i int) (err error) {
+		pages[i], err = relay.Ask[*pb.PermitPage](ctx, a.config.Caller, &relay.Request{To: partitions[i], Message: request})
 		return err
 	})
 	permits := map[string]*apiv1.Permit{}

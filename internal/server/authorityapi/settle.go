@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -10,13 +10,15 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-func (a *authorityServer) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
+func (a *Server) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err != nil {
 		return nil, err
@@ -29,19 +31,19 @@ func (a *authorityServer) SettlePermit(ctx context.Context, r *apiv1.SettlePermi
 	settlement := &apiv1.SettleRequest{
 		Outcome: r.Outcome, ExternalRef: r.ExternalRef, Result: r.Result, UpstreamFinished: r.UpstreamFinished,
 	}
-	if err := cmp.Or(checkNote(r.Note), checkSettlement(settlement)); err != nil {
+	if err := cmp.Or(checkNote(r.Note), sinkapi.CheckSettlement(settlement)); err != nil {
 		return nil, err
 	}
 	permits, err := a.findPermits(ctx, []string{r.Permit})
 	if err != nil {
 		return nil, err
 	}
-	op := opOn(permits[0].ID, sink.Settle)
+	op := sinkapi.OpOn(permits[0].ID, sink.Settle)
 	op.Outcome, op.ExternalRef, op.Payload = outcome, codec.BytesOf(r.ExternalRef), r.Result
 	return a.sendForPerson(ctx, permits[0].partition, op, actor, r.Note)
 }
 
-func (a *authorityServer) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest) (*apiv1.Receipt, error) {
+func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest) (*apiv1.Receipt, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err != nil {
 		return nil, err
@@ -63,7 +65,7 @@ func (a *authorityServer) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcom
 		return nil, err
 	}
 	m := a.config.Caller.Map()
-	if _, err := externalPartitions(m, r.Service); err != nil {
+	if _, err := sinkapi.ExternalPartitions(m, r.Service); err != nil {
 		return nil, err
 	}
 	amendment, err := a.sendForPerson(ctx, m.Partition(r.Service, op.Carrier.Home()), op, actor, r.Note)
@@ -86,12 +88,12 @@ func checkNote(note string) error {
 
 // sendForPerson returns the first settlement or amendment, so it may be repeated through a failover.
 // The receipt lacks the upstream's answer, which is only for the agent.
-func (a *authorityServer) sendForPerson(
+func (a *Server) sendForPerson(
 	ctx context.Context, partition *topology.Group, op sink.Op, actor, note string,
 ) (receipt *apiv1.Receipt, err error) {
 	op.SettledBy, op.Note = codec.BytesOf(actor), codec.BytesOf(note)
-	err = persist(ctx, &question{to: partition, writes: true}, func(time.Duration) error {
-		answer, err := a.send(partition, &op, false)
+	err = relay.Retry(ctx, &relay.Request{To: partition, Writes: true}, func(time.Duration) error {
+		answer, err := a.config.Sinks.Send(partition, &op)
 		receipt = answer.Receipt
 		return err
 	})

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -30,7 +31,7 @@ const stateLive = "live"
 
 var stateNames = []string{stateLive, "cut", "fenced", "acknowledged", "forced"}
 
-func (a *authorityServer) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
+func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
 		return nil, err
@@ -42,7 +43,7 @@ func (a *authorityServer) CreateRoot(ctx context.Context, r *apiv1.CreateRootReq
 	return a.grant(ctx, &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor})
 }
 
-func (a *authorityServer) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (*apiv1.RootGrant, error) {
+func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (*apiv1.RootGrant, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err := cmp.Or(err, checkRoot(r.Root)); err != nil {
 		return nil, err
@@ -53,10 +54,10 @@ func (a *authorityServer) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeR
 	return a.grant(ctx, &pb.Authorize{Root: r.Root, AfterEpoch: r.AfterEpoch, Actor: actor})
 }
 
-func (a *authorityServer) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
+func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
 	request.Rights = a.config.Access.Rights(rpc.Key(ctx))
-	q := &question{to: a.shardOf(request.Root), request: request, writes: true}
-	live, err := ask[*apiv1.RootEpoch](ctx, a.config.Caller, q)
+	q := &relay.Request{To: a.shardOf(request.Root), Message: request, Writes: true}
+	live, err := relay.Ask[*apiv1.RootEpoch](ctx, a.config.Caller, q)
 	if err != nil {
 		return nil, err
 	}
@@ -64,23 +65,23 @@ func (a *authorityServer) grant(ctx context.Context, request *pb.Authorize) (*ap
 	return &apiv1.RootGrant{Root: request.Root, Epoch: live.Epoch, Token: a.config.Keyring.Mint(itself, nil)}, nil
 }
 
-func (f *Front) shardOf(name string) *topology.Group {
-	return f.config.Caller.Map().Shard(ident.SlotOf(name))
+func (a *Server) shardOf(name string) *topology.Group {
+	return a.config.Caller.Map().Shard(ident.SlotOf(name))
 }
 
 // inspect reads one epoch for a caller who may read.
-func (a *authorityServer) inspect(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
+func (a *Server) inspect(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
 	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(request.Root.Root)); err != nil {
 		return nil, err
 	}
 	return a.read(ctx, request)
 }
 
-func (a *authorityServer) read(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
-	return ask[*pb.Dossier](ctx, a.config.Caller, &question{to: a.shardOf(request.Root.Root), request: request})
+func (a *Server) read(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
+	return relay.Ask[*pb.Dossier](ctx, a.config.Caller, &relay.Request{To: a.shardOf(request.Root.Root), Message: request})
 }
 
-func (a *authorityServer) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
+func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
 	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r})
 	if err != nil {
 		return nil, err
@@ -90,7 +91,7 @@ func (a *authorityServer) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*api
 	return root, nil
 }
 
-func (a *authorityServer) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.ListCarriersResponse, error) {
+func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.ListCarriersResponse, error) {
 	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true})
 	if err != nil {
 		return nil, err
@@ -98,7 +99,7 @@ func (a *authorityServer) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) 
 	return &apiv1.ListCarriersResponse{Carriers: authority.Carriers(dossier)}, nil
 }
 
-func (a *authorityServer) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
+func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
 	if err := cmp.Or(a.authorizeRead(ctx), checkFilter(r)); err != nil {
 		return nil, err
 	}
@@ -108,21 +109,21 @@ func (a *authorityServer) ListRoots(ctx context.Context, r *apiv1.ListRootsReque
 			PageSize: uint32(size),
 		}
 	}
-	list := listingOf(filter(0))
-	shards, at, err := list.resume(r.PageToken, a.config.Caller.Map().Shards)
+	list := relay.ListingOf(filter(0))
+	shards, at, err := list.Resume(r.PageToken, a.config.Caller.Map().Shards)
 	if err != nil {
 		return nil, err
 	}
-	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), fullPage)), &apiv1.ListRootsResponse{}
+	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), relay.FullPage)), &apiv1.ListRootsResponse{}
 	for scans := 0; len(shards) > 0 && len(out.Roots) < size && scans < maxScans; scans++ {
-		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.key}
-		q := &question{to: shards[0], request: request, background: true}
-		page, err := ask[*pb.RootPage](ctx, a.config.Caller, q)
+		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.Key}
+		q := &relay.Request{To: shards[0], Message: request, Background: true}
+		page, err := relay.Ask[*pb.RootPage](ctx, a.config.Caller, q)
 		if err != nil {
 			return nil, err
 		}
-		at = cursor{key: page.Next}
-		out.Roots, out.NextPageToken = append(out.Roots, page.Roots...), list.advance(&shards, at)
+		at = relay.Cursor{Key: page.Next}
+		out.Roots, out.NextPageToken = append(out.Roots, page.Roots...), list.Advance(&shards, at)
 	}
 	return out, nil
 }

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -22,7 +23,7 @@ func wholeDossier(epoch *apiv1.RootEpoch) *pb.Inspect {
 	return &pb.Inspect{Root: epoch, Manifest: true, Evidence: true}
 }
 
-func (a *authorityServer) GetCertificate(
+func (a *Server) GetCertificate(
 	ctx context.Context, r *apiv1.RootEpoch,
 ) (*apiv1.GetCertificateResponse, error) {
 	dossier, err := a.inspect(ctx, wholeDossier(r))
@@ -32,7 +33,7 @@ func (a *authorityServer) GetCertificate(
 	return a.newestCertificate(ctx, dossier)
 }
 
-func (a *authorityServer) GetCertificateRevision(
+func (a *Server) GetCertificateRevision(
 	ctx context.Context, r *apiv1.GetCertificateRevisionRequest,
 ) (*apiv1.GetCertificateResponse, error) {
 	dossier, err := a.inspect(ctx, wholeDossier(&apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}))
@@ -42,11 +43,11 @@ func (a *authorityServer) GetCertificateRevision(
 	return a.render(dossier, r.Revision)
 }
 
-func (f *Front) certifier() authority.Certifier {
-	return authority.Certifier{Cluster: f.cluster, Signers: f.config.Signers, Active: f.config.ActiveSigner}
+func (a *Server) certifier() authority.Certifier {
+	return authority.Certifier{Cluster: a.cluster, Signers: a.config.Signers, Active: a.config.ActiveSigner}
 }
 
-func (a *authorityServer) render(dossier *pb.Dossier, revision uint32) (*apiv1.GetCertificateResponse, error) {
+func (a *Server) render(dossier *pb.Dossier, revision uint32) (*apiv1.GetCertificateResponse, error) {
 	response, unstored, err := a.certifier().Render(dossier, revision)
 	if unstored != nil {
 		a.unstored.add(unstored)
@@ -54,7 +55,7 @@ func (a *authorityServer) render(dossier *pb.Dossier, revision uint32) (*apiv1.G
 	return response, err
 }
 
-func (a *authorityServer) newestCertificate(
+func (a *Server) newestCertificate(
 	ctx context.Context, dossier *pb.Dossier,
 ) (*apiv1.GetCertificateResponse, error) {
 	dossier, err := a.withAmendments(ctx, dossier)
@@ -66,7 +67,7 @@ func (a *authorityServer) newestCertificate(
 
 // reviseCertificate makes an amendment show in the epoch's status at once. If that fails, or the epoch
 // has no final certificate yet, the next request for its certificate does so.
-func (a *authorityServer) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
+func (a *Server) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
 	dossier, err := a.read(ctx, wholeDossier(epoch))
 	if err == nil {
 		_, err = a.withAmendments(ctx, dossier)
@@ -77,7 +78,7 @@ func (a *authorityServer) reviseCertificate(ctx context.Context, epoch *apiv1.Ro
 }
 
 // withAmendments has the shard store a revision for the amendments that the dossier lacks, and reads it again.
-func (a *authorityServer) withAmendments(ctx context.Context, dossier *pb.Dossier) (*pb.Dossier, error) {
+func (a *Server) withAmendments(ctx context.Context, dossier *pb.Dossier) (*pb.Dossier, error) {
 	for {
 		news := a.newAmendments(ctx, dossier)
 		if len(news) == 0 {
@@ -88,7 +89,7 @@ func (a *authorityServer) withAmendments(ctx context.Context, dossier *pb.Dossie
 			return nil, err
 		}
 		epoch := &apiv1.RootEpoch{Root: dossier.Root.Root, Epoch: dossier.Root.Epoch}
-		_, err = ask[*pb.Empty](ctx, a.config.Caller, &question{to: a.shardOf(epoch.Root), request: command})
+		_, err = relay.Ask[*pb.Empty](ctx, a.config.Caller, &relay.Request{To: a.shardOf(epoch.Root), Message: command})
 		if err == nil {
 			dossier, err = a.read(ctx, wholeDossier(epoch))
 		}
@@ -98,7 +99,7 @@ func (a *authorityServer) withAmendments(ctx context.Context, dossier *pb.Dossie
 	}
 }
 
-func (a *authorityServer) newAmendments(ctx context.Context, dossier *pb.Dossier) []*pb.PartitionAmendments {
+func (a *Server) newAmendments(ctx context.Context, dossier *pb.Dossier) []*pb.PartitionAmendments {
 	requests := authority.AmendmentRequests(dossier)
 	if len(requests) == 0 {
 		return nil
@@ -106,11 +107,11 @@ func (a *authorityServer) newAmendments(ctx context.Context, dossier *pb.Dossier
 	ctx, cancel := context.WithTimeout(ctx, amendmentPatience)
 	defer cancel()
 	replies := make([]*pb.PartitionAmendments, len(requests))
-	concurrently(len(requests), func(i int) error {
+	relay.Concurrently(len(requests), func(i int) error {
 		partitions, err := a.groups([]uint32{requests[i].Partition})
 		if err == nil {
-			q := &question{to: partitions[0], request: requests[i].Request}
-			replies[i], err = ask[*pb.PartitionAmendments](ctx, a.config.Caller, q)
+			q := &relay.Request{To: partitions[0], Message: requests[i].Request}
+			replies[i], err = relay.Ask[*pb.PartitionAmendments](ctx, a.config.Caller, q)
 		}
 		return err
 	})

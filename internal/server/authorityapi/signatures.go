@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -47,8 +48,8 @@ func (u *unstoredSignatures) take() []*pb.RootRevision {
 
 // KeepSignatures has every final certificate's signature stored, after which its private key is not needed.
 // On an authority node it runs until ctx ends.
-func (f *Front) KeepSignatures(ctx context.Context) {
-	if !f.config.Authority {
+func (a *Server) KeepSignatures(ctx context.Context) {
+	if !a.config.Authority {
 		return
 	}
 	ticker := time.NewTicker(storeSignaturesEvery)
@@ -58,8 +59,8 @@ func (f *Front) KeepSignatures(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if err := f.signUnasked(ctx); err != nil && ctx.Err() == nil {
-				f.config.Log.Debug("signatures of certificates will be stored later", "error", err)
+			if err := a.signUnasked(ctx); err != nil && ctx.Err() == nil {
+				a.config.Log.Debug("signatures of certificates will be stored later", "error", err)
 			}
 		}
 	}
@@ -67,29 +68,29 @@ func (f *Front) KeepSignatures(ctx context.Context) {
 
 // signUnasked stores the signatures that wait. It then signs, one at a time, the certificates of the
 // shards that this node leads which have had none stored for a while.
-func (f *Front) signUnasked(ctx context.Context) error {
-	failures := []error{f.storeSignatures(ctx)}
-	for _, shard := range f.config.Caller.Map().Shards {
-		failures = append(failures, f.signUnaskedIn(ctx, shard))
+func (a *Server) signUnasked(ctx context.Context) error {
+	failures := []error{a.storeSignatures(ctx)}
+	for _, shard := range a.config.Caller.Map().Shards {
+		failures = append(failures, a.signUnaskedIn(ctx, shard))
 	}
-	return leastSettled(failures)
+	return relay.LeastSettled(failures)
 }
 
-func (f *Front) signUnaskedIn(ctx context.Context, shard *topology.Group) error {
+func (a *Server) signUnaskedIn(ctx context.Context, shard *topology.Group) error {
 	request := &pb.ListUnsigned{MissingMs: uint32(signUnaskedAfter.Milliseconds())}
-	for f.config.Caller.LeaderOf(shard.ID) == f.config.Self {
-		page, err := ask[*pb.UnsignedPage](ctx, f.config.Caller, inBackground(shard, request))
+	for a.config.Caller.LeaderOf(shard.ID) == a.config.Self {
+		page, err := relay.Ask[*pb.UnsignedPage](ctx, a.config.Caller, inBackground(shard, request))
 		if err != nil {
 			return err
 		}
 		for _, unsigned := range page.Certificates {
-			if _, hasKey := f.config.Signers[unsigned.KeyId]; hasKey {
-				if err := f.signOne(ctx, shard, ident.Root(unsigned.Root)); err != nil {
+			if _, hasKey := a.config.Signers[unsigned.KeyId]; hasKey {
+				if err := a.signOne(ctx, shard, ident.Root(unsigned.Root)); err != nil {
 					return err
 				}
 			}
 		}
-		if err := f.storeSignatures(ctx); err != nil || !page.More {
+		if err := a.storeSignatures(ctx); err != nil || !page.More {
 			return err
 		}
 	}
@@ -97,35 +98,35 @@ func (f *Front) signUnaskedIn(ctx context.Context, shard *topology.Group) error 
 }
 
 // signOne fails only if the shard does not answer, so that one bad certificate holds up no other.
-func (f *Front) signOne(ctx context.Context, shard *topology.Group, root ident.Root) error {
-	dossier, err := ask[*pb.Dossier](ctx, f.config.Caller, inBackground(shard, wholeDossier(epochOf(root))))
+func (a *Server) signOne(ctx context.Context, shard *topology.Group, root ident.Root) error {
+	dossier, err := relay.Ask[*pb.Dossier](ctx, a.config.Caller, inBackground(shard, wholeDossier(epochOf(root))))
 	if err != nil {
 		return err
 	}
-	_, unstored, err := f.certifier().Render(dossier, 0)
+	_, unstored, err := a.certifier().Render(dossier, 0)
 	if err != nil {
-		f.config.Log.Error("a final certificate cannot be signed", "root", root.String(), "error", err)
+		a.config.Log.Error("a final certificate cannot be signed", "root", root.String(), "error", err)
 	} else if unstored != nil {
-		f.unstored.add(unstored)
+		a.unstored.add(unstored)
 	}
 	return nil
 }
 
-func (f *Front) storeSignatures(ctx context.Context) error {
+func (a *Server) storeSignatures(ctx context.Context) error {
 	slotOf := func(r *pb.RootRevision) ident.Slot { return ident.Root(r.Root).Slot() }
 	store := func(c chunk[*pb.RootRevision]) error {
-		_, err := ask[*pb.Empty](ctx, f.config.Caller, inBackground(c.shard, &pb.StoreRevisions{Revisions: c.items}))
+		_, err := relay.Ask[*pb.Empty](ctx, a.config.Caller, inBackground(c.shard, &pb.StoreRevisions{Revisions: c.items}))
 		return err
 	}
 	// One entry at a time, so that the signatures of a storm leave room for its revokes.
-	for waiting := range slices.Chunk(f.unstored.take(), signaturesPerEntry) {
-		if err := eachChunk(f.config.Caller.Map(), waiting, slotOf, signaturesPerEntry, store); err != nil {
+	for waiting := range slices.Chunk(a.unstored.take(), signaturesPerEntry) {
+		if err := eachChunk(a.config.Caller.Map(), waiting, slotOf, signaturesPerEntry, store); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func inBackground(to *topology.Group, request proto.Message) *question {
-	return &question{to: to, request: request, background: true}
+func inBackground(to *topology.Group, request proto.Message) *relay.Request {
+	return &relay.Request{To: to, Message: request, Background: true}
 }

@@ -1,4 +1,4 @@
-package front
+package authorityapi
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -58,7 +59,7 @@ func allHaveEpochs(roots []*apiv1.RootEpoch) bool {
 
 // targets returns the epochs that a revoke means, distinct. They all exist,
 // unless one Cut takes them all, which then refuses them together.
-func (a *authorityServer) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
+func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
 	named := distinct(rootsOf(r.Roots))
 	if allHaveEpochs(r.Roots) {
 		if r.DryRun || a.fitOneCut(named) {
@@ -101,7 +102,7 @@ func rootsOf[Epoch interface {
 	return roots
 }
 
-func (a *authorityServer) fitOneCut(roots []ident.Root) bool {
+func (a *Server) fitOneCut(roots []ident.Root) bool {
 	shard := a.config.Caller.Map().Shard(roots[0].Slot())
 	return len(roots) <= rootsPerChunk &&
 		!slices.ContainsFunc(roots, func(root ident.Root) bool { return !shard.Owns(root.Slot()) })
@@ -121,7 +122,7 @@ func digestSelector(r *apiv1.RevokeRequest, named []ident.Root) []byte {
 }
 
 // pin returns the set that the request id means, which is roots if it meant none yet.
-func (a *authorityServer) pin(
+func (a *Server) pin(
 	ctx context.Context,
 	requestID string,
 	selector []byte,
@@ -131,8 +132,8 @@ func (a *authorityServer) pin(
 		return roots, nil
 	}
 	request := &pb.Pin{RequestId: requestID, Selector: selector, Roots: keysOf(roots)}
-	q := &question{to: a.shardOf(requestID), request: request, writes: len(roots) > 0, urgent: true}
-	stored, err := ask[*pb.Pin](ctx, a.config.Caller, q)
+	q := &relay.Request{To: a.shardOf(requestID), Message: request, Writes: len(roots) > 0, Urgent: true}
+	stored, err := relay.Ask[*pb.Pin](ctx, a.config.Caller, q)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +145,7 @@ func (a *authorityServer) pin(
 }
 
 // resolve checks that the epochs exist, and replaces epoch 0 with the newest.
-func (a *authorityServer) resolve(ctx context.Context, roots []ident.Root) ([]ident.Root, error) {
+func (a *Server) resolve(ctx context.Context, roots []ident.Root) ([]ident.Root, error) {
 	states, err := a.look(ctx, roots)
 	if err != nil {
 		return nil, err
@@ -153,7 +154,7 @@ func (a *authorityServer) resolve(ctx context.Context, roots []ident.Root) ([]id
 }
 
 // look returns the state of each epoch, without waiting.
-func (a *authorityServer) look(ctx context.Context, roots []ident.Root) ([]*apiv1.Revocation, error) {
+func (a *Server) look(ctx context.Context, roots []ident.Root) ([]*apiv1.Revocation, error) {
 	states := make([]*apiv1.Revocation, len(roots))
 	read := func(c chunk[ident.Root]) error {
 		epochs := make([]*apiv1.RootEpoch, len(c.items))
@@ -173,10 +174,10 @@ func (a *authorityServer) look(ctx context.Context, roots []ident.Root) ([]*apiv
 }
 
 // match returns every epoch that the selector matches and whose revoke has not ended.
-func (a *authorityServer) match(ctx context.Context, labels map[string]string, issuer string) ([]ident.Root, error) {
+func (a *Server) match(ctx context.Context, labels map[string]string, issuer string) ([]ident.Root, error) {
 	shards := a.config.Caller.Map().Shards
 	found := make([][]ident.Root, len(shards))
-	err := leastSettled(concurrently(len(shards), func(i int) (err error) {
+	err := relay.LeastSettled(relay.Concurrently(len(shards), func(i int) (err error) {
 		found[i], err = a.matchIn(ctx, shards[i], labels, issuer)
 		return err
 	}))
@@ -189,7 +190,7 @@ func (a *authorityServer) match(ctx context.Context, labels map[string]string, i
 	return roots, err
 }
 
-func (a *authorityServer) matchIn(
+func (a *Server) matchIn(
 	ctx context.Context,
 	shard *topology.Group,
 	labels map[string]string,
@@ -198,7 +199,7 @@ func (a *authorityServer) matchIn(
 	var roots []ident.Root
 	for after := []byte(nil); ; {
 		request := &pb.SelectRoots{Labels: labels, Issuer: issuer, After: after}
-		page, err := ask[*pb.RootPage](ctx, a.config.Caller, &question{to: shard, request: request, urgent: true})
+		page, err := relay.Ask[*pb.RootPage](ctx, a.config.Caller, &relay.Request{To: shard, Message: request, Urgent: true})
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,78 @@
+// Package authorityapi serves the Authority API: roots, spawns, rebinds, revokes and certificates.
+//
+// The shards trust what it sends, so every role, token, name and size is checked here first. All
+// token and certificate cryptography is done here, off the groups' goroutines.
+package authorityapi
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/sinkapi"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+// Config is what the API needs of its node.
+type Config struct {
+	// Life ends when the node stops.
+	Life    context.Context
+	Caller  replica.Caller
+	Self    topology.NodeID
+	Keyring *token.Keyring
+	Access  access.Authorizer
+	// Authority says that the node has the authority's role. Without it every call is refused.
+	Authority bool
+	// Signers has the authority's keys, by id. ActiveSigner names the one that signs what is not yet final.
+	Signers      map[string]certificate.Signer
+	ActiveSigner string
+	// Sinks lists and settles permits at the services' partitions.
+	Sinks *sinkapi.Server
+	Log   *slog.Logger
+}
+
+// Server is the Authority API.
+type Server struct {
+	apiv1.UnimplementedAuthorityServer
+	config   Config
+	cluster  string
+	unstored unstoredSignatures
+	spawned  prometheus.Counter
+}
+
+// New returns a server that is ready for calls.
+func New(config Config) *Server {
+	return &Server{
+		config:  config,
+		cluster: config.Caller.Map().Proto.ClusterId,
+		spawned: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "rootfence_tokens_minted_total", Help: "Carriers' tokens that Spawn has returned.",
+		}),
+	}
+}
+
+// Metrics returns the API's own metrics.
+func (a *Server) Metrics() prometheus.Collector { return a.spawned }
+
+var errNoAuthority = reason.Invalid.Errorf("this node is no authority; send Authority calls to a node whose role is \"authority\"")
+
+// authorize opens every Authority call that needs a key.
+func (a *Server) authorize(ctx context.Context, anyOf ...access.Role) (actor string, err error) {
+	if !a.config.Authority {
+		return "", errNoAuthority
+	}
+	return a.config.Access.Authorize(rpc.Key(ctx), anyOf...)
+}
+
+func (a *Server) authorizeRead(ctx context.Context) error {
+	_, err := a.authorize(ctx, access.Auditor, access.Revoker)
+	return err
+}

@@ -1,0 +1,218 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// maxOwed bounds what one stream has under way: its calls, and a KiB of
+	// request counts as one more. Past it the stream is not read, which slows the sender.
+	maxOwed = 1 << 16
+	// maxSend is the size at which answers are split into another message.
+	maxSend = 1 << 20
+)
+
+// Weigh returns how much of a stream's bound some calls take.
+func Weigh(calls, bytes int) int { return calls + bytes>>10 }
+
+// Part is some of a stream's calls, with all that is needed to answer them.
+type Part[Answer any] struct {
+	Weight int
+	// Via is the group that was asked, or 0.
+	Via topology.GroupID
+	// Burst, if set, waits for the other answers that are about to be posted.
+	Burst interface{ Wait() bool }
+	// Unpack appends the answers. It runs on the stream's writer, and not on a group's goroutine.
+	Unpack func(answers []Answer) []Answer
+}
+
+// Outbox joins a stream's reader, the groups that answer, and its one writer.
+type Outbox[Answer any] struct {
+	mu sync.Mutex
+	// toRead wakes the reader, and toWrite the writer.
+	toRead, toWrite sync.Cond
+	ready           []Part[Answer]
+	// owed is the weight of the calls that were taken and are not yet answered.
+	owed int
+	// ended is why no more calls are taken.
+	ended error
+}
+
+// Owe must precede the post of the same weight.
+func (o *Outbox[Answer]) Owe(weight int) {
+	o.mu.Lock()
+	o.owed += weight
+	o.mu.Unlock()
+}
+
+// Post never blocks.
+func (o *Outbox[Answer]) Post(p Part[Answer]) {
+	o.mu.Lock()
+	o.ready = append(o.ready, p)
+	o.mu.Unlock()
+	o.toWrite.Signal()
+}
+
+// Give posts answers that needed no group.
+func (o *Outbox[Answer]) Give(answers []Answer) {
+	if len(answers) > 0 {
+		o.Owe(len(answers))
+		o.Post(Part[Answer]{Weight: len(answers), Unpack: func(all []Answer) []Answer { return append(all, answers...) }})
+	}
+}
+
+func (o *Outbox[Answer]) end(why error) {
+	o.mu.Lock()
+	if o.ended == nil {
+		o.ended = why
+	}
+	o.mu.Unlock()
+	o.toRead.Signal()
+	o.toWrite.Signal()
+}
+
+// admit waits for room, and then runs take unless the stream has ended. The
+// writer cannot finish meanwhile, so a call that is taken is also answered.
+func (o *Outbox[Answer]) admit(take func()) bool {
+	o.mu.Lock()
+	for o.owed > maxOwed && o.ended == nil {
+		o.toRead.Wait()
+	}
+	if o.ended != nil {
+		o.mu.Unlock()
+		return false
+	}
+	o.owed++
+	o.mu.Unlock()
+	take()
+	o.mu.Lock()
+	o.owed--
+	ended := o.ended != nil
+	o.mu.Unlock()
+	if ended {
+		o.toWrite.Signal()
+	}
+	return true
+}
+
+// collect takes back the parcels that were sent, and waits for more. It returns
+// an error once the stream has ended and every call is answered.
+func (o *Outbox[Answer]) collect(sent []Part[Answer]) ([]Part[Answer], error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range sent {
+		o.owed -= p.Weight
+	}
+	clear(sent)
+	o.toRead.Signal()
+	for len(o.ready) == 0 {
+		if o.ended != nil && o.owed == 0 {
+			return nil, o.ended
+		}
+		o.toWrite.Wait()
+	}
+	if burst := o.ready[0].Burst; burst != nil {
+		// A woken writer runs before the rest of the burst, and would send a message for each.
+		o.mu.Unlock()
+		burst.Wait()
+		o.mu.Lock()
+	}
+	ready := o.ready
+	o.ready = sent[:0]
+	return ready, nil
+}
+
+// Stream is a batched stream of either kind.
+type Stream[Batch, Answer any] struct {
+	Receive func() (Batch, error)
+	Calls   func(Batch) int
+	// Take starts the calls of a batch, and sees that each gets one answer.
+	Take func(Batch, *Outbox[Answer])
+	// Size need only be close.
+	Size func(Answer) int
+	Send func(answers []Answer, leaders map[uint32]uint64) error
+}
+
+// Serve runs until the caller has no more calls or life ends, and then until those under way are answered.
+func (s Stream[Batch, Answer]) Serve(life context.Context, caller replica.Caller, self topology.NodeID) error {
+	out := &Outbox[Answer]{}
+	out.toRead.L, out.toWrite.L = &out.mu, &out.mu
+	defer out.end(io.EOF)
+	defer context.AfterFunc(life, func() { out.end(errStopping) })()
+	// The reader ends with the stream, which gRPC closes when serve returns.
+	go s.read(out)
+	var parcels []Part[Answer]
+	var answers []Answer
+	for {
+		var err error
+		if parcels, err = out.collect(parcels); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var leaders map[uint32]uint64
+		for _, p := range parcels {
+			if answers = p.Unpack(answers); p.Via != 0 {
+				noteLeader(caller, self, &leaders, p.Via)
+			}
+		}
+		if err := s.write(answers, leaders); err != nil {
+			return err
+		}
+		clear(answers)
+		answers = answers[:0]
+	}
+}
+
+func (s Stream[Batch, Answer]) read(out *Outbox[Answer]) {
+	for {
+		batch, err := s.Receive()
+		if err == nil {
+			// Refusing each call would let a small message demand a huge reply.
+			err = limits.Count("calls in one batch", s.Calls(batch), limits.CallsPerBatch)
+		}
+		if err != nil {
+			out.end(err)
+			return
+		}
+		if !out.admit(func() { s.Take(batch, out) }) {
+			return
+		}
+	}
+}
+
+func (s Stream[Batch, Answer]) write(answers []Answer, leaders map[uint32]uint64) error {
+	for len(answers) > 0 {
+		n := 0
+		for size := 0; n < len(answers) && size < maxSend; n++ {
+			size += s.Size(answers[n])
+		}
+		if err := s.Send(answers[:n], leaders); err != nil {
+			return err
+		}
+		answers = answers[n:]
+	}
+	return nil
+}
+
+var errStopping = reason.Unavailable.Errorf("this node is stopping; try another node")
+
+// noteLeader records a group's leader if it is another node, so that the caller can go there directly.
+func noteLeader(caller replica.Caller, self topology.NodeID, leaders *map[uint32]uint64, group topology.GroupID) {
+	leader := caller.LeaderOf(group)
+	if leader == 0 || leader == self {
+		return
+	}
+	if *leaders == nil {
+		*leaders = map[uint32]uint64{}
+	}
+	(*leaders)[uint32(group)] = uint64(leader)
+}

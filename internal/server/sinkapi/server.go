@@ -1,0 +1,87 @@
+// Package sinkapi serves the Sink API, which is the path of every effect.
+//
+// The partitions trust what it sends, so every key, token, name and size is checked here first, off
+// the groups' goroutines.
+package sinkapi
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/token"
+)
+
+// Config is what the API needs of its node.
+type Config struct {
+	// Life ends when the node stops.
+	Life    context.Context
+	Caller  replica.Caller
+	Self    topology.NodeID
+	Keyring *token.Keyring
+	Access  access.Authorizer
+	// Services are those that the node serves Sink calls for.
+	Services []string
+	// Upstreams has, by service, the external services whose Commit this node carries out.
+	Upstreams map[string]guard.Upstream
+	// Lock is the one that their guards run under, or nil.
+	Lock *guard.Lock
+	Log  *slog.Logger
+}
+
+// Server is the Sink API.
+type Server struct {
+	apiv1.UnimplementedSinkServer
+	config  Config
+	cluster string
+	hosted  map[string]*hosted
+	// lanes has a *lane for each laneKey that has been used.
+	lanes      sync.Map
+	operations *prometheus.CounterVec
+}
+
+// New returns a server that is ready for calls.
+func New(config Config) *Server {
+	s := &Server{config: config, cluster: config.Caller.Map().Proto.ClusterId, hosted: map[string]*hosted{}}
+	s.operations = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "rootfence_sink_operations_total",
+		Help: "Operations sent to partitions, by result: " +
+			"a new receipt's outcome, replayed, permitted, checked, or a reason.",
+	}, []string{"service", "result"})
+	for _, name := range config.Services {
+		s.hosted[name] = s.host(name)
+	}
+	return s
+}
+
+// Metrics returns the API's own metrics.
+func (s *Server) Metrics() prometheus.Collector { return s.operations }
+
+// Sink returns a hosted service's sink for use in this process, where it needs
+// no key, or nil for another service. It lists due permits only from the
+// partitions that this node leads, so every node may run a resolver on it.
+func (s *Server) Sink(service string) guard.Sink {
+	if h := s.hosted[service]; h != nil {
+		return h
+	}
+	return nil
+}
+
+// Run runs the upstreams' resolvers until Life ends, and returns once the external effects under way have settled.
+func (s *Server) Run() {
+	var runners sync.WaitGroup
+	for _, h := range s.hosted {
+		if h.external != nil {
+			runners.Go(func() { h.external.Run(s.config.Life) })
+		}
+	}
+	<-s.config.Life.Done()
+	runners.Wait()
+}
