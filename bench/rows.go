@@ -18,10 +18,18 @@ type row struct {
 }
 
 var (
-	load     = []string{"effects_per_second", "cpu_us_per_effect", "live_p50_ms", "live_p99_ms", "live_failed_fraction", "generator_lateness_p99_ms", "memory_gib"}
-	revokes  = slices.Concat(load, []string{"ack_p99_ms", "certificate_p50_ms", "certificate_p99_ms", "certificate_max_ms"})
-	storm    = slices.Concat(revokes, []string{"live_calm_p99_ms", "live_storm_p99_ms", "live_p99_ratio"})
-	faults   = slices.Concat(load, []string{"live_outage_ms", "ack_max_ms", "certificate_max_ms", "first_report_p99_ms", "recovery_ms"})
+	load    = []string{"effects_per_second", "cpu_us_per_effect", "live_p50_ms", "live_p99_ms", "live_failed_fraction", "generator_lateness_p99_ms", "memory_gib"}
+	revokes = slices.Concat(load, []string{"ack_p99_ms", "certificate_p50_ms", "certificate_p99_ms", "certificate_max_ms"})
+	storm   = slices.Concat(revokes, []string{"live_calm_p99_ms", "live_storm_p99_ms", "live_p99_ratio"})
+	faults  = slices.Concat(load, []string{"live_outage_ms", "ack_max_ms", "certificate_max_ms", "first_report_p99_ms", "recovery_ms"})
+	flood   = slices.Concat(revokes, []string{
+		"live_calm_p99_ms", "live_flood_p99_ms", "flood_p99_ratio", "flooder_ack_max_ms", "refusal_p99_ms",
+	})
+	overload = []string{
+		"overload_sent_per_second", "overload_confirmed_per_second", "best_confirmed_per_second",
+		"overload_loss_fraction", "refusal_p50_ms", "refusal_p99_ms", "leader_changes", "ack_p99_ms",
+		"back_to_normal_ms", "memory_gib",
+	}
 	postgres = []string{
 		"effects_per_second", "cpu_us_per_effect", "batch_p50_ms", "batch_p99_ms", storedBytes,
 		"hot_root_accounted_ms", "hot_root_accounted_after_vacuum_ms",
@@ -41,7 +49,20 @@ var rows = []row{
 	{name: "runaway-root", figures: storm},
 	{name: "zombies", figures: storm},
 	{name: "long-history", restart: true, figures: slices.Concat(storm, []string{storedBytes, restartSeconds})},
+	{name: "four-times", figures: storm},
+	{name: "whole-fleet", figures: slices.Concat(revokes, []string{"ack_max_ms"})},
 
+	{name: "flood-small", figures: flood},
+	{name: "flood-large", figures: flood},
+	{name: "flood-spawns", figures: flood},
+	{name: "flood-permits", figures: flood},
+	{name: "overload-effects", figures: overload},
+	{name: "overload-spawns", figures: overload},
+	{name: "overload-both", figures: overload},
+
+	{name: "many-roots-leader-killed", figures: faults},
+	{name: "many-roots-leader-wiped", figures: faults},
+	{name: "restart-at-peak", figures: faults},
 	{name: "sink-paused", figures: faults},
 	{name: "sink-killed", figures: faults},
 	{name: "sink-cut-off", figures: faults},

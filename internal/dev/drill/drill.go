@@ -83,7 +83,9 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (report *Re
 		return nil, err
 	}
 	defer r.upstreams.close()
-	r.generator = load.New(ctx, load.Config{Workload: w, Client: r.client, Record: r.rec, Payload: r.payloads(), InFlight: r.InFlight})
+	r.generator = load.New(ctx, load.Config{
+		Workload: w, Client: r.client, Agents: r.agents, Record: r.rec, Payload: r.payloads(), InFlight: r.InFlight,
+	})
 	defer r.generator.Close()
 	r.meter = newMeter(r.target)
 	defer inBackground(ctx, func(ctx context.Context) { r.meter.watch(ctx, max(r.Generators, 1)) })()
@@ -163,14 +165,17 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	}
 	r.Log.Info("timed traffic begins", "for", r.w.Duration.Duration())
 	var measuring sync.WaitGroup
-	defer measuring.Wait()
-	measuring.Go(func() {
-		r.peaks[measure.CPUSeconds], r.peaks[measure.GeneratorCPUSeconds] = r.meter.cpuBetween(ctx, r.rec)
-	})
+	var productCPU, ownCPU, leaderChanges measure.Value
+	measuring.Go(func() { productCPU, ownCPU = r.meter.cpuBetween(ctx, r.rec) })
+	measuring.Go(func() { leaderChanges = r.leaderChanges(ctx) })
 	if r.Profiles != "" {
 		measuring.Go(func() { r.saveProfiles(ctx) })
 	}
-	return r.generator.Run(injector.Run)
+	err := r.generator.Run(injector.Run)
+	measuring.Wait()
+	r.peaks[measure.CPUSeconds], r.peaks[measure.GeneratorCPUSeconds] = productCPU, ownCPU
+	r.peaks[measure.LeaderChanges] = leaderChanges
+	return err
 }
 
 func (r *run) showProgress(ctx context.Context) {

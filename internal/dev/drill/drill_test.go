@@ -75,6 +75,27 @@ func TestEveryKindOfTraffic(t *testing.T) {
 	}
 }
 
+func TestFloodsAndOverloads(t *testing.T) {
+	w := parse(t, `"duration_s": 5, "external_services": [1],
+		"floods": [
+			{"at_s": 1, "for_s": 3, "roots": 2, "of": "effects", "per_second": 3, "service": 0, "payload_bytes": 1048576},
+			{"at_s": 1, "for_s": 3, "roots": 3, "of": "effects", "per_second": 100, "service": 1},
+			{"at_s": 1, "for_s": 3, "roots": 1, "of": "spawns", "per_second": 100}],
+		"overloads": [{"at_s": 0, "ramp_s": 1, "for_s": 3, "effects_per_second": 300, "spawns_per_second": 300}],
+		"storms": [{"at_s": 3, "roots": 3, "pick": "surging"}]`)
+	options := drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Log: logTo(t)}
+	report, err := drill.Run(t.Context(), w, options)
+	requireClean(t, report, err, map[string]int64{"effects_sent": 2500, "timed_spawns_confirmed": 100, "certificates": 3})
+	for _, name := range []string{"overload_confirmed_per_second", "live_flood_p99_ms", "flooder_ack_max_ms"} {
+		if value := report.Measures[name]; value <= 0 {
+			t.Errorf("%s is %v", name, value)
+		}
+	}
+	if changes := report.Measures["leader_changes"]; changes.String() == "not measured" {
+		t.Errorf("leader_changes is %v", changes)
+	}
+}
+
 func TestEveryKindOfFault(t *testing.T) {
 	w := parse(t, `"duration_s": 20, "external_services": [1],
 		"storms": [{"at_s": 1, "roots": 36, "over_s": 18, "pick": "random", "replace_after_s": 0.1}],
@@ -92,6 +113,9 @@ func TestEveryKindOfFault(t *testing.T) {
 	// The cut-off service must have fallen silent, or the proxy cut nothing.
 	if outage := report.Measures["live_outage_ms"]; outage < 1000 {
 		t.Errorf("the longest outage is %v ms", outage)
+	}
+	if changes := report.Measures["leader_changes"]; changes < 1 {
+		t.Errorf("leaders changed %v times", changes)
 	}
 }
 

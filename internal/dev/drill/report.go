@@ -157,6 +157,21 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		line("acknowledged  p50 %v ms, p99 %v ms, max %v ms, over %d revokes", m["ack_p50_ms"], m["ack_p99_ms"], m["ack_max_ms"], n["revokes"])
 		line("certified     p50 %v ms, p99 %v ms, max %v ms", m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_max_ms"])
 	}
+	if m["overload_sent_per_second"] > 0 {
+		line("overload      %v/s sent and %v/s confirmed, against %v/s at best; normal after %v ms",
+			m["overload_sent_per_second"], m["overload_confirmed_per_second"], m["best_confirmed_per_second"],
+			m["back_to_normal_ms"])
+	}
+	if m["live_flood_p99_ms"] > 0 {
+		line("flood         live p99 %v ms, against %v ms in calm; the flooders were acknowledged in %v ms",
+			m["live_flood_p99_ms"], m["live_calm_p99_ms"], m["flooder_ack_max_ms"])
+	}
+	if m["refusal_p99_ms"] > 0 {
+		line("refused       p50 %v ms, p99 %v ms", m["refusal_p50_ms"], m["refusal_p99_ms"])
+	}
+	if m[measure.LeaderChanges] > 0 {
+		line("leaders       changed %v times", m[measure.LeaderChanges])
+	}
 	if len(r.Faults) > 0 {
 		line("faults        %d; longest outage %v ms, slowest recovery %v ms", len(r.Faults), m["live_outage_ms"], m["recovery_ms"])
 	}

@@ -19,7 +19,7 @@ import (
 // window on one block of seeded noise, and so cost nothing to make or to remember.
 func (r *run) payloads() func(record.EffectID) []byte {
 	const offsets = 1<<16 + 1
-	noise := make([]byte, offsets+4*r.w.PayloadBytes.High)
+	noise := make([]byte, offsets+r.w.LargestPayload())
 	rng := rand.New(rand.NewPCG(uint64(r.w.Seed), 0))
 	for i := range noise {
 		noise[i] = byte(rng.Uint32())

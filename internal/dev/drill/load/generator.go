@@ -32,6 +32,8 @@ const Patience = 90 * time.Second
 type Config struct {
 	Workload *workload.Workload
 	Client   *client.Client
+	// Agents are the clients of floods and overloads, as many as OwnClients says.
+	Agents []*client.Client
 	// Record has its origin, prefix and services set, and is otherwise empty.
 	Record *record.Record
 	// Payload returns the same bytes whenever it is asked about one effect.
@@ -103,9 +105,7 @@ func New(ctx context.Context, config Config) *Generator {
 		g.services = append(g.services, service{s.Name, nodesOf(config.Client, s.Name), time.Second + w.LongestEffect(i), new(counter)})
 		g.serviceNames = append(g.serviceNames, s.Name)
 	}
-	for _, s := range w.Surges {
-		g.surges = append(g.surges, &surge{Surge: s})
-	}
+	g.planSurges()
 	return g
 }
 
@@ -156,6 +156,8 @@ const (
 	streamStorm
 	streamSurge
 	streamAudit
+	streamOverloadEffects
+	streamOverloadSpawns
 )
 
 func (g *Generator) random(stream, n int) *rand.Rand {
@@ -170,6 +172,9 @@ func (g *Generator) Run(alongside func(context.Context) error) error {
 	g.startLive()
 	for i, s := range g.surges {
 		g.startSurge(i, s)
+	}
+	for i, o := range g.w.Overloads {
+		g.startOverload(i, o)
 	}
 	successors := g.successors
 	for i, storm := range g.w.Storms {

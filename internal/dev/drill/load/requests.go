@@ -85,6 +85,7 @@ func (g *Generator) insist(ctx context.Context, call func(context.Context) error
 type delivery struct {
 	retries
 	g       *Generator
+	via     *client.Client
 	id      record.EffectID
 	reply   *record.Reply
 	node    string
@@ -95,8 +96,17 @@ type delivery struct {
 
 // deliver sends an effect, and fills in the reply. Then, if not nil, runs when that has ended.
 func (g *Generator) deliver(id record.EffectID, reply *record.Reply, attempts int, node string, then func()) {
+	g.deliverVia(g.Client, id, reply, attempts, node, then)
+}
+
+func (g *Generator) deliverVia(
+	via *client.Client, id record.EffectID, reply *record.Reply, attempts int, node string, then func(),
+) {
 	e := g.rec.Effects.At(id)
-	d := &delivery{retries: retries{limit: attempts}, g: g, id: id, reply: reply, node: node, then: then, service: &g.services[e.Service()]}
+	d := &delivery{
+		retries: retries{limit: attempts}, g: g, via: via, id: id, reply: reply, node: node, then: then,
+		service: &g.services[e.Service()],
+	}
 	d.request.Token, d.request.Key, d.request.Payload = g.wallet.token(e.Carrier), record.Key(id), g.Payload(id)
 	g.busy.Add(1)
 	reply.Sent = g.rec.Now()
@@ -109,7 +119,7 @@ func (d *delivery) attempt() {
 		return
 	}
 	options := client.Options{Once: true, Timeout: d.timeout(d.service.timeout), Node: d.node}
-	d.g.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
+	d.via.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
 }
 
 // workerDown reports whether a fault has stopped the worker that began this delivery, and until when.
@@ -185,6 +195,7 @@ func (d *delivery) end(answer record.Answer) {
 type birth struct {
 	retries
 	g       *Generator
+	via     *client.Client
 	brood   []record.CarrierID
 	sent    record.Time
 	then    func(error)
@@ -193,7 +204,11 @@ type birth struct {
 
 // spawn asks for carriers that have been conceived. Then runs when that has ended.
 func (g *Generator) spawn(r *root, brood []record.CarrierID, attempts int, then func(error)) {
-	b := &birth{retries: retries{limit: attempts}, g: g, brood: brood, then: then}
+	g.spawnVia(g.Client, r, brood, attempts, then)
+}
+
+func (g *Generator) spawnVia(via *client.Client, r *root, brood []record.CarrierID, attempts int, then func(error)) {
+	b := &birth{retries: retries{limit: attempts}, g: g, via: via, brood: brood, then: then}
 	b.request.Token = r.token
 	if parent := g.rec.Carriers.At(brood[0]).Parent; parent != record.NoCarrier {
 		b.request.Token = g.wallet.token(parent)
@@ -212,7 +227,7 @@ func (g *Generator) spawn(r *root, brood []record.CarrierID, attempts int, then 
 var kinds = []string{"task", "job", "callback", "reservation", "call"}
 
 func (b *birth) attempt() {
-	b.g.Client.SpawnFunc(b.g.ctx, &b.request, client.Options{Once: true, Timeout: b.timeout(time.Second)}, b.answered)
+	b.via.SpawnFunc(b.g.ctx, &b.request, client.Options{Once: true, Timeout: b.timeout(time.Second)}, b.answered)
 }
 
 func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
@@ -251,7 +266,9 @@ func (b *birth) keep(spawned []*apiv1.SpawnedCarrier) error {
 		}
 		c := b.g.rec.Carriers.At(id)
 		c.Root, c.Ordinal = born, ordinal
-		b.g.wallet.put(id, spawned[i].Token)
+		if !c.Excess {
+			b.g.wallet.put(id, spawned[i].Token)
+		}
 	}
 	return nil
 }

@@ -6,11 +6,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
-	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 // ratePerLane is what one goroutine sends with time to spare. The number of lanes
@@ -240,48 +238,4 @@ func (g *Generator) endOneShots(r *root, n int) {
 		j := g.newJob(r, record.NoStorm, g.rec.Now())
 		g.busy.Go(func() { g.revoke([]*job{j}, "the run has finished") })
 	}
-}
-
-// surge is a workload's surge, and the roots that make it.
-type surge struct {
-	workload.Surge
-	choose sync.Once
-	roots  []*root
-}
-
-// surging returns the surge's roots: the busiest when it is first asked.
-func (g *Generator) surging(s *surge) []*root {
-	s.choose.Do(func() {
-		g.ranks.first(0, func(r *root) bool {
-			if len(s.roots) < s.Roots && hasWorkers(r) {
-				s.roots = append(s.roots, r)
-			}
-			return len(s.roots) == s.Roots
-		})
-	})
-	return s.roots
-}
-
-func (g *Generator) startSurge(n int, s *surge) {
-	from := g.rec.Start + s.At.Duration()
-	until := min(from+s.For.Duration(), g.rec.End)
-	mark := func(delta int32) {
-		for _, r := range g.surging(s) {
-			r.surges.Add(delta)
-		}
-	}
-	g.later(from, func() {
-		mark(1)
-		g.later(until, func() { mark(-1) })
-	})
-	g.poisson(streamSurge, n, s.EffectsPerSecond, from, until, func(rng *rand.Rand, due record.Time) {
-		roots := g.surging(s)
-		if len(roots) == 0 {
-			g.unplaced.Add(1)
-			return
-		}
-		r := roots[rng.IntN(len(roots))]
-		id, e := g.newEffect(rng, record.Surge, r, g.worker(rng, r), due)
-		g.deliver(id, &e.Reply, once, "", nil)
-	})
 }

@@ -55,9 +55,12 @@ func (s *Samples) Measures() map[string]Value {
 		"generator_cpu_us_per_effect": ratio(s.Peaks[GeneratorCPUSeconds]*1e6, count(timedEffects)),
 		"generator_lateness_p99_ms":   whole.Late.Percentile(99),
 	}
-	for _, name := range []string{stormDrain, recovery, certificateBytes, MemoryGiB, SetupSeconds, AuditSeconds} {
+	for _, name := range []string{
+		stormDrain, recovery, certificateBytes, flooderAck, LeaderChanges, MemoryGiB, SetupSeconds, AuditSeconds,
+	} {
 		m[name] = s.Peaks[name]
 	}
+	s.addExcess(m, max(calmP99, calmFloor))
 	return m
 }
 
@@ -109,6 +112,8 @@ type Point struct {
 	CertificateP50 Value `json:"certificate_p50_ms"`
 	CertificateP99 Value `json:"certificate_p99_ms"`
 	LatenessP99    Value `json:"generator_lateness_p99_ms"`
+	Sent           int64 `json:"sent"`
+	Confirmed      int64 `json:"confirmed"`
 	Disturbed      bool  `json:"disturbed"`
 }
 
@@ -121,7 +126,7 @@ func (s *Samples) Series() []Point {
 			LiveP50: second.Live.Percentile(50), LiveP99: second.Live.Percentile(99), LiveMax: second.Live.Percentile(100),
 			AckP50: second.Ack.Percentile(50), AckP99: second.Ack.Percentile(99),
 			CertificateP50: second.Certificate.Percentile(50), CertificateP99: second.Certificate.Percentile(99),
-			LatenessP99: second.Late.Percentile(99),
+			LatenessP99: second.Late.Percentile(99), Sent: second.Sent, Confirmed: second.Confirmed,
 		}
 	}
 	return points

@@ -12,6 +12,8 @@ type Samples struct {
 	Seconds []Second `json:"seconds"`
 	// Waits has the histograms that do not follow the seconds, by the names below.
 	Waits map[string]Histogram `json:"waits"`
+	// Overloads has the seconds of each overload, without its ramp.
+	Overloads []Span `json:"overloads,omitempty"`
 	// Counts add up when samples are merged, and Peaks keep the largest.
 	Counts map[string]int64 `json:"counts"`
 	Peaks  map[string]Value `json:"peaks"`
@@ -26,6 +28,9 @@ type Second struct {
 	Certificate Histogram `json:"certificate"`
 	// Late is how long after its due time the generator sent each live effect.
 	Late Histogram `json:"late"`
+	// Sent and Confirmed count the effects and spawns of every kind that were sent, or confirmed, in it.
+	Sent      int64 `json:"sent"`
+	Confirmed int64 `json:"confirmed"`
 	// Disturbed says that it touches a fault or its aftermath.
 	Disturbed bool `json:"disturbed"`
 }
@@ -35,6 +40,7 @@ func (s *Second) merge(other Second) {
 	s.Ack.Merge(other.Ack)
 	s.Certificate.Merge(other.Certificate)
 	s.Late.Merge(other.Late)
+	s.Sent, s.Confirmed = s.Sent+other.Sent, s.Confirmed+other.Confirmed
 	s.Disturbed = s.Disturbed || other.Disturbed
 }
 
@@ -54,6 +60,8 @@ const (
 	firstReport    = "first_report"
 	calm           = "live_calm"
 	stormy         = "live_storm"
+	flooded        = "live_flood"
+	refusal        = "refusal"
 )
 
 // Names in Samples.Counts. The exported ones are for the caller of Take to fill in.
@@ -87,7 +95,9 @@ const (
 	stormDrain       = "storm_drain_ms"
 	recovery         = "recovery_ms"
 	certificateBytes = "certificate_bytes"
+	flooderAck       = "flooder_ack_max_ms"
 
+	LeaderChanges       = "leader_changes"
 	MemoryGiB           = "memory_gib"
 	CPUSeconds          = "cpu_s"
 	GeneratorCPUSeconds = "generator_cpu_s"
@@ -99,7 +109,7 @@ const (
 
 func newSamples(seconds int) *Samples {
 	s := &Samples{Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{}, Confirmations: map[string]map[int]pulse{}}
-	for _, name := range []string{ackNet, certificateNet, firstReport, calm, stormy} {
+	for _, name := range []string{ackNet, certificateNet, firstReport, calm, stormy, flooded, refusal} {
 		s.Waits[name] = Histogram{}
 	}
 	s.extend(seconds)
@@ -118,6 +128,7 @@ func Merge(parts ...*Samples) *Samples {
 	for _, part := range parts {
 		s.DurationS = max(s.DurationS, part.DurationS)
 		s.extend(len(part.Seconds))
+		s.Overloads = part.Overloads // Every part has the same.
 		for i, second := range part.Seconds {
 			s.Seconds[i].merge(second)
 		}

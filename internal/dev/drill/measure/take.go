@@ -63,7 +63,7 @@ func Take(r *record.Record, w *workload.Workload) *Samples {
 func (t *taker) blank() *Samples {
 	duration := (t.End - t.Start).Seconds()
 	s := newSamples(max(int(math.Ceil(duration)), 1))
-	s.DurationS = duration
+	s.DurationS, s.Overloads = duration, overloads(t.w)
 	for i := range s.Seconds {
 		from := t.Start + time.Duration(i)*time.Second
 		s.Seconds[i].Disturbed = t.Disturbed(from, from+time.Second-1)
@@ -88,7 +88,9 @@ func (t *taker) takeCounts(s *Samples) {
 	s.Counts[allEffects], s.Counts[replays], s.Counts[faults] = int64(t.Effects.Len()), int64(t.Replays.Len()), int64(len(t.Faults))
 	var setUp, spawns, rebound, probes int64
 	for id := range t.Carriers.Len() {
-		if c := t.Carriers.At(id); c.Answer == record.Confirmed && c.Sent < t.Start {
+		c := t.Carriers.At(id)
+		t.takeRequest(s, c.Request, c.Answer, c.Excess)
+		if c.Answer == record.Confirmed && c.Sent < t.Start {
 			setUp++
 		} else if c.Answer == record.Confirmed && c.Done <= t.End {
 			spawns++
@@ -116,6 +118,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 	var timed, offered, confirmed, overtaken, lost, failed int64
 	for id := from; id < to; id++ {
 		e := t.Effects.At(id)
+		t.takeRequest(s, e.Request, e.Answer, e.Class() == record.Excess)
 		if e.Class() != record.History && e.Answer == record.Confirmed && e.Done <= t.End {
 			timed++
 		}
@@ -145,6 +148,9 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 		}
 		if e.Due >= t.stormFrom && e.Due <= t.stormEnd {
 			stormWaits.Add(wait)
+		}
+		if t.inFlood(e.Due) {
+			s.Waits[flooded].Add(wait)
 		}
 	}
 	s.Counts = map[string]int64{timedEffects: timed, liveOffered: offered, liveConfirmed: confirmed, liveOvertaken: overtaken, liveLost: lost, liveFailed: failed}
@@ -207,6 +213,9 @@ func (t *taker) takeRevokes(s *Samples) {
 		s.Waits[certificateNet].Add(since(unobstructed, v.Certified))
 		s.Peaks[certificateBytes] = max(s.Peaks[certificateBytes], Value(len(v.Final)))
 		if v.Storm != record.NoStorm {
+			if t.w.Storms[v.Storm].Pick == workload.Surging {
+				s.Peaks[flooderAck] = max(s.Peaks[flooderAck], millis(since(unobstructed, v.Acked)))
+			}
 			storm := &storms[v.Storm]
 			*storm = span{max(storm.lastDue, v.Due), max(storm.certified, record.OrNever(v.Certified))}
 		}

@@ -138,6 +138,8 @@ type Carrier struct {
 	Root    RootID
 	Ordinal uint32
 	Answer  Answer
+	// Excess marks a carrier of a flood or an overload. It never acts.
+	Excess bool
 }
 
 // Class says why an effect was sent.
@@ -157,6 +159,8 @@ const (
 	Rebound
 	// Probe goes to a sink that is cut off, or comes from a revoked carrier in the audit.
 	Probe
+	// Excess is part of a flood or an overload.
+	Excess
 )
 
 // Reply is the end of one delivery of an effect.

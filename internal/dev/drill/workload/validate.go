@@ -19,6 +19,8 @@ const (
 	maxSeconds  = 86_400
 	maxMillis   = maxSeconds * 1000
 	maxSkew     = 20
+	// maxFlooders bounds the clients that the drill opens.
+	maxFlooders = 100
 	// maxPayloadP99 is a quarter of the product's largest payload, since sizes reach four times the p99.
 	maxPayloadP99 = 1 << 18
 )
@@ -67,6 +69,12 @@ func (w *Workload) Validate() error {
 		within(p, key+"roots", s.Roots, 0, w.Roots)
 		within(p, key+"effects_per_second", s.EffectsPerSecond, 0, maxEffects)
 		p.require(s.Roots > 0 || s.EffectsPerSecond == 0, "%sroots is 0, so nobody sends the surge; set it", key)
+	}
+	for i, f := range w.Floods {
+		w.validateFlood(p, fmt.Sprintf("floods[%d].", i), f)
+	}
+	for i, o := range w.Overloads {
+		w.validateOverload(p, fmt.Sprintf("overloads[%d].", i), o)
 	}
 	for i, f := range w.Faults {
 		w.validateFault(p, fmt.Sprintf("faults[%d].", i), f)
@@ -135,12 +143,37 @@ func (w *Workload) validateStorm(p *problems, key string, s Storm) {
 	replaced := w.OneShotFraction > 0 || slices.ContainsFunc(w.Storms, func(s Storm) bool { return s.ReplaceAfter > 0 })
 	switch s.Pick {
 	case Surging:
-		p.require(len(w.Surges) > 0, "%spick is surging, and there is no surge; add one to surges", key)
+		p.require(len(w.Surges)+len(w.Floods) > 0,
+			"%spick is surging, and there is no surge; add one to surges or floods", key)
 	case Successors:
 		p.require(w.RebindFraction > 0, "%spick is successors, and nothing is rebound; set rebind_fraction", key)
 	default:
 		p.require(s.Roots <= w.Roots || replaced, "%sroots is %d, and only %d ever live; lower it or set replace_after_s", key, s.Roots, w.Roots)
 	}
+}
+
+func (w *Workload) validateFlood(p *problems, key string, f Flood) {
+	within(p, key+"at_s", f.At, 0, w.Duration)
+	within(p, key+"for_s", f.For, 0, maxSeconds)
+	within(p, key+"roots", f.Roots, 0, min(w.Roots, maxFlooders))
+	oneOf(p, key+"of", f.Of, Effects, Spawns)
+	within(p, key+"per_second", f.PerSecond, 0, maxEffects/max(float64(f.For), 1))
+	within(p, key+"payload_bytes", f.PayloadBytes, 0, 4*maxPayloadP99)
+	if f.Service != nil {
+		within(p, key+"service", *f.Service, 0, w.Services-1)
+	}
+	p.require(f.Roots > 0 || f.PerSecond == 0, "%sroots is 0, so nobody sends the flood; set it", key)
+	p.require(f.Of != Spawns || f.Service == nil && f.PayloadBytes == 0,
+		"%sof is spawns, which have no service or payload; remove those", key)
+}
+
+func (w *Workload) validateOverload(p *problems, key string, o Overload) {
+	within(p, key+"at_s", o.At, 0, w.Duration)
+	within(p, key+"ramp_s", o.Ramp, 0, w.Duration)
+	within(p, key+"for_s", o.For, 0, maxSeconds)
+	seconds := max(float64(o.Ramp+o.For), 1)
+	within(p, key+"effects_per_second", o.EffectsPerSecond, 0, maxEffects/seconds)
+	within(p, key+"spawns_per_second", o.SpawnsPerSecond, 0, maxCarriers/seconds)
 }
 
 func (w *Workload) validateFault(p *problems, key string, f Fault) {

@@ -58,10 +58,12 @@ type Workload struct {
 	RebindFraction float64 `json:"rebind_fraction"`
 	RebindWindow   Millis  `json:"rebind_window_ms"`
 
-	Storms []Storm            `json:"storms,omitempty"`
-	Surges []Surge            `json:"surges,omitempty"`
-	Faults []Fault            `json:"faults,omitempty"`
-	Limits map[string]float64 `json:"limits,omitempty"`
+	Storms    []Storm            `json:"storms,omitempty"`
+	Surges    []Surge            `json:"surges,omitempty"`
+	Floods    []Flood            `json:"floods,omitempty"`
+	Overloads []Overload         `json:"overloads,omitempty"`
+	Faults    []Fault            `json:"faults,omitempty"`
+	Limits    map[string]float64 `json:"limits,omitempty"`
 }
 
 // Pick says which roots a storm revokes.
@@ -96,6 +98,36 @@ type Surge struct {
 	For              Seconds `json:"for_s"`
 	Roots            int     `json:"roots"`
 	EffectsPerSecond float64 `json:"effects_per_second"`
+}
+
+// Requests says what a flood sends.
+type Requests string
+
+// The requests of a flood.
+const (
+	Effects Requests = "effects"
+	Spawns  Requests = "spawns"
+)
+
+// Flood is a surge by hostile agents: each of its roots has a client of its own.
+type Flood struct {
+	At        Seconds  `json:"at_s"`
+	For       Seconds  `json:"for_s"`
+	Roots     int      `json:"roots"`
+	Of        Requests `json:"of"`
+	PerSecond float64  `json:"per_second"`
+	// Service and PayloadBytes, when set, replace what live traffic would draw.
+	Service      *int `json:"service,omitempty"`
+	PayloadBytes int  `json:"payload_bytes"`
+}
+
+// Overload is extra load from the whole fleet. It rises evenly for Ramp, and then stays at its rates for For.
+type Overload struct {
+	At               Seconds `json:"at_s"`
+	Ramp             Seconds `json:"ramp_s"`
+	For              Seconds `json:"for_s"`
+	EffectsPerSecond float64 `json:"effects_per_second"`
+	SpawnsPerSecond  float64 `json:"spawns_per_second"`
 }
 
 // Kind says what a fault does.
@@ -147,6 +179,8 @@ var LimitNames = []string{
 	"ack_p99_ms", "certificate_p99_ms", "certificate_max_ms", "ack_net_p99_ms", "certificate_net_p99_ms",
 	"first_report_p99_ms", "storm_drain_ms", "recovery_ms", "indeterminate_fraction", "live_p99_ms", "live_p99_ratio",
 	"live_failed_fraction", "live_outage_ms", "duplicate_commits", "certificate_bytes", "memory_gib",
+	"flood_p99_ratio", "flooder_ack_max_ms", "overload_loss_fraction", "refusal_p99_ms", "back_to_normal_ms",
+	"leader_changes", "ack_max_ms",
 }
 
 // Slow reports whether the service's stand-in takes time.
@@ -165,7 +199,7 @@ func (w *Workload) LongestEffect(service int) time.Duration {
 	return 2 * w.SlowEffect.High.Duration()
 }
 
-// FirstEvent returns when the first storm, surge or fault starts, or the duration if there is none.
+// FirstEvent returns when the first storm, extra load or fault starts, or the duration if there is none.
 func (w *Workload) FirstEvent() time.Duration {
 	first := w.Duration
 	for _, s := range w.Storms {
@@ -174,10 +208,25 @@ func (w *Workload) FirstEvent() time.Duration {
 	for _, s := range w.Surges {
 		first = min(first, s.At)
 	}
+	for _, f := range w.Floods {
+		first = min(first, f.At)
+	}
+	for _, o := range w.Overloads {
+		first = min(first, o.At)
+	}
 	for _, f := range w.Faults {
 		first = min(first, f.At)
 	}
 	return first.Duration()
+}
+
+// LargestPayload returns the most bytes that an effect can have.
+func (w *Workload) LargestPayload() int {
+	largest := 4 * w.PayloadBytes.High
+	for _, f := range w.Floods {
+		largest = max(largest, f.PayloadBytes)
+	}
+	return largest
 }
 
 // ProcessFaults returns the faults that hit the product rather than the workers.
@@ -200,6 +249,15 @@ func (w *Workload) Share(i, n int) *Workload {
 	for k, whole := range w.Surges {
 		part.Surges[k].Roots = of(whole.Roots)
 		part.Surges[k].EffectsPerSecond *= float64(of(whole.Roots)) / float64(max(whole.Roots, 1))
+	}
+	part.Floods, part.Overloads = slices.Clone(w.Floods), slices.Clone(w.Overloads)
+	for k, whole := range w.Floods {
+		part.Floods[k].Roots = of(whole.Roots)
+		part.Floods[k].PerSecond *= float64(of(whole.Roots)) / float64(max(whole.Roots, 1))
+	}
+	for k := range part.Overloads {
+		part.Overloads[k].EffectsPerSecond /= float64(n)
+		part.Overloads[k].SpawnsPerSecond /= float64(n)
 	}
 	return &part
 }

@@ -70,6 +70,10 @@ func TestBadFilesAreRefusedWithTheirCause(t *testing.T) {
 		`"storms": [{"pick": "surging"}]`:   "there is no surge",
 		`"storms": [{"pick":"successors"}]`: "nothing is rebound",
 
+		`"floods": [{"of": "permits"}]`:                                    `floods[0].of is "permits"`,
+		`"floods": [{"of": "spawns", "payload_bytes": 1}]`:                 "no service or payload",
+		`"floods": [{"of": "effects", "per_second": 1}]`:                   "nobody sends the flood",
+		`"overloads": [{"spawns_per_second": -1}]`:                         "overloads[0].spawns_per_second is -1",
 		`"storms": [{"pick": "random", "roots": 11}]`:                      "only 10 ever live",
 		`"one_shot_fraction": 0.1, "start_carriers": [4, 4]`:               "every root starts full",
 		`"faults": [{"kind": "flood", "target": "sink"}]`:                  `faults[0].kind is "flood"`,
