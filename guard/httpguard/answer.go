@@ -5,13 +5,15 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+
+	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
 // answer is the upstream's response, as the agent may have it.
 type answer struct {
 	status          int
 	header, trailer http.Header
-	body            *spool
+	body            *spool.Body
 	// withheld says why the agent cannot have it, if it cannot.
 	withheld error
 }
@@ -30,7 +32,7 @@ func (a *answer) writeHead(w http.ResponseWriter, r *http.Request) {
 
 // writeRest sends the body from the offset on, and the trailers.
 func (a *answer) writeRest(w http.ResponseWriter, offset int64) {
-	rest, _ := a.body.from(offset)
+	rest, _ := a.body.From(offset)
 	if _, err := io.Copy(w, rest); err != nil {
 		// The agent must not take what it got for the whole. It may ask again with its key.
 		panic(http.ErrAbortHandler)
@@ -49,9 +51,9 @@ func (a *answer) write(w http.ResponseWriter, r *http.Request) {
 	if len(a.trailer) > 0 {
 		// Only a chunked body can have trailers.
 		w.Header().Set("Transfer-Encoding", "chunked")
-	} else if a.body.size > 0 {
+	} else if a.body.Size() > 0 {
 		// An answer to HEAD keeps the length of the body that it describes.
-		a.header["Content-Length"] = []string{strconv.FormatInt(a.body.size, 10)}
+		a.header["Content-Length"] = []string{strconv.FormatInt(a.body.Size(), 10)}
 	}
 	a.writeHead(w, r)
 	a.writeRest(w, 0)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -39,7 +40,7 @@ type call struct {
 	// target is the upstream's URL.
 	target *url.URL
 	header http.Header
-	body   *spool
+	body   *spool.Body
 	// wanted is the agent's Range, if the upstream is asked for a wider one.
 	wanted *byteRange
 	// multipart says that the digest is one of parts.
@@ -75,7 +76,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if c.keyless {
 		c.effect.Key, c.effect.VoidScope = rand.Text(), keylessScope
 	}
-	c.body, c.refusal = h.newSpool(c.root), h.prepare(r, c)
+	c.body, c.refusal = h.room.NewBody(c.root), h.prepare(r, c)
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}
@@ -112,18 +113,18 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) (err
 		contentType = cmp.Or(owners, c.header.Get("Content-Type"))
 	}
 	var bodyErr error
-	if isMultipart(contentType) && c.body.size > 0 {
-		c.effect.PayloadDigest, bodyErr = digestParts(requestLine(r), contentType, c.body.reader(), h.parameters)
+	if isMultipart(contentType) && c.body.Size() > 0 {
+		c.effect.PayloadDigest, bodyErr = digestParts(requestLine(r), contentType, c.body.Reader(), h.parameters)
 		c.multipart = bodyErr == nil
 	} else {
-		bodyErr = h.parameters.checkBody(contentType, c.body.reader())
+		bodyErr = h.parameters.checkBody(contentType, c.body.Reader())
 	}
 	c.refusal = cmp.Or(c.refusal, bodyErr)
 	if c.keyless && c.refusal != nil {
 		return c.refusal
 	}
 	if !c.multipart {
-		c.effect.PayloadDigest, err = digestBytes(requestLine(r), c.body.reader())
+		c.effect.PayloadDigest, err = digestBytes(requestLine(r), c.body.Reader())
 	}
 	return err
 }
@@ -137,18 +138,18 @@ func (h *handler) storeBody(w http.ResponseWriter, r *http.Request, c *call) err
 	}
 	buffer := h.buffers.Get().(*[]byte)
 	defer h.buffers.Put(buffer)
-	for step := int64(smallBody); ; step = uploadStep {
+	for step := int64(spool.Small); ; step = uploadStep {
 		n, err := io.CopyBuffer(c.body, io.LimitReader(r.Body, step), *buffer)
 		switch {
-		case errors.Is(err, errBodyTooLarge):
+		case errors.Is(err, spool.ErrTooLarge):
 			return errTooLarge
-		case errors.Is(err, errNoRoom):
+		case errors.Is(err, spool.ErrNoRoom):
 			return reason.Overloaded.Errorf("the request was not sent, since %v; send fewer large bodies at once", err)
 		case err != nil:
 			return reason.Invalid.Errorf("the body did not arrive whole (%v); send it again", err)
 		case n < step:
 			return nil
-		case step == smallBody:
+		case step == spool.Small:
 			// Room is shared out by root, so a caller must prove its root before it takes any.
 			if err := h.guard.Authenticate(r.Context(), c.effect.Token); err != nil {
 				return err

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
 // timePerByte is added to the timeout for each byte of the request and the answer: a second for each MiB.
@@ -60,7 +61,7 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	allowed := x.Proxy.timeout + time.Duration(x.call.body.size)*timePerByte
+	allowed := x.Proxy.timeout + time.Duration(x.call.body.Size())*timePerByte
 	x.deadline, x.timeout = time.Now().Add(allowed), time.AfterFunc(allowed, func() { cancel(errTimeout) })
 	defer x.timeout.Stop()
 	defer x.relay.cancelUnlessBegun()
@@ -98,9 +99,9 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 
 func (x *exchange) request(attempt guard.Attempt) *http.Request {
 	c := x.call
-	request := &http.Request{Method: c.method, URL: c.target, Header: c.header, ContentLength: c.body.size}
-	if c.body.size > 0 {
-		request.Body = io.NopCloser(c.body.reader())
+	request := &http.Request{Method: c.method, URL: c.target, Header: c.header, ContentLength: c.body.Size()}
+	if c.body.Size() > 0 {
+		request.Body = io.NopCloser(c.body.Reader())
 	}
 	request.Header[attemptHeader] = []string{attempt.ID}
 	// The agent's own key would make an upstream that deduplicates mix up the agents of different roots.
@@ -118,18 +119,18 @@ func (a *answer) saysKeyIsInUse() bool {
 	if a.status != http.StatusConflict {
 		return false
 	}
-	body := a.body.head[:min(len(a.body.head), smallBody)]
+	body := a.body.Head()[:min(len(a.body.Head()), spool.Small)]
 	return a.header.Get("Retry-After") != "" || a.header.Get("Stripe-Should-Retry") == "true" ||
 		inProgress.Match(body) || namesKey.Match(body) && !echoesHeaders.Match(body)
 }
 
 // receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
 func (x *exchange) receive(response *http.Response) error {
-	a := &answer{status: response.StatusCode, header: response.Header, body: x.newSpool(x.call.root)}
+	a := &answer{status: response.StatusCode, header: response.Header, body: x.room.NewBody(x.call.root)}
 	x.answer = a
 	a.withheld = x.prepareHead(response)
 	encoded := x.margin > 0 && slices.ContainsFunc(a.header["Content-Encoding"], isCompression)
-	isSmall := response.ContentLength >= 0 && response.ContentLength <= smallBody && x.call.method != http.MethodHead
+	isSmall := response.ContentLength >= 0 && response.ContentLength <= spool.Small && x.call.method != http.MethodHead
 	if a.withheld == nil && !encoded && !isSmall {
 		x.relay.start(a, x.attempt)
 	}
@@ -147,7 +148,7 @@ func (x *exchange) receive(response *http.Response) error {
 	}
 	a.trailer = response.Trailer
 	a.withheld = prepareForAgent(a.trailer, x.upstream.Credential)
-	if encoded && a.body.size > 0 && !x.isCleanGzip(a) {
+	if encoded && a.body.Size() > 0 && !x.isCleanGzip(a) {
 		a.withheld = errEncoded
 	}
 	return nil
@@ -164,7 +165,7 @@ func (x *exchange) prepareHead(response *http.Response) (err error) {
 			return err
 		}
 	} else if response.ContentLength > MaxBody {
-		return errBodyTooLarge
+		return spool.ErrTooLarge
 	}
 	if err := prepareForAgent(a.header, x.upstream.Credential); err != nil {
 		return err
@@ -176,7 +177,7 @@ func (x *exchange) prepareHead(response *http.Response) (err error) {
 // Write takes the next part of the masked body.
 func (x *exchange) Write(p []byte) (int, error) {
 	x.received += int64(len(p))
-	if x.received > smallBody && x.received <= MaxBody {
+	if x.received > spool.Small && x.received <= MaxBody {
 		x.timeout.Reset(time.Until(x.deadline) + time.Duration(x.received)*timePerByte)
 	}
 	skipped := min(x.skip, int64(len(p)))
@@ -201,7 +202,7 @@ func (x *exchange) isCleanGzip(a *answer) bool {
 	if !strings.EqualFold(strings.Join(a.header["Content-Encoding"], ","), "gzip") {
 		return false
 	}
-	content, err := gzip.NewReader(a.body.reader())
+	content, err := gzip.NewReader(a.body.Reader())
 	if err != nil {
 		return false
 	}

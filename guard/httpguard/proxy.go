@@ -18,11 +18,14 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
 const (
 	// DefaultTimeout is how long the upstream has for its whole answer. Each MiB of either body adds a second.
 	DefaultTimeout = time.Minute
+	// MaxBody is the longest body of a request or an answer, in bytes.
+	MaxBody = spool.Max
 
 	bufferSize = 32 << 10
 )
@@ -62,7 +65,7 @@ type Proxy struct {
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 
-	room *room
+	room *spool.Room
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
 	buffers sync.Pool
 }
@@ -78,8 +81,9 @@ func New(config Config) (*Proxy, error) {
 	}
 	p := &Proxy{
 		upstream: upstream, bases: bases{upstream.URL}, timeout: cmp.Or(config.Timeout, DefaultTimeout),
-		log: cmp.Or(config.Log, slog.Default()), margin: int64(max(upstream.LongestSecret()-1, 0)), room: newRoom(),
+		log: cmp.Or(config.Log, slog.Default()), margin: int64(max(upstream.LongestSecret()-1, 0)),
 	}
+	p.room = spool.NewRoom(p.log)
 	p.buffers.New = func() any { return new(make([]byte, bufferSize+p.margin)) }
 	if p.headers, err = newHeaderRules(config.AllowHeaders, upstream.Credential); err != nil {
 		return nil, err

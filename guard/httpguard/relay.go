@@ -60,7 +60,7 @@ func (y *relay) run(a *answer, attempt string) {
 		last = number(length) - 1
 	}
 	for {
-		rest, _ := a.body.from(y.sent)
+		rest, _ := a.body.From(y.sent)
 		n, err := io.Copy(y.w, io.LimitReader(rest, last-y.sent))
 		y.sent += n
 		if err != nil || http.NewResponseController(y.w).Flush() != nil {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
 // A receipt keeps an answer as keptPrefix, the status, CRLF, the headers and the trailers as in HTTP, and the body.
@@ -27,27 +28,25 @@ var (
 
 // kept returns what a receipt keeps of the answer, or nil if a replay could not be exact.
 func (a *answer) kept() []byte {
-	if a.withheld != nil || a.body.size > guard.MaxResult {
+	if a.withheld != nil || a.body.Size() > guard.MaxResult {
 		return nil
 	}
 	leftOut := notKept
-	if a.body.size == 0 {
+	if a.body.Size() == 0 {
 		leftOut = notKeptOfHead
 	}
-	text := bytes.NewBuffer(make([]byte, 0, 128+a.body.size))
+	text := bytes.NewBuffer(make([]byte, 0, 128+a.body.Size()))
 	text.WriteString(keptPrefix + strconv.Itoa(a.status) + "\r\n")
 	// A buffer takes any write.
 	_ = a.header.WriteSubset(text, leftOut)
 	text.WriteString("\r\n")
 	_ = a.trailer.Write(text)
 	text.WriteString("\r\n")
-	if _, err := io.Copy(text, a.body.reader()); err != nil || text.Len() > guard.MaxResult {
+	if _, err := io.Copy(text, a.body.Reader()); err != nil || text.Len() > guard.MaxResult {
 		return nil
 	}
 	return text.Bytes()
 }
-
-func bodyOf(content []byte) *spool { return &spool{head: content, size: int64(len(content))} }
 
 // restore returns the answer that a receipt keeps.
 func restore(kept []byte) *answer {
@@ -71,7 +70,7 @@ func restoreVersion2(kept []byte) *answer {
 		return nil
 	}
 	return &answer{
-		status: int(number(status)), header: http.Header(header), trailer: http.Header(trailer), body: bodyOf(body),
+		status: int(number(status)), header: http.Header(header), trailer: http.Header(trailer), body: spool.Of(body),
 	}
 }
 
@@ -94,5 +93,5 @@ func restoreVersion1(kept []byte) *answer {
 		head.Header.Set("Rootfence-Location", location)
 		head.Header.Set("Location", outsidePath)
 	}
-	return &answer{status: head.Status, header: head.Header, body: bodyOf(body)}
+	return &answer{status: head.Status, header: head.Header, body: spool.Of(body)}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 )
 
@@ -55,12 +56,12 @@ func (r *resolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Re
 	}
 	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
 		lost := answer{
-			status: cmp.Or(found.Status, http.StatusOK), header: http.Header{}, body: bodyOf([]byte(found.Body)),
+			status: cmp.Or(found.Status, http.StatusOK), header: http.Header{}, body: spool.Of([]byte(found.Body)),
 		}
 		if found.ContentType != "" {
 			lost.header.Set("Content-Type", found.ContentType)
 		}
-		lost.withheld = r.credential.MaskSecrets(lost.body.head)
+		lost.withheld = r.credential.MaskSecrets(lost.body.Head())
 		resolution.Result.Body = lost.kept()
 	}
 	return resolution, nil

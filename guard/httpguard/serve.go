@@ -34,10 +34,6 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *handler) newSpool(root ident.Slot) *spool {
-	return &spool{room: h.room, root: root, log: h.log}
-}
-
 func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	c, err := h.readHead(r)
 	if err != nil {
@@ -53,7 +49,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 		// The guard goes on trying to settle it.
 		done = &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Outcome: ident.Open.String(), AttemptId: x.attempt}}
 	}
-	c.body.close()
+	c.body.Close()
 	if x.relay.stop() {
 		x.finishRelay(w, done, err)
 		return nil
@@ -76,7 +72,7 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 		return done, err
 	}
 	// Version 1 admitted a multipart request with the digest of its bytes.
-	if effect.PayloadDigest, err = digestBytes(requestLine(r), x.call.body.reader()); err != nil {
+	if effect.PayloadDigest, err = digestBytes(requestLine(r), x.call.body.Reader()); err != nil {
 		return nil, err
 	}
 	return x.effects.Do(effect, x.act)
@@ -102,9 +98,9 @@ func (x *exchange) finishRelay(w http.ResponseWriter, done *apiv1.CommitResponse
 
 func (x *exchange) close() {
 	x.relay.stop()
-	x.call.body.close()
+	x.call.body.Close()
 	if x.answer != nil {
-		x.answer.body.close()
+		x.answer.body.Close()
 	}
 }
 

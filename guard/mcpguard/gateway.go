@@ -19,6 +19,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/base/inflight"
@@ -56,7 +57,7 @@ type Gateway struct {
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
 	questions sync.Map
 	// taskOwners has the birth root that made each task.
-	taskOwners *recent[string]
+	taskOwners recent.Map[string]
 	// These bound the large requests that are being read: those with a valid token in a header, and all others.
 	knownSenders *inflight.Places
 	otherSenders chan struct{}
@@ -70,7 +71,6 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	timeout := cmp.Or(config.Timeout, DefaultTimeout)
 	gateway := &Gateway{
 		guard: g, effects: gate.New(g, timeout), timeout: timeout, listeners: newListeners(),
-		taskOwners:   newRecent[string](),
 		knownSenders: inflight.New(maxKnownSenders), otherSenders: make(chan struct{}, maxOtherSenders),
 	}
 	server, err := toolserver.Connect(ctx, toolserver.Config{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/base/inflight"
@@ -39,7 +40,7 @@ type listener struct {
 type listeners struct {
 	places *inflight.Places
 	// left has the sessions that their clients have ended.
-	left *recent[struct{}]
+	left recent.Map[struct{}]
 
 	mu      sync.Mutex
 	byAgent map[toolserver.Agent]map[*listener]bool
@@ -47,7 +48,7 @@ type listeners struct {
 
 func newListeners() *listeners {
 	return &listeners{
-		places: inflight.New(maxListeners), left: newRecent[struct{}](),
+		places:  inflight.New(maxListeners),
 		byAgent: map[toolserver.Agent]map[*listener]bool{},
 	}
 }
@@ -106,13 +107,13 @@ func (all *listeners) Listening(agent toolserver.Agent) bool {
 	return len(all.byAgent[agent]) > 0
 }
 
-func (all *listeners) leave(session string) { all.left.put(session, struct{}{}) }
+func (all *listeners) leave(session string) { all.left.Put(session, struct{}{}) }
 
 func (all *listeners) HasLeft(agent toolserver.Agent) bool {
 	if agent.Session == "" {
 		return false
 	}
-	_, left := all.left.get(agent.Session)
+	_, left := all.left.Get(agent.Session)
 	return left
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
@@ -42,7 +43,7 @@ func (g *Gateway) noteTask(q *request, result mcpwire.Object, route toolserver.R
 		return ""
 	}
 	if route.Session == "" {
-		g.taskOwners.put(ref.Task, string(q.client.Carrier.Birth))
+		g.taskOwners.Put(ref.Task, string(q.client.Carrier.Birth))
 	}
 	lifetime := cmp.Or(task.Int("ttlMs"), task.Int("ttl"))
 	if lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
@@ -56,7 +57,7 @@ func (g *Gateway) checkTaskOwner(q *request) error {
 	if !strings.HasPrefix(q.method, "tasks/") {
 		return nil
 	}
-	owner, known := g.taskOwners.get(q.params.Text("taskId"))
+	owner, known := g.taskOwners.Get(q.params.Text("taskId"))
 	if known && owner != string(q.client.Carrier.Birth) {
 		return reason.NotFound.Errorf("no carrier of this root made that task; use an id that a call of yours returned")
 	}
@@ -67,14 +68,14 @@ func (g *Gateway) checkTaskOwner(q *request) error {
 type taskResolver struct {
 	server *toolserver.Server
 	// ended has the kind of the final answer of each task that watch saw end, by its reference.
-	ended   *recent[guard.Kind]
+	ended   recent.Map[guard.Kind]
 	life    context.Context
 	end     context.CancelFunc
 	workers errgroup.Group
 }
 
 func startResolver(g *guard.Guard, server *toolserver.Server) *taskResolver {
-	r := &taskResolver{server: server, ended: newRecent[guard.Kind]()}
+	r := &taskResolver{server: server}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.workers.SetLimit(1 + maxWatched)
 	r.workers.Go(func() error {
@@ -96,7 +97,7 @@ func (r *taskResolver) watch(ref taskRef) {
 		defer cancel()
 		for tries := 1; backoff.Wait(ctx, tries); tries++ {
 			if kind, err := r.kindOfTask(ctx, ref); err == nil && kind != guard.Started {
-				r.ended.put(string(mcpwire.Encode(ref)), kind)
+				r.ended.Put(string(mcpwire.Encode(ref)), kind)
 				break
 			}
 		}
@@ -114,7 +115,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	var err error
-	kind, seen := r.ended.get(attempt.ExternalRef)
+	kind, seen := r.ended.Get(attempt.ExternalRef)
 	if !seen {
 		kind, err = r.kindOfTask(ctx, ref)
 	}

@@ -1,6 +1,6 @@
 //go:build linux || darwin
 
-package httpguard
+package spool
 
 import "syscall"
 

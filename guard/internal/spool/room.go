@@ -1,0 +1,73 @@
+package spool
+
+import (
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/rootfence/rootfence/ident"
+)
+
+const (
+	// sharedMemory and sharedDisk bound what all of the large bodies take together, in bytes.
+	sharedMemory = 64 << 20
+	sharedDisk   = 16 << 30
+	// minFreeDisk is left alone, since the node's log may be on the same disk.
+	minFreeDisk = 1 << 30
+)
+
+// Room is one process's memory and disk for large bodies.
+type Room struct {
+	Memory, Disk Budget
+	// FreeDisk returns how many bytes are free where the files are made.
+	FreeDisk func() int64
+	log      *slog.Logger
+}
+
+// NewRoom returns a room with the usual limits.
+func NewRoom(log *slog.Logger) *Room {
+	return &Room{
+		Memory: Budget{Limit: sharedMemory}, Disk: Budget{Limit: sharedDisk}, log: log,
+		FreeDisk: func() int64 { return freeBytes(os.TempDir()) },
+	}
+}
+
+// NewBody returns an empty body that takes from the root's share.
+func (r *Room) NewBody(root ident.Slot) *Body { return &Body{room: r, root: root} }
+
+// Budget counts bytes. No root may have more than a quarter, so that a runaway one leaves room for the rest.
+type Budget struct {
+	Limit int64
+
+	mu     sync.Mutex
+	used   int64
+	byRoot map[ident.Slot]int64
+}
+
+// take reports whether the root has been given the bytes.
+func (b *Budget) take(root ident.Slot, bytes int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.used+bytes > b.Limit || b.byRoot[root]+bytes > b.Limit/4 {
+		return false
+	}
+	if b.byRoot == nil {
+		b.byRoot = map[ident.Slot]int64{}
+	}
+	b.used += bytes
+	b.byRoot[root] += bytes
+	return true
+}
+
+func (b *Budget) giveBack(root ident.Slot, bytes int64) {
+	if bytes == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.used -= bytes
+	b.byRoot[root] -= bytes
+	if b.byRoot[root] == 0 {
+		delete(b.byRoot, root)
+	}
+}

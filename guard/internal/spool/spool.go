@@ -1,0 +1,167 @@
+// Package spool holds the large bodies that pass through the proxy and the gateway, in bounded memory.
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/rootfence/rootfence/ident"
+)
+
+const (
+	// Max is the longest body of a request or an answer, in bytes.
+	Max = 1 << 30
+	// Small is what any body may hold in memory without asking for room.
+	Small = 64 << 10
+	// maxInMemory is what one body may hold in memory while there is room.
+	maxInMemory = 8 << 20
+	// diskStep is how much disk a body asks for at a time.
+	diskStep = 1 << 20
+)
+
+// The errors of Write. It has then written nothing.
+var (
+	ErrTooLarge = errors.New("its body is longer than 1 GiB")
+	ErrNoRoom   = errors.New("there is no room for its body now, for this root or in all")
+)
+
+// Body holds one body: its beginning in memory, and the rest in a file that has no name. It lets an agent and
+// the upstream each go at their own speed, so that a slow agent never keeps a permit open.
+//
+// One goroutine writes, and others may read what has been written.
+type Body struct {
+	room *Room
+	root ident.Slot
+	// memoryTaken and diskTaken are what the room has given.
+	memoryTaken, diskTaken int64
+
+	mu   sync.Mutex
+	head []byte
+	file *os.File
+	size int64
+}
+
+// Of returns a body that is already in memory, and takes no more.
+func Of(content []byte) *Body { return &Body{head: content, size: int64(len(content))} }
+
+func (s *Body) Write(p []byte) (int, error) {
+	size := s.size + int64(len(p))
+	if size > Max {
+		return 0, ErrTooLarge
+	}
+	head, file := s.head, s.file
+	if file == nil && s.takeMemory(size) {
+		head = append(head, p...)
+	} else {
+		var err error
+		if file, err = s.writeFile(p, size-int64(len(head))); err != nil {
+			return 0, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.head, s.file, s.size = head, file, size
+	return len(p), nil
+}
+
+func (s *Body) takeMemory(size int64) bool {
+	more := size - Small - s.memoryTaken
+	if more <= 0 {
+		return true
+	}
+	if size > maxInMemory || !s.room.Memory.take(s.root, more) {
+		return false
+	}
+	s.memoryTaken += more
+	return true
+}
+
+// writeFile appends to the file, which it makes if there is none, so that it has fileSize bytes.
+func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
+	for s.diskTaken < fileSize {
+		if s.room.FreeDisk() < minFreeDisk {
+			s.room.log.Warn("refusing a large body, since under 1 GiB is free; free some, or set TMPDIR",
+				"dir", os.TempDir())
+			return nil, ErrNoRoom
+		}
+		if !s.room.Disk.take(s.root, diskStep) {
+			return nil, ErrNoRoom
+		}
+		s.diskTaken += diskStep
+	}
+	file = s.file
+	if file == nil {
+		file, err = namelessFile()
+	}
+	if err == nil {
+		_, err = file.Write(p)
+	}
+	if err != nil {
+		s.room.log.Warn("could not store a large body; set TMPDIR to a directory that can be written", "err", err)
+		if file != s.file {
+			file.Close()
+		}
+		return nil, ErrNoRoom
+	}
+	return file, nil
+}
+
+// namelessFile returns a file that is gone once it is closed, or once the process is killed.
+func namelessFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "rootfence-body-")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
+}
+
+// From returns a reader of what has been written, from the offset on, and its length.
+func (s *Body) From(offset int64) (io.Reader, int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	headSize := int64(len(s.head))
+	head := bytes.NewReader(s.head[min(offset, headSize):])
+	if s.file == nil {
+		return head, s.size - offset
+	}
+	start := max(offset, headSize)
+	return io.MultiReader(head, io.NewSectionReader(s.file, start-headSize, s.size-start)), s.size - offset
+}
+
+// Size returns how many bytes have been written.
+func (s *Body) Size() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.size
+}
+
+// Head returns the beginning that is in memory. It has all of a body of at most Small bytes.
+func (s *Body) Head() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.head
+}
+
+// Reader returns a reader of all that has been written.
+func (s *Body) Reader() io.Reader {
+	r, _ := s.From(0)
+	return r
+}
+
+// Close gives the room back. It may be called again.
+func (s *Body) Close() {
+	if s.file != nil {
+		s.file.Close()
+	}
+	if s.room != nil {
+		s.room.Memory.giveBack(s.root, s.memoryTaken)
+		s.room.Disk.giveBack(s.root, s.diskTaken)
+	}
+	s.memoryTaken, s.diskTaken = 0, 0
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.head, s.file, s.size = nil, nil, 0
+}
