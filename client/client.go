@@ -12,6 +12,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +30,9 @@ import (
 type Config struct {
 	// URLs names one or more nodes. The client learns the rest from them. Plain http is for loopback only.
 	URLs []string
+	// OperatorURLs has nodes' operator ports, by the nodes' URLs. With a Key, every call but a Sink's and a spawn
+	// goes there, or to the node's URL while that port cannot be reached.
+	OperatorURLs map[string]string
 	// Key is an API key. Agents need none: their tokens are enough to spawn and commit.
 	Key string
 	// TLS is used for https URLs. Nil trusts the system's certificate authorities.
@@ -51,7 +55,9 @@ type Options struct {
 type Client struct {
 	tls   *tls.Config
 	seeds []*node
-	began time.Time
+	// operatorURLs is empty without a key.
+	operatorURLs map[string]string
+	began        time.Time
 	// life ends with Close, and carries the API key.
 	life context.Context
 	end  context.CancelFunc
@@ -83,6 +89,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	if config.Key != "" {
 		c.life = metadata.AppendToOutgoingContext(c.life, rpc.KeyHeader, "Bearer "+config.Key)
+		c.operatorURLs = maps.Clone(config.OperatorURLs)
 	}
 	if err := c.connect(ctx, config.URLs); err != nil {
 		c.Close()

@@ -36,9 +36,11 @@ type ClusterNode struct {
 	Service  string   `json:"service,omitempty"`
 	Services []string `json:"services,omitempty"`
 	URL      string   `json:"url"`
-	ProxyURL string   `json:"proxyUrl,omitempty"`
-	PID      int      `json:"pid,omitempty"`
-	DataDir  string   `json:"dataDir,omitempty"`
+	// OperatorURL is an authority node's port for the calls that need a key. Agents cannot use up its room.
+	OperatorURL string `json:"operatorUrl,omitempty"`
+	ProxyURL    string `json:"proxyUrl,omitempty"`
+	PID         int    `json:"pid,omitempty"`
+	DataDir     string `json:"dataDir,omitempty"`
 	// Config is the path of the node's configuration.
 	Config string   `json:"config,omitempty"`
 	Argv   []string `json:"argv,omitempty"`
@@ -84,9 +86,12 @@ func ReadClusterFile(path string) (*ClusterFile, error) {
 
 // Config returns the configuration of a client with the operator's key.
 func (f *ClusterFile) Config() (Config, error) {
-	config := Config{Key: f.OperatorKey}
+	config := Config{Key: f.OperatorKey, OperatorURLs: map[string]string{}}
 	for _, n := range f.Nodes {
 		config.URLs = append(config.URLs, n.URL)
+		if n.OperatorURL != "" {
+			config.OperatorURLs[n.URL] = n.OperatorURL
+		}
 	}
 	if f.CAFile == "" {
 		return config, nil

@@ -14,7 +14,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -41,7 +41,7 @@ type fakeNode struct {
 	apiv1.UnimplementedClusterServer
 	cluster *fakeCluster
 	id      uint64
-	server  *rpc.GRPCServer
+	server  *rpcserver.GRPCServer
 	// leader is who it believes to lead every group.
 	leader atomic.Uint64
 	// paused says nothing at all. cutOff takes calls, and answers only GetMap.
@@ -66,7 +66,7 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 		if err != nil {
 			t.Fatal(err)
 		}
-		n := &fakeNode{cluster: f, id: id, server: rpc.NewGRPCServer(func(string, error) {})}
+		n := &fakeNode{cluster: f, id: id, server: rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})}
 		if n.leader.Store(1); setUp != nil {
 			setUp(n)
 		}

@@ -29,6 +29,9 @@ type node struct {
 	// Exactly one of conn and unusable is set.
 	conn     *grpc.ClientConn
 	unusable error
+	// operator is the connection to the node's operator port, or nil. operatorSlow says that it is not worth a wait.
+	operator     *grpc.ClientConn
+	operatorSlow atomic.Bool
 
 	// suspect is set while the node seems dead, paused or out of reach.
 	suspect atomic.Bool
@@ -47,17 +50,23 @@ type opinion struct {
 	leaders map[uint32]uint64
 }
 
-func newNode(nodeURL string, config *tls.Config) *node {
+func newNode(nodeURL, operatorURL string, config *tls.Config) *node {
 	n := &node{url: nodeURL}
-	if n.conn, n.unusable = dial(nodeURL, config); n.unusable != nil {
-		n.suspect.Store(true)
+	if operatorURL != "" {
+		n.operator, n.unusable = dial(operatorURL, config)
 	}
+	if n.unusable == nil {
+		n.conn, n.unusable = dial(nodeURL, config)
+	}
+	n.suspect.Store(n.unusable != nil)
 	return n
 }
 
 func (n *node) close() {
-	if n.conn != nil {
-		_ = n.conn.Close() // it fails only when already closed
+	for _, conn := range []*grpc.ClientConn{n.conn, n.operator} {
+		if conn != nil {
+			_ = conn.Close() // it fails only when already closed
+		}
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -63,7 +65,7 @@ func (c *Client) connect(ctx context.Context, urls []string) error {
 // nodeAt needs mapMu once the client runs.
 func (c *Client) nodeAt(url string) *node {
 	if c.nodes[url] == nil {
-		c.nodes[url] = newNode(url, c.tls)
+		c.nodes[url] = newNode(url, c.operatorURLs[url], c.tls)
 	}
 	return c.nodes[url]
 }
@@ -103,8 +105,11 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
+	// The call needs no key, but a node keeps a connection that has shown one.
+	key, _ := metadata.FromOutgoingContext(c.life)
+	ctx = metadata.NewOutgoingContext(ctx, key)
 	askedAt := c.now()
-	answer, err := apiv1.NewClusterClient(n.conn).GetMap(ctx, &apiv1.GetMapRequest{})
+	answer, err := apiv1.NewClusterClient(n.keyedConn(ctx)).GetMap(ctx, &apiv1.GetMapRequest{})
 	if err != nil {
 		return reason.Unavailable.Errorf("%s did not answer (%s); check that the cluster runs, and its URLs and CA",
 			n.url, messageOf(rpc.FromGRPC(err)))

@@ -57,12 +57,7 @@ func (g *group) invoke(c *call, now instant) {
 	id, n := c.id, c.node
 	g.client.start(func() {
 		var reply emptypb.Empty
-		err := n.unusable
-		if err != nil {
-			err = reason.Unavailable.Errorf("%s", messageOf(err))
-		} else if err = rpc.FromGRPC(n.conn.Invoke(ctx, c.method, raw(c.body), &reply)); err == nil {
-			n.hear(g.client.now())
-		}
+		err := g.callOnce(ctx, n, c, &reply)
 		var out endings
 		g.mu.Lock()
 		if c.id == id {
@@ -71,6 +66,21 @@ func (g *group) invoke(c *call, now instant) {
 		g.mu.Unlock()
 		g.deliver(out)
 	})
+}
+
+func (g *group) callOnce(ctx context.Context, n *node, c *call, reply *emptypb.Empty) error {
+	if n.unusable != nil {
+		return reason.Unavailable.Errorf("%s", messageOf(n.unusable))
+	}
+	conn := n.conn
+	if g.service == "" {
+		conn = n.keyedConn(ctx)
+	}
+	err := rpc.FromGRPC(conn.Invoke(ctx, c.method, raw(c.body), reply))
+	if err == nil {
+		n.hear(g.client.now())
+	}
+	return err
 }
 
 // pages yields the items of every page. After an error it stops.

@@ -105,6 +105,7 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 		if err != nil {
 			return nil, err
 		}
+		identifyCaller(ctx, parsed)
 		receipt := admitted.Receipt
 		if receipt == nil {
 			proceed, checkErr := g.check(ctx, admitted.Permit)

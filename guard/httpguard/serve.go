@@ -67,7 +67,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 // run does the effect, or finds that its key has been used.
 func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 	effect := x.call.effect
-	done, err := x.effects.Do(effect, x.act)
+	done, err := x.effects.Do(r.Context(), effect, x.act)
 	if !errors.Is(err, reason.KeyReused) || !x.call.multipart {
 		return done, err
 	}
@@ -75,7 +75,7 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 	if effect.PayloadDigest, err = digestBytes(requestLine(r), x.call.body.Reader()); err != nil {
 		return nil, err
 	}
-	return x.effects.Do(effect, x.act)
+	return x.effects.Do(r.Context(), effect, x.act)
 }
 
 // mustGiveAnswer reports whether the agent gets the answer that this exchange read. It does even if

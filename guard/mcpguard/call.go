@@ -118,7 +118,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcp
 		effect.Key = rand.Text()
 	}
 	var first *answer
-	done, err := g.effects.Do(effect, func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		reply, route, err := g.server.Call(ctx, q.client, talk.attach(q.forServer(attempt.ID)))
 		if errors.Is(err, toolserver.ErrNotSent) {
 			return guard.Result{}, guard.NotDone(err)
@@ -135,7 +135,8 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcp
 			seen.Body = first.stored()
 		}
 		return seen, nil
-	})
+	}
+	done, err := g.effects.Do(talk.agentWaits, effect, act)
 	meta := mcpwire.Fields{metaKey: effect.Key}
 	if done != nil {
 		meta[metaOutcome], meta[metaReplayed] = done.Receipt.Outcome, done.Replayed

@@ -56,7 +56,7 @@ func (c *conversation) ask(ctx context.Context, question mcpwire.Object) mcpwire
 	deadline, _ := ctx.Deadline()
 	select {
 	case response := <-responded:
-		if err := g.checkAuthority(c.request.token); err != nil {
+		if err := g.checkAuthority(c.agentWaits, c.request.token); err != nil {
 			return mcpwire.Failure(codeRefused, "the agent's response was refused: "+err.Error(), nil)
 		}
 		return response

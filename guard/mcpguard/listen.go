@@ -118,7 +118,7 @@ func (all *listeners) HasLeft(agent toolserver.Agent) bool {
 }
 
 // checkAuthority returns nil if the carrier could act now. It takes a permit and gives it back unused.
-func (g *Gateway) checkAuthority(carrierToken string) error {
+func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error {
 	if carrierToken == "" {
 		return errNoToken
 	}
@@ -126,7 +126,7 @@ func (g *Gateway) checkAuthority(carrierToken string) error {
 	check := guard.Effect{
 		Token: carrierToken, Key: rand.Text(), Operation: "check", Voidable: true, VoidScope: checkScope,
 	}
-	_, err := g.effects.Do(check, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+	_, err := g.effects.Do(ctx, check, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
 		admitted = true
 		return guard.Result{}, guard.NotDone(errOnlyChecked)
 	})
@@ -139,8 +139,8 @@ func (g *Gateway) checkAuthority(carrierToken string) error {
 	return err
 }
 
-func (g *Gateway) admitListener(l *listener) error {
-	if err := g.checkAuthority(l.token); err != nil {
+func (g *Gateway) admitListener(ctx context.Context, l *listener) error {
+	if err := g.checkAuthority(ctx, l.token); err != nil {
 		return err
 	}
 	return g.listeners.add(l)
@@ -158,7 +158,7 @@ func (g *Gateway) streamSession(w http.ResponseWriter, r *http.Request, client t
 	parsed, err := token.Parse(l.token)
 	if err == nil {
 		l.agent.Carrier = parsed.Carrier
-		err = g.admitListener(l)
+		err = g.admitListener(r.Context(), l)
 	}
 	if err != nil {
 		status := http.StatusForbidden
@@ -186,7 +186,7 @@ func (g *Gateway) streamChanges(ctx context.Context, out *responder, q *request)
 			agreed[name], l.changes[method] = true, mcpwire.Notification(method, tagged)
 		}
 	}
-	err := g.admitListener(l)
+	err := g.admitListener(ctx, l)
 	if err == nil {
 		defer g.listeners.remove(l)
 		acknowledged := tagged.With(mcpwire.Fields{"notifications": agreed})
@@ -228,7 +228,7 @@ func (g *Gateway) stream(ctx context.Context, out *responder, l *listener) error
 		if held == nil {
 			continue
 		}
-		switch err := g.checkAuthority(l.token); {
+		switch err := g.checkAuthority(ctx, l.token); {
 		case err == nil:
 			out.events(held)
 			held = nil

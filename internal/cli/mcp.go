@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/node"
 )
@@ -24,6 +24,7 @@ import (
 // The limits on the gateway's clients.
 const (
 	gatewayConnections = 8192
+	gatewayBytes       = 1 << 30
 	gatewayHeaderBytes = 64 << 10
 	gatewayPatience    = 30 * time.Second
 )
@@ -137,7 +138,10 @@ func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; give --listen a free HOST:PORT", err)
 	}
-	listener = netutil.LimitListener(listener, gatewayConnections)
+	listener = connlimit.New(connlimit.Limits{
+		Connections: connlimit.WithinOpenFiles(gatewayConnections),
+		KnownBytes:  gatewayBytes, AnonymousBytes: gatewayBytes / 4,
+	}).Listener(listener)
 	url = "://" + listener.Addr().String() + "/mcp"
 	if security == nil {
 		return listener, "http" + url, nil
@@ -150,6 +154,7 @@ func (f *gatewayFlags) serve(ctx context.Context, listener net.Listener, gateway
 		Handler: gateway, MaxHeaderBytes: gatewayHeaderBytes,
 		ReadTimeout: gatewayPatience, WriteTimeout: f.Timeout + 2*gatewayPatience, IdleTimeout: 4 * gatewayPatience,
 	}
+	connlimit.Watch(server, nil)
 	server.RegisterOnShutdown(gateway.EndStreams)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

@@ -26,8 +26,8 @@ the same commands again without --offline.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if site.Host == "" && site.Port == 0 {
-			return errors.New("give the node's new --host, its new --port, or both")
+		if site == (config.Site{}) {
+			return errors.New("give the node's new --host, --port or --operator-port")
 		}
 		edit := func(plan *config.Plan, dir string) error {
 			relocation, err := plan.Relocate(dir, args[0], site)
@@ -59,6 +59,8 @@ the same commands again without --offline.`,
 	}
 	command.Flags().StringVar(&site.Host, "host", "", "the name or address of its machine (default: the one it has)")
 	command.Flags().IntVar(&site.Port, "port", 0, "the first of its consecutive ports (default: those it has)")
+	command.Flags().IntVar(&site.OperatorPort, "operator-port", 0,
+		"an authority node's port for operators (default: the one it has, or with --port the last of its ports)")
 	command.Flags().BoolVar(&offline, "offline", false, "only write files, because the authority is out of reach")
 	return command
 }

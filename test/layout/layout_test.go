@@ -49,6 +49,10 @@ func TestTheServerImportsNoStandInOrDrill(t *testing.T) {
 	forbid(t, "Deps", []string{"internal/server/...", "sinknode"}, "internal/dev")
 }
 
+func TestClientsBringInNoServerTransport(t *testing.T) {
+	forbid(t, "Deps", []string{"client"}, "internal/wire/rpcserver", "connectrpc.com")
+}
+
 func TestTheVerifierNeedsNoNetwork(t *testing.T) {
 	forbid(t, "Deps", []string{"certificate"}, "net/http", "google.golang.org/grpc")
 }

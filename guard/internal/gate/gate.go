@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/base/inflight"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
@@ -43,7 +44,8 @@ func New(g *guard.Guard, timeout time.Duration) *Gate {
 
 // Do is the guard's Do, except that the operation is shortened to fit. Without an error, either act
 // returned an answer, or the receipt is a replay that is committed or has a stored answer.
-func (g *Gate) Do(effect guard.Effect, act guard.Func) (*apiv1.CommitResponse, error) {
+// The effect outlives request, which only says whose connection it came on.
+func (g *Gate) Do(request context.Context, effect guard.Effect, act guard.Func) (*apiv1.CommitResponse, error) {
 	parsed, err := token.Parse(effect.Token)
 	if err != nil {
 		return nil, err
@@ -52,7 +54,7 @@ func (g *Gate) Do(effect guard.Effect, act guard.Func) (*apiv1.CommitResponse, e
 		return nil, err
 	}
 	defer g.places.Leave(parsed.Carrier)
-	ctx, cancel := context.Background(), func() {}
+	ctx, cancel := connlimit.NewContext(context.Background(), connlimit.FromContext(request)), func() {}
 	if g.timeout > 0 {
 		ctx, cancel = context.WithTimeout(ctx, g.timeout)
 	}

@@ -168,6 +168,14 @@ func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err e
 // Rights implements access.Authorizer.
 func (c *Cache) Rights(key string) *pb.Rights { return c.snapshot.Load().keys.Rights(key) }
 
+// KeyName returns the name of a key that is not known to be revoked, whatever its roles, or "".
+func (c *Cache) KeyName(key string) string {
+	if stored := c.snapshot.Load().keys[access.Hash(key)].GetKey(); stored.GetRevokedBy() == "" {
+		return stored.GetName()
+	}
+	return ""
+}
+
 // AuthorizeLastKnown checks a key without a lease, so it may honour a revoked one.
 // It is for the calls that an operator needs to bring the control group back.
 func (c *Cache) AuthorizeLastKnown(key string, anyOf ...access.Role) (actor string, err error) {

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rootfence/rootfence/internal/dev/drill/fault"
 	"github.com/rootfence/rootfence/internal/dev/drill/load"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
@@ -171,7 +173,12 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	if r.Profiles != "" {
 		measuring.Go(func() { r.saveProfiles(ctx) })
 	}
-	err := r.generator.Run(injector.Run)
+	err := r.generator.Run(func(ctx context.Context) error {
+		events, ctx := errgroup.WithContext(ctx)
+		events.Go(func() error { return injector.Run(ctx) })
+		events.Go(func() error { return r.runHostile(ctx) })
+		return events.Wait()
+	})
 	measuring.Wait()
 	r.peaks[measure.CPUSeconds], r.peaks[measure.GeneratorCPUSeconds] = productCPU, ownCPU
 	r.peaks[measure.LeaderChanges] = leaderChanges

@@ -81,7 +81,9 @@ func (s *Service) needsUpstream() bool {
 // ports returns at least as many as the cluster will listen on.
 func (s *Spec) ports() int {
 	const perNode = 3
-	return perNode*max(config.Replicas, s.AuthorityNodes) + len(s.Services)*(1+perNode*max(config.Replicas, s.SinksPerService))
+	// An authority node has an operator port too, and with Colocate a port for each service.
+	authority := (perNode + len(s.Services)) * max(config.Replicas, s.AuthorityNodes)
+	return authority + len(s.Services)*(1+perNode*max(config.Replicas, s.SinksPerService))
 }
 
 // describe returns the cluster, and the address of each upstream that is started with it.

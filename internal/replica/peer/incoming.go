@@ -15,11 +15,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const defaultHandshakes = 512
+const (
+	defaultHandshakes = 512
+	// handshakeBytes is the memory for all handshakes together.
+	handshakeBytes = 64 << 20
+)
 
 // buffered is a socket that reads ahead, since crypto/tls asks for one record at a time.
 type buffered struct {
@@ -30,23 +35,24 @@ type buffered struct {
 func (b *buffered) Read(p []byte) (int, error) { return b.reader.Read(p) }
 
 func (t *Transport) accept(listener net.Listener, receive func(topology.NodeID, []byte)) {
-	handshakes := make(chan struct{}, t.maxHandshakes)
+	// Callers that never finish a handshake make way for newer ones, and so cannot keep a node out.
+	handshakes := connlimit.New(connlimit.Limits{Connections: t.maxHandshakes, AnonymousBytes: handshakeBytes})
 	complaints := rate.Sometimes{Interval: time.Second}
 	for t.ctx.Err() == nil {
-		socket, err := listener.Accept()
+		accepted, err := listener.Accept()
 		if err != nil {
 			// Out of file descriptors, or closing.
 			pause(t.ctx, lastRetry, nil)
 			continue
 		}
-		handshakes <- struct{}{}
+		socket := handshakes.Add(accepted)
 		t.workers.Go(func() {
 			defer socket.Close()
 			defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 			conn := tls.Server(&buffered{socket, bufio.NewReaderSize(socket, socketBuffer)}, t.tls)
 			defer t.forget(conn)
 			from, err := t.welcome(conn)
-			<-handshakes
+			socket.Exempt()
 			if err == nil {
 				err = t.read(conn, from, receive)
 			}

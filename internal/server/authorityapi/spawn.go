@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -55,6 +56,7 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 		return errNoAuthority
 	}
 	return relay.Stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
+		Conn:    connlimit.FromContext(s.Context()),
 		Receive: s.Recv,
 		Calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
 		Take: func(batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {

@@ -44,6 +44,8 @@ type Newcomer struct {
 type Site struct {
 	Host, Zone string
 	Port       int
+	// OperatorPort, if set, is the operator port of an authority node that is relocated.
+	OperatorPort int
 }
 
 // Node returns the node with that name, or nil.
@@ -148,6 +150,9 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 		if s.Listen != "" {
 			node.Services[i].Listen = scratch.nextAddress(machine)
 		}
+	}
+	if node.Authority {
+		node.OperatorListen = scratch.nextAddress(machine)
 	}
 	if err := node.check(); err != nil {
 		return Newcomer{}, fmt.Errorf("node %s: %w", name, err)

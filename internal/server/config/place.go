@@ -62,6 +62,9 @@ func (p *Plan) place() error {
 		}
 		placer.addService(s, pool)
 	}
+	for _, node := range authority {
+		node.OperatorListen = placer.nextAddress(node.machine)
+	}
 	for _, node := range all {
 		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
 		if err := node.check(); err != nil {

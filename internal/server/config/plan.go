@@ -205,6 +205,9 @@ func (p *Plan) ClusterFile(dir string) *client.ClusterFile {
 		if !filepath.IsAbs(entry.DataDir) {
 			entry.DataDir = filepath.Join(filepath.Dir(entry.Config), entry.DataDir)
 		}
+		if node.OperatorListen != "" {
+			entry.OperatorURL = node.url(node.OperatorListen)
+		}
 		if !node.Authority {
 			entry.Role, entry.Service = topology.KindSink, entry.Services[0]
 		}

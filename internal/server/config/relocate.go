@@ -36,6 +36,9 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 	if err := ReadJSON(SettingsPath(dir, name), &r.settings); err != nil {
 		return nil, err
 	}
+	if site.OperatorPort != 0 && !r.settings.Authority {
+		return nil, fmt.Errorf("%s is no authority node, and only those have an operator port; leave it out", name)
+	}
 	site.Host = cmp.Or(site.Host, r.node.Host)
 	if !slices.ContainsFunc(p.Description.Machines, func(m Machine) bool { return m.Host == site.Host }) {
 		site.Zone = listed.Zone
@@ -44,6 +47,7 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 		return nil, err
 	}
 	r.node.Host = site.Host
+	r.node.OperatorListen = r.settings.OperatorListen
 	r.node.listenAt(site)
 	r.settings.listenAt(site)
 	if err := r.settings.check(); err != nil {
@@ -60,6 +64,7 @@ func (s *Settings) listeners() []*string {
 	for i := range s.Services {
 		all = append(all, &s.Services[i].Listen)
 	}
+	all = append(all, &s.OperatorListen)
 	return slices.DeleteFunc(all, func(address *string) bool { return *address == "" })
 }
 
@@ -70,6 +75,9 @@ func (s *Settings) listenAt(site Site) {
 			port = strconv.Itoa(site.Port + i)
 		}
 		*address = net.JoinHostPort(listenHost(site.Host), port)
+	}
+	if site.OperatorPort != 0 {
+		s.OperatorListen = net.JoinHostPort(listenHost(site.Host), strconv.Itoa(site.OperatorPort))
 	}
 	if s.TLS == nil && !IsLoopback(site.Host) {
 		s.TLS = &ClientTLS{}

@@ -32,6 +32,13 @@ const (
 	stateFile    = "state.json"
 )
 
+// The limits of clientConnections and clientMemoryMiB. With less memory, a newcomer's largest request would not fit.
+const (
+	minConnections = 16
+	maxConnections = 1 << 20
+	minClientMiB   = 128
+)
+
 // Settings is node.json. A relative path in it starts at the file's directory.
 type Settings struct {
 	Version int `json:"version"`
@@ -43,11 +50,16 @@ type Settings struct {
 	// Listen is the client port, and PeerListen the port for other nodes.
 	Listen     string `json:"listen"`
 	PeerListen string `json:"peerListen"`
+	// OperatorListen is an authority node's port for the calls that need a key. It may be absent.
+	OperatorListen string `json:"operatorListen,omitempty"`
+	// ClientConnections and ClientMemoryMiB bound the client port and the services' own together. Zero is the default.
+	ClientConnections int `json:"clientConnections,omitzero"`
+	ClientMemoryMiB   int `json:"clientMemoryMiB,omitzero"`
 	// PeerProxy is the address of an HTTP CONNECT proxy for every connection to another node.
 	PeerProxy string `json:"peerProxy,omitempty"`
 	// MovedPeers has the nodes whose address in the cluster map is out of date.
 	MovedPeers []peer.Move `json:"movedPeers,omitempty"`
-	// TLS protects the client port and the services' own. Without it they must be on loopback.
+	// TLS protects every port but the peers'. Without it they must be on loopback.
 	TLS *ClientTLS `json:"tls,omitzero"`
 	// Authority says that the node serves Authority calls and may hold shards.
 	Authority bool      `json:"authority,omitzero"`
@@ -208,6 +220,15 @@ func (s *Settings) check() error {
 	if s.TLS != nil {
 		problems = append(problems,
 			checkPath("tls.certificateFile", s.TLS.CertificateFile), checkPath("tls.keyFile", s.TLS.KeyFile))
+	}
+	if s.OperatorListen != "" {
+		problems = append(problems, s.checkClientAddress("operatorListen", s.OperatorListen))
+	}
+	if s.ClientConnections != 0 {
+		problems = append(problems, checkRange("clientConnections", s.ClientConnections, minConnections, maxConnections))
+	}
+	if s.ClientMemoryMiB != 0 {
+		problems = append(problems, checkRange("clientMemoryMiB", s.ClientMemoryMiB, minClientMiB, maxMiB))
 	}
 	if s.PeerProxy != "" {
 		problems = append(problems, checkAddress("peerProxy", s.PeerProxy))

@@ -99,7 +99,7 @@ func BenchmarkCommit(b *testing.B) {
 // BenchmarkUnaryCommit includes its client, whose cost cannot be left out.
 func BenchmarkUnaryCommit(b *testing.B) {
 	r := newRig(b, nil, answerOps)
-	server := httptest.NewServer(r.Handler())
+	server := httptest.NewServer(r.web)
 	defer server.Close()
 	request := &apiv1.CommitRequest{Token: r.token("root-1", "tickets"), Key: "key", Payload: make([]byte, 64)}
 	for _, way := range []struct {

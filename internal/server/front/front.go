@@ -20,7 +20,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/authorityapi"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -55,20 +55,18 @@ type Config struct {
 type Front struct {
 	authority *authorityapi.Server
 	sinks     *sinkapi.Server
+	cluster   apiv1.ClusterServer
 	// calls has only labels whose values the cluster chooses, never a caller.
 	calls *prometheus.CounterVec
 	// stop ends the streams and the waits.
 	stop context.CancelFunc
-
-	grpc    *rpc.GRPCServer
-	connect *rpc.ConnectServer
 }
 
 // New returns a front that is ready to serve.
 func New(config Config) *Front {
 	log := cmp.Or(config.Log, slog.Default())
 	life, stop := context.WithCancel(context.Background())
-	f := &Front{stop: stop}
+	f := &Front{cluster: config.Cluster, stop: stop}
 	f.calls = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_api_calls_total", Help: "Calls and streams that have ended, by method and by reason, or OK.",
 	}, []string{"method", "reason"})
@@ -81,22 +79,22 @@ func New(config Config) *Front {
 		Authority: config.Authority, Signers: config.Signers, ActiveSigner: config.ActiveSigner,
 		Sinks: f.sinks, Log: log,
 	})
-	f.grpc, f.connect = rpc.NewGRPCServer(f.countCall), rpc.NewConnectServer(f.countCall)
-	for _, server := range []grpc.ServiceRegistrar{f.grpc, f.connect} {
-		apiv1.RegisterAuthorityServer(server, f.authority)
-		apiv1.RegisterSinkServer(server, f.sinks)
-		if config.Cluster != nil {
-			apiv1.RegisterClusterServer(server, config.Cluster)
-		}
-	}
 	return f
 }
 
-// GRPCServer returns the gRPC server. It has no credentials: its listener must end TLS.
-func (f *Front) GRPCServer() *grpc.Server { return f.grpc.Server }
-
-// Handler serves the unary calls over Connect. It answers any other path with NOT_FOUND.
-func (f *Front) Handler() http.Handler { return f.connect }
+// Servers returns the API for one port. The gRPC server has no credentials, so its listener must end TLS.
+// The handler serves the unary calls over Connect, and answers any other path with NOT_FOUND.
+func (f *Front) Servers(callers rpcserver.Callers) (*grpc.Server, http.Handler) {
+	calls, web := rpcserver.NewGRPCServer(f.countCall, callers), rpcserver.NewConnectServer(f.countCall, callers)
+	for _, server := range []grpc.ServiceRegistrar{calls, web} {
+		apiv1.RegisterAuthorityServer(server, f.authority)
+		apiv1.RegisterSinkServer(server, f.sinks)
+		if f.cluster != nil {
+			apiv1.RegisterClusterServer(server, f.cluster)
+		}
+	}
+	return calls.Server, web
+}
 
 // Sink returns a hosted service's sink for use in this process, or nil for another service.
 func (f *Front) Sink(service string) guard.Sink { return f.sinks.Sink(service) }

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -19,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/front"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/token"
 )
@@ -35,6 +38,8 @@ type rig struct {
 	sink      apiv1.SinkClient
 	keyring   *token.Keyring
 	stop      func()
+	calls     *grpc.Server
+	web       http.Handler
 
 	routes *topology.Map
 	script script
@@ -90,13 +95,14 @@ func newRig(t testing.TB, mail guard.Upstream, leaders script) *rig {
 		Caller: r, Self: rigNode, Keyring: r.keyring, Access: r, Authority: true,
 		Services: []string{"tickets", "mail"}, Upstreams: map[string]guard.Upstream{"mail": mail},
 	})
+	r.calls, r.web = r.Servers(rpcserver.Callers{})
 	listener := got(net.Listen("tcp", "127.0.0.1:0")).ok(t)
 	life, stop := context.WithCancel(context.Background())
 	var running, serving sync.WaitGroup
 	running.Go(func() { r.Run(life) })
-	serving.Go(func() { _ = r.GRPCServer().Serve(listener) })
+	serving.Go(func() { _ = r.calls.Serve(listener) })
 	r.stop = func() { stop(); running.Wait() }
-	t.Cleanup(func() { r.stop(); r.GRPCServer().Stop(); serving.Wait() })
+	t.Cleanup(func() { r.stop(); r.calls.Stop(); serving.Wait() })
 	r.conn = dial(t, listener.Addr().String(), false)
 	r.authority, r.sink = apiv1.NewAuthorityClient(r.conn), apiv1.NewSinkClient(r.conn)
 	return r

@@ -203,7 +203,7 @@ func TestAnExternalEffectSettlesAfterItsCallerHangsUp(t *testing.T) {
 	got(0, got(r.sink.Stream(ctx)).ok(t).Send(commits("mail", 0, 10, same(r.token("a", "mail"))))).ok(t)
 	eventually(t, "the upstream to be called", func() bool { return upstream.acting.Load() == 10 })
 	hangUp()
-	r.GRPCServer().Stop()
+	r.calls.Stop()
 	close(upstream.opened)
 	r.stop()
 	equal(t, "permits settled when Run returns", settled.Load(), 10)

@@ -20,14 +20,17 @@ const (
 	filesPerPeer  = 2 * replica.Lanes
 	maxTables     = 1 << 16
 	maxHandshakes = 512
+	maxOperators  = 1024
 	raiseLimit    = "raise it with `ulimit -n`, or LimitNOFILE under systemd, and start the node again"
 )
 
-// fileBudget shares out the limit on open files. Clients' connections get at most half of it,
-// and what the groups and peers always need at most a quarter.
+// fileBudget shares out the limit on open files. What the groups and peers always need gets at most a quarter of it.
+// Clients' connections get a quarter, which leaves as much for the upstream connections that they may cause.
 type fileBudget struct {
 	// tables are the stores' cached files, and handshakes the connections to the peer port that have proved nothing.
 	tables, handshakes int
+	// operators are the connections to the operator port.
+	operators int
 }
 
 // budgetOpenFiles returns an error if the limit is too low to run.
@@ -41,7 +44,10 @@ func budgetOpenFiles(c *config.Node, m *topology.Map) (fileBudget, error) {
 		return fileBudget{}, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s",
 			needed, limit.Cur, raiseLimit)
 	}
-	return fileBudget{tables: int(min(limit.Cur/8, maxTables)), handshakes: int(min(limit.Cur/16, maxHandshakes))}, nil
+	return fileBudget{
+		tables: int(min(limit.Cur/8, maxTables)), handshakes: int(min(limit.Cur/16, maxHandshakes)),
+		operators: int(min(limit.Cur/16, maxOperators)),
+	}, nil
 }
 
 // explainFailure adds the next step to the error that stopped the replicas.

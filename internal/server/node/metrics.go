@@ -24,6 +24,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	c.collectNode(series{out: out})
+	c.pools.collect(out)
 }
 
 // series sends samples that share their labels.

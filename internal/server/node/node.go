@@ -1,7 +1,7 @@
 // Package node wires one process together: its replicas, its peers and its client port.
 //
 // A node never creates a group; only Bootstrap does. It takes its ports before
-// it touches its data, and stops from the outside in: first its clients' calls,
+// it changes its data, and stops from the outside in: first its clients' calls,
 // then its replicas, whose leaderships are handed over, and last its peers.
 package node
 
@@ -28,6 +28,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/front"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
 )
@@ -54,6 +55,8 @@ type node struct {
 
 	certificates *certificates
 	files        fileBudget
+	pools        pools
+	callers      rpcserver.Callers
 
 	stopping atomic.Bool
 }
@@ -65,13 +68,20 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	if err != nil {
 		return err
 	}
-	ports, err := listen(c, certificates)
+	n := &node{config: c, log: log, certificates: certificates}
+	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
+		return err
+	}
+	if n.files, err = budgetOpenFiles(c, n.cache.Map()); err != nil {
+		return err
+	}
+	n.pools = newPools(c, n.files)
+	ports, err := listen(c, certificates, n.pools)
 	if err != nil {
 		return err
 	}
 	defer ports.close()
 
-	n := &node{config: c, log: log, certificates: certificates}
 	if err := n.startPeers(); err != nil {
 		return err
 	}
@@ -86,14 +96,8 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	return err
 }
 
-func (n *node) startPeers() (err error) {
+func (n *node) startPeers() error {
 	c := n.config
-	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
-		return err
-	}
-	if n.files, err = budgetOpenFiles(c, n.cache.Map()); err != nil {
-		return err
-	}
 	identity, authorities, err := c.Keys.TLS()
 	if err != nil {
 		return err
@@ -133,7 +137,8 @@ func (n *node) peerRules() access.Peers {
 
 // problems returns what only this package knows to need attention.
 func (n *node) problems() []string {
-	return slices.Concat(n.peers.Outdated(), n.certificates.problems(n.config.Name, time.Now()))
+	return slices.Concat(
+		n.peers.Outdated(), n.certificates.problems(n.config.Name, time.Now()), n.pools.problems(n.config.Name))
 }
 
 func (n *node) startFront(services Services) error {
@@ -144,6 +149,7 @@ func (n *node) startFront(services Services) error {
 	}
 	tokenKey := c.TokenKey()
 	keyring.CheckKey = func(id uint16) error { return n.cache.CheckTokenKey(id, tokenKey) }
+	n.callers = clientCallers(c, n.cache, keyring)
 	n.admin = admin.New(admin.Config{
 		Self: c.ID, DataDir: c.DataDir, Cache: n.cache, Host: n.host, Network: n.peers,
 		Authority: c.Authority, Services: c.ServiceNames(), Log: n.log,
@@ -193,7 +199,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		n.admin.Run,
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
-	defer start(func(ctx context.Context) { ports.clients.serve(ctx, n.routes(), n.front.GRPCServer()) })()
+	defer start(n.apiServers(ports)...)()
 	defer start(n.front.Run, n.front.KeepSignatures)()
 	var ownPorts []func(context.Context)
 	for name, port := range ports.services {
@@ -205,6 +211,21 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 	<-ctx.Done()
 	n.stopping.Store(true)
 	n.log.Info("stopping")
+}
+
+// apiServers returns a task for each port that serves the API.
+func (n *node) apiServers(ports *ports) (tasks []func(context.Context)) {
+	metrics := n.metrics()
+	add := func(p *port, callers rpcserver.Callers) {
+		p.byKey = callers.ByKey
+		calls, web := n.front.Servers(callers)
+		tasks = append(tasks, func(ctx context.Context) { p.serve(ctx, n.routes(web, metrics), calls) })
+	}
+	add(ports.clients, n.callers)
+	if ports.operators != nil {
+		add(ports.operators, rpcserver.Callers{ByKey: n.callers.ByKey, OperatorsOnly: true})
+	}
+	return tasks
 }
 
 // start runs the tasks until stop is called, which waits for them.

@@ -8,20 +8,21 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
+
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 )
 
 const (
-	// maxConnections bounds one port's connections, as does a quarter of the limit on open files.
-	maxConnections = 16_384
 	maxHeaderBytes = 64 << 10
 	// defaultPatience is how long a client may take to send its headers, or to take a part of a reply.
 	defaultPatience = 10 * time.Second
-	idleTimeout     = 2 * time.Minute
+	// patiencePerMessage times that is how long it may take to send a whole request.
+	patiencePerMessage = 3
 	// drainTimeout is how long calls get to end when the node stops.
 	drainTimeout = 2 * time.Second
 	// effectDrainTimeout is that for a service's own port. It outlasts the proxy's
@@ -42,37 +43,36 @@ type port struct {
 	security *tls.Config
 	patience time.Duration
 	drain    time.Duration
+	// byKey, if set, says who has an API key.
+	byKey func(string) connlimit.Caller
 }
 
-func newPort(listener net.Listener, security *tls.Config) *port {
-	// Clients must not use up the descriptors that the log and the stores need.
-	limit := uint64(maxConnections)
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		limit = min(limit, files.Cur/4)
+func newPort(listener net.Listener, security *tls.Config, pool *connlimit.Pool) *port {
+	return &port{
+		listener: pool.Listener(listener), security: security.Clone(), patience: defaultPatience, drain: drainTimeout,
 	}
-	return &port{listener: netutil.LimitListener(listener, int(limit)), security: security.Clone(), patience: defaultPatience, drain: drainTimeout}
 }
 
 // serve runs until ctx has ended and the calls have drained. Without a gRPC server, all is HTTP/1.1.
-func (p *port) serve(ctx context.Context, handler http.Handler, rpc *grpc.Server) {
+func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Server) {
 	web := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: p.patience,
-		ReadTimeout:       3 * p.patience,
-		IdleTimeout:       idleTimeout,
+		ReadTimeout:       patiencePerMessage * p.patience,
+		IdleTimeout:       rpcserver.IdleTimeout,
 	}
+	connlimit.Watch(web, p.identify)
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	toWeb := newHandoff(p.listener.Addr())
 	toRPC, protocols := toWeb, []string{alpnHTTP1}
 	// Serve fails only when its listener does, and a handoff is only ever closed.
 	servers.Go(func() { _ = web.Serve(toWeb) })
-	if rpc != nil {
+	if calls != nil {
 		// A browser or curl offers both and gets the first. Only a gRPC client offers h2 alone.
 		toRPC, protocols = newHandoff(p.listener.Addr()), []string{alpnHTTP1, alpnHTTP2}
-		servers.Go(func() { _ = rpc.Serve(toRPC) })
+		servers.Go(func() { _ = calls.Serve(toRPC) })
 	}
 	if p.security != nil {
 		p.security.NextProtos = protocols
@@ -81,13 +81,20 @@ func (p *port) serve(ctx context.Context, handler http.Handler, rpc *grpc.Server
 
 	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.drain)
 	defer cancel()
-	if rpc != nil {
-		defer context.AfterFunc(draining, rpc.Stop)()
-		defer rpc.GracefulStop()
+	if calls != nil {
+		defer context.AfterFunc(draining, calls.Stop)()
+		defer calls.GracefulStop()
 	}
 	if web.Shutdown(draining) != nil {
 		web.Close()
 	}
+}
+
+func (p *port) identify(r *http.Request) connlimit.Caller {
+	if p.byKey == nil {
+		return connlimit.Caller{}
+	}
+	return p.byKey(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)))
 }
 
 func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
@@ -106,11 +113,13 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 		}
 		greeting.Go(func() {
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
-			switch conn, isHTTP2, err := p.greet(socket); {
+			conn, isHTTP2, err := p.greet(socket)
+			switch {
 			case err != nil:
 				socket.Close()
-			case isHTTP2:
-				toRPC.give(conn)
+			case isHTTP2 && toRPC != toWeb:
+				wholeMessage := patiencePerMessage * p.patience
+				toRPC.give(rpcserver.Meter(&impatient{conn, wholeMessage}, wholeMessage))
 			default:
 				toWeb.give(&impatient{conn, p.patience})
 			}
@@ -144,6 +153,8 @@ type replayed struct {
 	first []byte
 }
 
+func (r *replayed) NetConn() net.Conn { return r.Conn }
+
 func (r *replayed) Read(p []byte) (int, error) {
 	if len(r.first) == 0 {
 		return r.Conn.Read(p)
@@ -160,8 +171,13 @@ type impatient struct {
 	patience time.Duration
 }
 
+func (c *impatient) NetConn() net.Conn { return c.Conn }
+
 func (c *impatient) Write(p []byte) (written int, err error) {
 	const part = 256 << 10
+	if len(p) > rpc.BufferSize {
+		defer connlimit.Of(c.Conn).Hold(len(p)).Release()
+	}
 	for written < len(p) && err == nil {
 		if err = c.SetWriteDeadline(time.Now().Add(c.patience)); err == nil {
 			var n int

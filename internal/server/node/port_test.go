@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -32,7 +33,8 @@ func testTLS() (server, client *tls.Config) {
 // servePort serves the handler and gRPC's health service, until stop or the end of the test.
 func servePort(t *testing.T, security *tls.Config, patience time.Duration, handler http.HandlerFunc) (address string, stop func()) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	p, rpc := newPort(listener, security), grpc.NewServer()
+	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 16 << 20, AnonymousBytes: 16 << 20})
+	p, rpc := newPort(listener, security, pool), grpc.NewServer()
 	p.patience = patience
 	grpc_health_v1.RegisterHealthServer(rpc, health.NewServer())
 	stop = start(func(ctx context.Context) { p.serve(ctx, handler, rpc) })

@@ -14,15 +14,19 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// maxScrapes bounds the readers of /metrics at one time, since it needs no key.
+// maxScrapes bounds the readers of /metrics at one time on each port, since it needs no key.
 const maxScrapes = 8
 
-func (n *node) routes() http.Handler {
+func (n *node) metrics() *prometheus.Registry {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collector{n}, n.front, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(collector{n}, n.front,
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return metrics
+}
 
+func (n *node) routes(api http.Handler, metrics *prometheus.Registry) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", n.front.Handler())
+	mux.Handle("/", api)
 	if n.config.Authority {
 		mux.Handle("GET "+console.Path, console.Handler())
 	}

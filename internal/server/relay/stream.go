@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -44,6 +45,8 @@ type Outbox[Answer any] struct {
 	owed int
 	// ended is why no more calls are taken.
 	ended error
+	// memory counts what is owed against the stream's connection.
+	memory *connlimit.Hold
 }
 
 // Owe must precede the post of the same weight.
@@ -95,6 +98,7 @@ func (o *Outbox[Answer]) admit(take func()) bool {
 	take()
 	o.mu.Lock()
 	o.owed--
+	o.memory.Set(o.owed << 10)
 	ended := o.ended != nil
 	o.mu.Unlock()
 	if ended {
@@ -111,6 +115,7 @@ func (o *Outbox[Answer]) collect(sent []Part[Answer]) ([]Part[Answer], error) {
 	for _, p := range sent {
 		o.owed -= p.Weight
 	}
+	o.memory.Set(o.owed << 10)
 	clear(sent)
 	o.toRead.Signal()
 	for len(o.ready) == 0 {
@@ -132,6 +137,8 @@ func (o *Outbox[Answer]) collect(sent []Part[Answer]) ([]Part[Answer], error) {
 
 // Stream is a batched stream of either kind.
 type Stream[Batch, Answer any] struct {
+	// Conn is the connection that the stream is on, or nil.
+	Conn    *connlimit.Conn
 	Receive func() (Batch, error)
 	Calls   func(Batch) int
 	// Take starts the calls of a batch, and sees that each gets one answer.
@@ -143,7 +150,8 @@ type Stream[Batch, Answer any] struct {
 
 // Serve runs until the caller has no more calls or life ends, and then until those under way are answered.
 func (s Stream[Batch, Answer]) Serve(life context.Context, caller replica.Caller, self topology.NodeID) error {
-	out := &Outbox[Answer]{}
+	out := &Outbox[Answer]{memory: s.Conn.Hold(0)}
+	defer out.memory.Release()
 	out.toRead.L, out.toWrite.L = &out.mu, &out.mu
 	defer out.end(io.EOF)
 	defer context.AfterFunc(life, func() { out.end(errStopping) })()

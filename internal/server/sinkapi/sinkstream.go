@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/effects"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -22,6 +23,7 @@ type sinkOutbox = relay.Outbox[*apiv1.SinkAnswer]
 func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 	key, service := rpc.Key(calls.Context()), rpc.Header(calls.Context(), rpc.ServiceHeader)
 	return relay.Stream[*apiv1.SinkBatch, *apiv1.SinkAnswer]{
+		Conn:    connlimit.FromContext(calls.Context()),
 		Receive: calls.Recv,
 		Calls:   func(batch *apiv1.SinkBatch) int { return len(batch.Calls) },
 		Take: func(batch *apiv1.SinkBatch, out *sinkOutbox) {

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"strings"
 
-	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -47,6 +45,9 @@ func statusesOf(r reason.Reason) statuses {
 	return statusOf[reason.OutcomeUnknown]
 }
 
+// Code returns the status for gRPC and Connect.
+func Code(r reason.Reason) codes.Code { return statusesOf(r).code }
+
 // HTTPStatus returns the status for plain HTTP, such as the reverse proxy's.
 // Connect derives its own from the gRPC code, and so has no 413 or 422.
 func HTTPStatus(r reason.Reason) int { return statusesOf(r).http }
@@ -56,24 +57,6 @@ func Detail(err error) *apiv1.Error {
 	e := reason.ToProto(err)
 	e.Message = strings.ToValidUTF8(e.Message, "\uFFFD")
 	return e
-}
-
-func toGRPC(err error) error {
-	e := Detail(err)
-	plain := status.New(statusesOf(reason.Reason(e.Reason)).code, e.Message)
-	if detailed, err := plain.WithDetails(e); err == nil {
-		return detailed.Err()
-	}
-	return plain.Err()
-}
-
-func toConnect(err error) *connect.Error {
-	e := Detail(err)
-	plain := connect.NewError(connect.Code(statusesOf(reason.Reason(e.Reason)).code), e.Message)
-	if packed, err := connectproto.NewErrorDetail(e); err == nil {
-		return plain.WithDetail(packed)
-	}
-	return plain
 }
 
 // FromGRPC returns a client's error as a *reason.Error, or nil for nil.

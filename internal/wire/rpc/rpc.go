@@ -10,7 +10,6 @@ import (
 	"context"
 	"strings"
 
-	"connectrpc.com/connect/v2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -26,17 +25,18 @@ const (
 	// maxReply bounds what a client accepts, as a message or as an error's
 	// details: the state of every epoch in the largest revoke fits.
 	maxReply = 256 << 20
-	// Fixed windows turn off gRPC's bandwidth probes, which cost a ping for nearly every batch.
-	streamWindow     = 4 << 20
-	connectionWindow = 16 << 20
-	bufferSize       = 128 << 10
 )
 
-// Header returns a header of the request that is being served, under gRPC or Connect.
+// Sizes that both ends use.
+// Fixed windows turn off gRPC's bandwidth probes, which cost a ping for nearly every batch.
+const (
+	StreamWindow     = 4 << 20
+	ConnectionWindow = 16 << 20
+	BufferSize       = 128 << 10
+)
+
+// Header returns ServiceHeader or KeyHeader of the request that is being served, under gRPC or Connect.
 func Header(ctx context.Context, name string) string {
-	if call, ok := connect.CallInfoForServerContext(ctx); ok {
-		return call.RequestHeader().Get(name)
-	}
 	if values := metadata.ValueFromIncomingContext(ctx, strings.ToLower(name)); len(values) > 0 {
 		return values[0]
 	}
@@ -60,9 +60,9 @@ func DialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReply), grpc.MaxCallSendMsgSize(limits.Message)),
 		grpc.WithMaxHeaderListSize(maxReply),
-		grpc.WithStaticStreamWindowSize(streamWindow),
-		grpc.WithStaticConnWindowSize(connectionWindow),
-		grpc.WithReadBufferSize(bufferSize),
-		grpc.WithWriteBufferSize(bufferSize),
+		grpc.WithStaticStreamWindowSize(StreamWindow),
+		grpc.WithStaticConnWindowSize(ConnectionWindow),
+		grpc.WithReadBufferSize(BufferSize),
+		grpc.WithWriteBufferSize(BufferSize),
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
 )
 
 // Bounds on a workload. They keep a run inside what the record can number and
@@ -75,6 +77,9 @@ func (w *Workload) Validate() error {
 	}
 	for i, o := range w.Overloads {
 		w.validateOverload(p, fmt.Sprintf("overloads[%d].", i), o)
+	}
+	for i, h := range w.Hostile {
+		w.validateHostile(p, fmt.Sprintf("hostile[%d].", i), h)
 	}
 	for i, f := range w.Faults {
 		w.validateFault(p, fmt.Sprintf("faults[%d].", i), f)
@@ -174,6 +179,18 @@ func (w *Workload) validateOverload(p *problems, key string, o Overload) {
 	seconds := max(float64(o.Ramp+o.For), 1)
 	within(p, key+"effects_per_second", o.EffectsPerSecond, 0, maxEffects/seconds)
 	within(p, key+"spawns_per_second", o.SpawnsPerSecond, 0, maxCarriers/seconds)
+}
+
+func (w *Workload) validateHostile(p *problems, key string, h Hostile) {
+	within(p, key+"at_s", h.At, 0, w.Duration)
+	within(p, key+"for_s", h.For, 0, maxSeconds)
+	oneOf(p, key+"kind", h.Kind, hostile.Kinds...)
+	oneOf(p, key+"target", h.Target, Authority, Sink)
+	within(p, key+"connections", h.Connections, 0, 1<<16)
+	within(p, key+"streams", h.Streams, 0, 4096)
+	within(p, key+"bytes", h.Bytes, 0, 32<<20-1)
+	usesStreams := h.Kind == hostile.UnfinishedMessages || h.Kind == hostile.UnreadReplies
+	p.require(!usesStreams || h.Streams > 0, "%skind is %s, which needs streams; set it to 1 or more", key, h.Kind)
 }
 
 func (w *Workload) validateFault(p *problems, key string, f Fault) {

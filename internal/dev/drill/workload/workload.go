@@ -7,6 +7,8 @@ package workload
 import (
 	"slices"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
 )
 
 // Seconds is a time in seconds, as a file spells it.
@@ -63,6 +65,7 @@ type Workload struct {
 	Floods    []Flood            `json:"floods,omitempty"`
 	Overloads []Overload         `json:"overloads,omitempty"`
 	Faults    []Fault            `json:"faults,omitempty"`
+	Hostile   []Hostile          `json:"hostile,omitempty"`
 	Limits    map[string]float64 `json:"limits,omitempty"`
 }
 
@@ -128,6 +131,18 @@ type Overload struct {
 	For              Seconds `json:"for_s"`
 	EffectsPerSecond float64 `json:"effects_per_second"`
 	SpawnsPerSecond  float64 `json:"spawns_per_second"`
+}
+
+// Hostile is clients with no token that try to use up the client port of every node of the target.
+type Hostile struct {
+	At     Seconds      `json:"at_s"`
+	For    Seconds      `json:"for_s"`
+	Kind   hostile.Kind `json:"kind"`
+	Target Target       `json:"target"`
+	// Connections is for each node, Streams for each connection, and Bytes for each stream or body.
+	Connections int `json:"connections"`
+	Streams     int `json:"streams"`
+	Bytes       int `json:"bytes"`
 }
 
 // Kind says what a fault does.
@@ -217,6 +232,9 @@ func (w *Workload) FirstEvent() time.Duration {
 	for _, f := range w.Faults {
 		first = min(first, f.At)
 	}
+	for _, h := range w.Hostile {
+		first = min(first, h.At)
+	}
 	return first.Duration()
 }
 
@@ -258,6 +276,10 @@ func (w *Workload) Share(i, n int) *Workload {
 	for k := range part.Overloads {
 		part.Overloads[k].EffectsPerSecond /= float64(n)
 		part.Overloads[k].SpawnsPerSecond /= float64(n)
+	}
+	part.Hostile = slices.Clone(w.Hostile)
+	for k := range part.Hostile {
+		part.Hostile[k].Connections = of(w.Hostile[k].Connections)
 	}
 	return &part
 }

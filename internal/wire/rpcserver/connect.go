@@ -1,4 +1,4 @@
-package rpc
+package rpcserver
 
 import (
 	"bytes"
@@ -15,10 +15,13 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -32,11 +35,14 @@ type ConnectServer struct {
 	routes  map[string]http.Handler
 	errors  *connecthttp.ErrorWriter
 	observe Observer
+	callers Callers
 }
 
 // NewConnectServer returns a server with no services.
-func NewConnectServer(observe Observer) *ConnectServer {
-	return &ConnectServer{routes: map[string]http.Handler{}, errors: connecthttp.NewErrorWriter(), observe: observe}
+func NewConnectServer(observe Observer, callers Callers) *ConnectServer {
+	return &ConnectServer{
+		routes: map[string]http.Handler{}, errors: connecthttp.NewErrorWriter(), observe: observe, callers: callers,
+	}
 }
 
 // RegisterService implements grpc.ServiceRegistrar, so one implementation serves both protocols.
@@ -55,14 +61,21 @@ func (s *ConnectServer) RegisterService(service *grpc.ServiceDesc, implementatio
 	}
 	text := &connectproto.JSONCodec{MarshalOptions: protojson.MarshalOptions{EmitDefaultValues: true}}
 	connecthttp.Mount(mux, server,
-		connecthttp.WithCodecs(binaryCodec{connectproto.NewBinaryCodec()}, jsonCodec{text}),
+		connecthttp.WithCodecs(binaryCodec{connectproto.NewBinaryCodec(), s.callers}, jsonCodec{text, s.callers}),
 		connecthttp.WithReadMaxBytes(limits.Message),
 		connecthttp.WithCompressMinBytes(compressFrom))
 }
 
 func (s *ConnectServer) unary(handle grpc.MethodHandler, implementation any) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		reply, err := handle(implementation, ctx, func(message any) error { return explain(stream.Receive(message)) }, nil)
+		receive := func(message any) error {
+			if err := stream.Receive(message); err != nil {
+				return explain(err)
+			}
+			s.callers.identifyByToken(ctx, message)
+			return nil
+		}
+		reply, err := handle(implementation, ctx, receive, nil)
 		s.observe(spec.Procedure, err)
 		if err == nil {
 			return stream.Send(reply)
@@ -76,10 +89,7 @@ func (s *ConnectServer) unary(handle grpc.MethodHandler, implementation any) con
 
 // explain gives a reason to a failure to read the request.
 func explain(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case connect.CodeOf(err) == connect.CodeResourceExhausted:
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
 		return errTooLarge
 	}
 	return unreadable(err)
@@ -88,8 +98,16 @@ func explain(err error) error {
 // ServeHTTP serves POST /rootfence.v1.SERVICE/METHOD.
 func (s *ConnectServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	handler, err := s.route(r)
+	memory := connlimit.FromContext(r.Context()).Hold(0)
+	defer memory.Release()
+	// The copy gets another body. The server must keep its own, to know whether that was read.
+	call := r.WithContext(metadata.NewIncomingContext(r.Context(), metadata.Pairs(
+		rpc.KeyHeader, r.Header.Get(rpc.KeyHeader), rpc.ServiceHeader, r.Header.Get(rpc.ServiceHeader))))
 	if err == nil {
-		handler.ServeHTTP(w, r)
+		err = countBody(call, memory)
+	}
+	if err == nil {
+		handler.ServeHTTP(w, call)
 		return
 	}
 	s.observe(unknownMethod, err)
@@ -119,27 +137,33 @@ func (s *ConnectServer) route(r *http.Request) (http.Handler, error) {
 	}
 	// Parameters such as a charset would only make the library refuse it.
 	r.Header.Set("Content-Type", contentType)
-	return handler, nil
+	return handler, s.callers.allow(r.URL.Path)
 }
 
 func isOneOf(value string, allowed ...string) bool { return slices.Contains(allowed, value) }
 
 func isTimeout(text string) bool { return len(text) <= 10 && strings.Trim(text, "0123456789") == "" }
 
-type binaryCodec struct{ *connectproto.BinaryCodec }
+type binaryCodec struct {
+	*connectproto.BinaryCodec
+	callers Callers
+}
 
-func (binaryCodec) UnmarshalRead(_ context.Context, from io.Reader, into any) error {
+func (c binaryCodec) UnmarshalRead(ctx context.Context, from io.Reader, into any) error {
 	encoded, err := io.ReadAll(from)
 	if err != nil {
 		return err
 	}
-	return unmarshalBinary(encoded, into.(proto.Message))
+	return c.callers.queueFor(ctx).unmarshalBinary(encoded, into.(proto.Message))
 }
 
 // jsonCodec refuses unknown fields, because a misspelt one could widen a revoke.
-type jsonCodec struct{ *connectproto.JSONCodec }
+type jsonCodec struct {
+	*connectproto.JSONCodec
+	callers Callers
+}
 
-func (jsonCodec) UnmarshalRead(_ context.Context, from io.Reader, into any) error {
+func (c jsonCodec) UnmarshalRead(ctx context.Context, from io.Reader, into any) error {
 	text, err := io.ReadAll(from)
 	if err != nil {
 		return err
@@ -153,5 +177,5 @@ func (jsonCodec) UnmarshalRead(_ context.Context, from io.Reader, into any) erro
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil
 	}
-	return unmarshalJSON(text, into.(proto.Message))
+	return c.callers.queueFor(ctx).unmarshalJSON(text, into.(proto.Message))
 }

@@ -1,4 +1,4 @@
-package rpc
+package rpcserver
 
 import (
 	"context"
@@ -22,7 +22,8 @@ const (
 	// maxUncounted is the largest request that cannot have too many.
 	maxUncounted = 2 * maxItems / itemsPerObject
 	// maxDecoding is how many of the costliest requests are decoded at once.
-	maxDecoding = 8
+	maxDecoding         = 8
+	maxOperatorDecoding = 2
 	// maxUnqueued is the largest request that does not wait its turn, so that a revoke of a few roots never does.
 	maxUnqueued = 4 << 10
 	// maxBacklog bounds the bytes of the other requests, while they wait and while they are decoded.
@@ -31,53 +32,62 @@ const (
 	maxOrdinary = 2 << 20
 )
 
-// decoders is shared by every server, as the memory that it protects is.
-var decoders = semaphore.NewWeighted(maxDecoding * maxUncounted)
-
-// backlog is in bytes, and shared likewise.
-var backlog atomic.Int64
-
-var errBacklog = reason.Overloaded.Errorf("this node has too many bytes of requests waiting to be decoded; slow down, and try again or send smaller requests")
-
-var errTooManyItems = reason.TooLarge.Errorf("the request has more than %d fields and list items, with a nested object counted as %d; split it", maxItems, itemsPerObject)
-
-func unmarshalBinary(encoded []byte, into proto.Message) error {
-	count := func() int { return binaryItems(encoded, into.ProtoReflect().Descriptor()) }
-	return bounded(len(encoded), count, func() error { return proto.Unmarshal(encoded, into) })
+// decodeQueue is the requests that wait to be decoded. backlog is in bytes.
+type decodeQueue struct {
+	decoders *semaphore.Weighted
+	backlog  atomic.Int64
 }
 
-func unmarshalJSON(text []byte, into proto.Message) error {
-	return bounded(len(text), func() int { return jsonItems(text) }, func() error { return protojson.Unmarshal(text, into) })
+// Every server shares these, as it does the memory that they protect.
+var (
+	ordinaryQueue = &decodeQueue{decoders: semaphore.NewWeighted(maxDecoding * maxUncounted)}
+	operatorQueue = &decodeQueue{decoders: semaphore.NewWeighted(maxOperatorDecoding * maxUncounted)}
+)
+
+var errBacklog = reason.Overloaded.Errorf("this node has too many bytes of requests waiting to be decoded; " +
+	"slow down, and try again or send smaller requests")
+
+var errTooManyItems = reason.TooLarge.Errorf("the request has more than %d fields and list items, "+
+	"with a nested object counted as %d; split it", maxItems, itemsPerObject)
+
+func (q *decodeQueue) unmarshalBinary(encoded []byte, into proto.Message) error {
+	count := func() int { return binaryItems(encoded, into.ProtoReflect().Descriptor()) }
+	return q.bounded(len(encoded), count, func() error { return proto.Unmarshal(encoded, into) })
+}
+
+func (q *decodeQueue) unmarshalJSON(text []byte, into proto.Message) error {
+	count := func() int { return jsonItems(text) }
+	return q.bounded(len(text), count, func() error { return protojson.Unmarshal(text, into) })
 }
 
 // bounded decodes a request of that size in its turn, unless too much waits already or it has too many items.
-func bounded(size int, count func() int, decode func() error) error {
+func (q *decodeQueue) bounded(size int, count func() int, decode func() error) error {
 	if size <= maxUnqueued {
 		return decode()
 	}
-	if !joinBacklog(int64(size)) {
+	if !q.joinBacklog(int64(size)) {
 		return errBacklog
 	}
-	defer backlog.Add(-int64(size))
+	defer q.backlog.Add(-int64(size))
 	if size > maxUncounted && count() > maxItems {
 		return errTooManyItems
 	}
 	weight := int64(min(size, maxUncounted))
 	// Those ahead only compute, so the wait ends without a deadline.
-	if err := decoders.Acquire(context.Background(), weight); err != nil {
+	if err := q.decoders.Acquire(context.Background(), weight); err != nil {
 		return err
 	}
-	defer decoders.Release(weight)
+	defer q.decoders.Release(weight)
 	return decode()
 }
 
-func joinBacklog(size int64) bool {
+func (q *decodeQueue) joinBacklog(size int64) bool {
 	limit := int64(maxBacklog)
 	if size > maxOrdinary {
 		limit /= 2
 	}
-	for held := backlog.Load(); held+size <= limit; held = backlog.Load() {
-		if backlog.CompareAndSwap(held, held+size) {
+	for held := q.backlog.Load(); held+size <= limit; held = q.backlog.Load() {
+		if q.backlog.CompareAndSwap(held, held+size) {
 			return true
 		}
 	}

@@ -1,4 +1,4 @@
-package rpc
+package rpcserver
 
 import (
 	"unicode/utf8"
@@ -8,24 +8,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-)
-
-// Field numbers in the streams' messages, for the code that reads or writes them by hand.
-const (
-	FieldSinkService protowire.Number = 1
-	FieldSinkCalls   protowire.Number = 2
-	FieldSpawnCalls  protowire.Number = 1
-
-	FieldID     protowire.Number = 1
-	FieldSpawn  protowire.Number = 2
-	FieldCommit protowire.Number = 2
-	FieldAdmit  protowire.Number = 3
-	FieldCheck  protowire.Number = 4
-	FieldSettle protowire.Number = 5
-
-	FieldToken   protowire.Number = 1
-	FieldKey     protowire.Number = 2
-	FieldPayload protowire.Number = 3
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
 
 // decodeCommits reads a batch of nothing but commits, with its fields in their usual order, in three
@@ -33,13 +16,13 @@ const (
 // whoever keeps one keeps the whole batch. For any other message it changes nothing and returns false.
 func decodeCommits(encoded []byte, into *apiv1.SinkBatch) bool {
 	in := fields(encoded)
-	service, calls := in.bytes(FieldSinkService), 0
+	service, calls := in.bytes(rpc.FieldSinkService), 0
 	first := in
-	for in.bytes(FieldSinkCalls) != nil {
+	for in.bytes(rpc.FieldSinkCalls) != nil {
 		calls++
 	}
 	if service == nil {
-		service = in.bytes(FieldSinkService)
+		service = in.bytes(rpc.FieldSinkService)
 	}
 	if len(in) > 0 || calls == 0 || calls > limits.CallsPerBatch || !utf8.Valid(service) {
 		return false
@@ -47,13 +30,13 @@ func decodeCommits(encoded []byte, into *apiv1.SinkBatch) bool {
 	var slab []commitCall
 	var all []*apiv1.SinkCall
 	for i := range calls {
-		call := fields(first.bytes(FieldSinkCalls))
-		id := call.varint(FieldID)
-		request := fields(call.bytes(FieldCommit))
+		call := fields(first.bytes(rpc.FieldSinkCalls))
+		id := call.varint(rpc.FieldID)
+		request := fields(call.bytes(rpc.FieldCommit))
 		if request == nil || len(call) > 0 {
 			return false
 		}
-		token, key, payload := request.bytes(FieldToken), request.bytes(FieldKey), request.bytes(FieldPayload)
+		token, key, payload := request.bytes(rpc.FieldToken), request.bytes(rpc.FieldKey), request.bytes(rpc.FieldPayload)
 		if len(request) > 0 || !utf8.Valid(token) || !utf8.Valid(key) {
 			return false
 		}

@@ -1,4 +1,4 @@
-package rpc_test
+package rpcserver_test
 
 import (
 	"context"
@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -54,13 +55,13 @@ func dial(t *testing.T, address string, options ...grpc.DialOption) *grpc.Client
 	return conn
 }
 
-func serveGRPC(t *testing.T, sink apiv1.SinkServer) (server *rpc.GRPCServer, address string) {
+func serveGRPC(t *testing.T, sink apiv1.SinkServer) (server *rpcserver.GRPCServer, address string) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server = rpc.NewGRPCServer(func(string, error) {})
+	server = rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})
 	apiv1.RegisterSinkServer(server, sink)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -147,7 +148,7 @@ func TestOnlyACallThatWasNeverSentDidNothing(t *testing.T) {
 }
 
 func serveConnect(r *http.Request, headers ...string) *httptest.ResponseRecorder {
-	server := rpc.NewConnectServer(func(string, error) {})
+	server := rpcserver.NewConnectServer(func(string, error) {}, rpcserver.Callers{})
 	apiv1.RegisterSinkServer(server, echo{})
 	r.Header.Set("Content-Type", "application/json")
 	for i := 0; i < len(headers); i += 2 {
@@ -165,7 +166,7 @@ func post(path, body string) *http.Request {
 func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 	_, address := serveGRPC(t, echo{})
 	sink := apiv1.NewSinkClient(dial(t, address))
-	rpc.FillBacklog(t)
+	rpcserver.FillBacklog(t)
 	small, large := &apiv1.CommitRequest{}, &apiv1.CommitRequest{Payload: make([]byte, 64<<10)}
 	unary := func(request *apiv1.CommitRequest) reason.Reason {
 		_, err := sink.Commit(t.Context(), request)

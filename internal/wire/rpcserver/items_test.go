@@ -1,4 +1,4 @@
-package rpc
+package rpcserver
 
 import (
 	"bytes"
@@ -48,7 +48,7 @@ func TestLargeRequestsAreDecodedAFewAtATime(t *testing.T) {
 	none := func() int { return 0 }
 	for range maxDecoding {
 		decoding.Go(func() {
-			_ = bounded(limits.Message, none, func() error {
+			_ = ordinaryQueue.bounded(limits.Message, none, func() error {
 				began <- struct{}{}
 				<-finish
 				return nil
@@ -56,10 +56,10 @@ func TestLargeRequestsAreDecodedAFewAtATime(t *testing.T) {
 		})
 		<-began
 	}
-	if decoders.TryAcquire(maxUnqueued + 1) {
+	if ordinaryQueue.decoders.TryAcquire(maxUnqueued + 1) {
 		t.Error("there is room for another large request")
 	}
-	if err := bounded(maxUnqueued, none, func() error { return io.EOF }); !errors.Is(err, io.EOF) {
+	if err := ordinaryQueue.bounded(maxUnqueued, none, func() error { return io.EOF }); !errors.Is(err, io.EOF) {
 		t.Errorf("a small request was not decoded: %v", err)
 	}
 }
@@ -71,7 +71,7 @@ func TestTheBytesThatWaitAreBounded(t *testing.T) {
 	offer := func(size int) bool {
 		refused := make(chan error, 1)
 		waiting.Go(func() {
-			refused <- bounded(size, func() int {
+			refused <- ordinaryQueue.bounded(size, func() int {
 				counting <- struct{}{}
 				<-finish
 				return 0
@@ -99,17 +99,17 @@ func TestTheBytesThatWaitAreBounded(t *testing.T) {
 	close(finish)
 	waiting.Wait()
 	for _, items := range []int{0, maxItems + 1} {
-		_ = bounded(limits.Message, func() int { return items }, func() error { return io.EOF })
+		_ = ordinaryQueue.bounded(limits.Message, func() int { return items }, func() error { return io.EOF })
 	}
-	if left := backlog.Load(); left != 0 {
+	if left := ordinaryQueue.backlog.Load(); left != 0 {
 		t.Errorf("%d bytes are still counted", left)
 	}
 }
 
 // FillBacklog leaves no room for a request to wait, until the test ends.
 func FillBacklog(t *testing.T) {
-	backlog.Add(maxBacklog)
-	t.Cleanup(func() { backlog.Add(-maxBacklog) })
+	ordinaryQueue.backlog.Add(maxBacklog)
+	t.Cleanup(func() { ordinaryQueue.backlog.Add(-maxBacklog) })
 }
 
 type bodyCodec interface {

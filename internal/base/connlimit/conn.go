@@ -1,0 +1,166 @@
+package connlimit
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// greetingFactor is the most memory that a byte of a TLS handshake or of HTTP headers becomes while it is parsed.
+const greetingFactor = 16
+
+// Conn is a connection in a pool. The methods that net.Conn lacks also accept nil, which has no limits.
+type Conn struct {
+	net.Conn
+	pool *Pool
+
+	known, evicted        atomic.Bool
+	bytes                 atomic.Int64
+	heardAt, holdingSince atomic.Int64
+
+	// greeting counts what is read while no server counts it, which is until handedOver is set.
+	greeting   Hold
+	handedOver atomic.Bool
+
+	// mu is taken after the pool's lock, and changing these fields needs both.
+	mu     sync.Mutex
+	class  *class
+	owner  *owner
+	place  *list.Element
+	expiry *time.Timer
+}
+
+// Of returns the pool's connection under wrappers that have a NetConn method, as TLS has, or nil.
+func Of(conn net.Conn) *Conn {
+	switch c := conn.(type) {
+	case *Conn:
+		return c
+	case interface{ NetConn() net.Conn }:
+		return Of(c.NetConn())
+	}
+	return nil
+}
+
+type contextKey struct{}
+
+// NewContext returns a context for the calls that arrive on the connection.
+func NewContext(ctx context.Context, c *Conn) context.Context {
+	return context.WithValue(ctx, contextKey{}, c)
+}
+
+// FromContext returns the connection on which a call arrived, or nil.
+func FromContext(ctx context.Context) *Conn {
+	c, _ := ctx.Value(contextKey{}).(*Conn)
+	return c
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.heardAt.Store(c.pool.now())
+	if !c.handedOver.Load() {
+		c.greeting.Add(n * greetingFactor)
+	}
+	return n, err
+}
+
+// HandOver says that the server now counts what it keeps of the bytes that it reads.
+func (c *Conn) HandOver() {
+	if c != nil {
+		c.handedOver.Store(true)
+		c.greeting.Set(0)
+	}
+}
+
+// Close closes the socket, and gives back its place and its bytes.
+func (c *Conn) Close() error {
+	c.Exempt()
+	return c.Conn.Close()
+}
+
+// Exempt takes the connection out of the pool, and leaves it open.
+func (c *Conn) Exempt() {
+	c.handedOver.Store(true)
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	c.pool.move(c, nil, Caller{})
+}
+
+// evict closes a connection that has left the pool.
+func (c *Conn) evict() {
+	if c == nil {
+		return
+	}
+	c.evicted.Store(true)
+	if socket, ok := c.Conn.(*net.TCPConn); ok {
+		// Otherwise the kernel would keep what the caller has not read. It fails only on a closed socket.
+		_ = socket.SetLinger(0)
+	}
+	c.Conn.Close()
+}
+
+// Anonymous reports whether it is worth finding out who the caller is.
+func (c *Conn) Anonymous() bool { return c != nil && !c.known.Load() }
+
+// Identify records a caller whose token or key is valid. A connection belongs to the first.
+func (c *Conn) Identify(caller Caller) {
+	if c.Anonymous() && caller != (Caller{}) {
+		c.pool.identify(c, caller)
+	}
+}
+
+// Hold is some bytes that are kept for a connection. It is safe for concurrent use, and nil counts nothing.
+type Hold struct {
+	conn *Conn
+	// The connection's lock guards these.
+	bytes    int64
+	released bool
+}
+
+// Hold starts to count that many bytes.
+func (c *Conn) Hold(bytes int) *Hold {
+	if c == nil {
+		return nil
+	}
+	h := &Hold{conn: c}
+	h.Add(bytes)
+	return h
+}
+
+// Add counts more bytes, or fewer. Past the pool's limit it closes a connection, which may be its own.
+func (h *Hold) Add(bytes int) { h.change(func() { h.bytes += int64(bytes) }) }
+
+// Set is Add for a new total.
+func (h *Hold) Set(bytes int) { h.change(func() { h.bytes = int64(bytes) }) }
+
+// Release gives the bytes back. Later changes count nothing.
+func (h *Hold) Release() { h.change(func() { h.bytes, h.released = 0, true }) }
+
+// Evicted reports that the connection was closed to make room, so that work for it should stop.
+func (h *Hold) Evicted() bool { return h != nil && h.conn.evicted.Load() }
+
+func (h *Hold) change(apply func()) {
+	if h == nil {
+		return
+	}
+	c := h.conn
+	c.mu.Lock()
+	class, before := c.class, h.bytes
+	if class == nil || h.released {
+		c.mu.Unlock()
+		return
+	}
+	apply()
+	more := h.bytes - before
+	if more > 0 && c.bytes.Load() == 0 {
+		c.holdingSince.Store(c.pool.now())
+	}
+	c.bytes.Add(more)
+	class.bytes.Add(more)
+	c.mu.Unlock()
+	if more > 0 {
+		c.pool.shed(class)
+	}
+}

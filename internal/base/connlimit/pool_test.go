@@ -1,0 +1,131 @@
+package connlimit
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// socket is a connection from a host, which always has a byte to read.
+type socket struct {
+	net.Conn
+	host   byte
+	closed bool
+}
+
+func (s *socket) RemoteAddr() net.Addr   { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, s.host)} }
+func (*socket) Read([]byte) (int, error) { return 1, nil }
+
+func (s *socket) Close() error {
+	s.closed = true
+	return nil
+}
+
+// add returns n new connections from the host, each with the caller's token or key.
+func add(p *Pool, n int, host byte, caller Caller) (conns []*Conn) {
+	for range n {
+		c := p.Add(&socket{host: host})
+		c.HandOver()
+		c.Identify(caller)
+		conns = append(conns, c)
+	}
+	return conns
+}
+
+func isClosed(c *Conn) bool { return c.Conn.(*socket).closed }
+
+func wantOpen(t *testing.T, what string, conns []*Conn, want int) {
+	t.Helper()
+	if open := len(slices.DeleteFunc(slices.Clone(conns), isClosed)); open != want {
+		t.Errorf("%d of %s are open, want %d", open, what, want)
+	}
+}
+
+func newPool() *Pool { return New(Limits{Connections: 64, KnownBytes: 1000, AnonymousBytes: 100}) }
+
+func TestANewcomerReplacesTheOldestAnonymousConnectionOfTheBusiestAddress(t *testing.T) {
+	p := newPool()
+	known, elsewhere := add(p, 10, 1, Caller{Name: "a"}), add(p, 4, 2, Caller{})
+	flood := add(p, 200, 1, Caller{})
+	wantOpen(t, "the known", known, 10)
+	wantOpen(t, "another address's", elsewhere, 4)
+	wantOpen(t, "the flood's first", flood[:150], 0)
+	wantOpen(t, "the flood's last", flood[150:], 50)
+	if u := p.Usage(); !u.ShortOfConnections || u.ShortOfBytes || u.ClosedForConnections != 150 {
+		t.Errorf("the usage is %+v", u)
+	}
+}
+
+func TestOneRootTakesOnlyWhatOthersLeave(t *testing.T) {
+	p := newPool()
+	workers, before := add(p, 30, 1, Caller{Name: "workers", IsKey: true}), add(p, 3, 1, Caller{Name: "a"})
+	flood := add(p, 200, 1, Caller{Name: "hostile"})
+	after, newcomers := add(p, 3, 1, Caller{Name: "b"}), add(p, 8, 1, Caller{})
+	wantOpen(t, "the others", slices.Concat(workers, before, after, newcomers), 44)
+	wantOpen(t, "the flood", flood, 20)
+}
+
+func TestAmongEqualsTheLongestSilentGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPool()
+		var conns []*Conn
+		for i := range 56 {
+			conns = append(conns, add(p, 1, 1, Caller{Name: string(rune('A' + i))})...)
+		}
+		time.Sleep(time.Second)
+		last := add(p, 1, 1, Caller{})[0]
+		for _, c := range slices.Concat(conns[:20], conns[21:], []*Conn{last}) {
+			_, _ = c.Read(nil)
+		}
+		last.Identify(Caller{Name: "last"})
+		wantOpen(t, "all", append(conns, last), 56)
+		wantOpen(t, "the silent one", conns[20:21], 0)
+	})
+}
+
+func TestStalledBytesGoBeforeALargerMessageThatIsArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPool()
+		idle, stalled, known := add(p, 1, 1, Caller{}), add(p, 10, 1, Caller{}), add(p, 1, 1, Caller{Name: "a"})
+		known[0].Hold(900)
+		for _, c := range stalled {
+			c.Hold(10)
+		}
+		time.Sleep(time.Second)
+		newcomer := add(p, 1, 1, Caller{})
+		newcomer[0].Hold(50)
+		wantOpen(t, "the stalled", stalled, 5)
+		wantOpen(t, "the others", slices.Concat(idle, known, newcomer), 3)
+	})
+}
+
+func TestTheRootWithTheMostBytesLosesThem(t *testing.T) {
+	p := newPool()
+	other, flood := add(p, 1, 1, Caller{Name: "a"}), add(p, 20, 1, Caller{Name: "hostile"})
+	other[0].Hold(300)
+	for _, c := range flood {
+		c.Hold(100)
+	}
+	wantOpen(t, "the other root's", other, 1)
+	wantOpen(t, "the flood", flood, 7)
+}
+
+func TestEveryByteIsGivenBackOnce(t *testing.T) {
+	p := newPool()
+	c := add(p, 1, 1, Caller{})[0]
+	released, kept := c.Hold(10), c.Hold(20)
+	c.Identify(Caller{Name: "a"})
+	released.Release()
+	released.Add(5)
+	if u := p.Usage(); u.KnownBytes != 20 || u.AnonymousBytes != 0 {
+		t.Errorf("the usage is %+v", u)
+	}
+	c.Close()
+	kept.Release()
+	c.Identify(Caller{Name: "b"})
+	if u := p.Usage(); u != (Usage{Limits: u.Limits}) {
+		t.Errorf("the usage is %+v", u)
+	}
+}

@@ -1,0 +1,65 @@
+package connlimit
+
+import "iter"
+
+// The functions in this file choose the connection to close. They need the pool's lock, and a class that is not empty.
+
+func (o *owner) all() iter.Seq[*Conn] {
+	return func(yield func(*Conn) bool) {
+		for e := o.conns.Front(); e != nil && yield(e.Value.(*Conn)); {
+			e = e.Next()
+		}
+	}
+}
+
+func (o *owner) shareOfConnections() int64 { return o.share(int64(o.conns.Len())) }
+
+func (o *owner) shareOfBytes() int64 {
+	var bytes int64
+	for c := range o.all() {
+		bytes += c.bytes.Load()
+	}
+	return o.share(bytes)
+}
+
+// greatest returns the owner with the highest measure.
+func (c *class) greatest(measure func(*owner) int64) (found *owner) {
+	var highest int64
+	for _, o := range c.owners {
+		if m := measure(o); found == nil || m > highest {
+			found, highest = o, m
+		}
+	}
+	return found
+}
+
+func (c *class) mostConnected() *owner { return c.greatest((*owner).shareOfConnections) }
+
+// longestSilent looks at every owner that ties for the most connections, since often each has just one.
+func (c *class) longestSilent() (found *Conn) {
+	most := c.mostConnected().shareOfConnections()
+	for _, o := range c.owners {
+		if o.shareOfConnections() < most {
+			continue
+		}
+		for conn := range o.all() {
+			if found == nil || conn.heardAt.Load() < found.heardAt.Load() {
+				found = conn
+			}
+		}
+	}
+	return found
+}
+
+// costliest returns, from the owner with the most bytes, the connection with the greatest product of bytes and the
+// time that it has had any. By bytes alone, many small stalled messages would push out one large one that is moving.
+func (c *class) costliest(now int64) (found *Conn) {
+	var highest float64
+	for conn := range c.greatest((*owner).shareOfBytes).all() {
+		cost := float64(conn.bytes.Load()) * float64(max(1, now-conn.holdingSince.Load()))
+		if found == nil || cost > highest {
+			found, highest = conn, cost
+		}
+	}
+	return found
+}

@@ -1,0 +1,69 @@
+// Package rpcserver serves the API over gRPC and over Connect.
+//
+// Every failure carries its reason, as package rpc describes. What a call keeps in memory counts against its
+// connection, and the first valid token or key on a connection says whose that is.
+package rpcserver
+
+import (
+	"context"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Observer is told of every call that ends, with its full method name and its error.
+type Observer func(method string, err error)
+
+// Callers says how one port treats its callers. With the zero value it serves every call, and knows nobody.
+type Callers struct {
+	// ByKey and ByToken return who has a valid API key or token, or the zero value. They must not block.
+	ByKey, ByToken func(string) connlimit.Caller
+	// OperatorsOnly refuses the calls that agents make.
+	OperatorsOnly bool
+}
+
+var errOperatorsOnly = reason.Forbidden.Errorf(
+	"this is the operators' port, which takes no spawns, commits or streams; send them to the node's url")
+
+func (c Callers) allow(method string) error {
+	switch method {
+	case apiv1.Authority_Spawn_FullMethodName, apiv1.Authority_SpawnStream_FullMethodName,
+		apiv1.Sink_Commit_FullMethodName, apiv1.Sink_Stream_FullMethodName:
+		if c.OperatorsOnly {
+			return errOperatorsOnly
+		}
+	}
+	return nil
+}
+
+// queueFor keeps agents' large requests from holding up an operator's.
+func (c Callers) queueFor(ctx context.Context) *decodeQueue {
+	if c.OperatorsOnly && !connlimit.FromContext(ctx).Anonymous() {
+		return operatorQueue
+	}
+	return ordinaryQueue
+}
+
+// identifyByToken costs nothing once the connection's caller is known.
+func (c Callers) identifyByToken(ctx context.Context, request any) {
+	if conn := connlimit.FromContext(ctx); conn.Anonymous() && c.ByToken != nil {
+		conn.Identify(c.ByToken(firstToken(request)))
+	}
+}
+
+func firstToken(request any) string {
+	switch r := request.(type) {
+	case interface{ GetToken() string }:
+		return r.GetToken()
+	case *apiv1.SinkBatch:
+		if len(r.Calls) > 0 {
+			return r.Calls[0].GetCommit().GetToken()
+		}
+	case *apiv1.SpawnBatch:
+		if len(r.Calls) > 0 {
+			return r.Calls[0].GetRequest().GetToken()
+		}
+	}
+	return ""
+}

@@ -1,0 +1,48 @@
+package rpcserver
+
+import (
+	"errors"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/grpc/status"
+
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func toGRPC(err error) error {
+	e := rpc.Detail(err)
+	plain := status.New(rpc.Code(reason.Reason(e.Reason)), e.Message)
+	if detailed, err := plain.WithDetails(e); err == nil {
+		return detailed.Err()
+	}
+	return plain.Err()
+}
+
+func toConnect(err error) *connect.Error {
+	e := rpc.Detail(err)
+	plain := connect.NewError(connect.Code(rpc.Code(reason.Reason(e.Reason))), e.Message)
+	if packed, err := connectproto.NewErrorDetail(e); err == nil {
+		return plain.WithDetail(packed)
+	}
+	return plain
+}
+
+// unknownMethod is what an Observer hears for a call that does not exist, whose name the caller chose.
+const unknownMethod = "unknown"
+
+var errTooLarge = reason.TooLarge.Errorf("the request has more than %d bytes; split it", limits.Message)
+
+// unreadable gives a reason to a decoder's error.
+func unreadable(cause error) error {
+	if refusal, ok := errors.AsType[*reason.Error](cause); ok {
+		return refusal
+	}
+	return reason.Invalid.Errorf("the request cannot be read (%.300s); check its syntax, and its fields' names and types", cause.Error())
+}
+
+func errNoSuchCall(path string) error {
+	return reason.NotFound.Errorf("there is no call %.100q; use /rootfence.v1.SERVICE/METHOD, such as /rootfence.v1.Sink/Commit", path)
+}

@@ -1,0 +1,2 @@
+// Package ports shows, on real processes at small limits, that no caller can keep out operators or other agents.
+package ports
