@@ -178,7 +178,7 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 	complete(a.Receipt, s.service, carrier, request.Key, request.PayloadDigest)
 	return &apiv1.AdmitResponse{
 		Permit: a.Permit, AttemptId: a.AttemptId, Receipt: a.Receipt, Replayed: a.Replayed,
-		Declarations: a.Declarations,
+		Declarations: a.Declarations, Proceed: a.Proceed,
 	}, nil
 }
 

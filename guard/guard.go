@@ -108,7 +108,7 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 		identifyCaller(ctx, parsed)
 		receipt := admitted.Receipt
 		if receipt == nil {
-			proceed, checkErr := g.check(ctx, admitted.Permit)
+			proceed, checkErr := g.check(ctx, admitted)
 			if proceed {
 				attempt := Attempt{
 					ID: admitted.AttemptId, Carrier: parsed.Carrier, Key: effect.Key,
@@ -160,8 +160,11 @@ func (g *Guard) admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.
 }
 
 // check asks whether to act. A stale view is an answer, and is not waited out with a permit in hand.
-func (g *Guard) check(ctx context.Context, permit string) (proceed bool, err error) {
-	request := &apiv1.CheckPermitRequest{Permit: permit}
+func (g *Guard) check(ctx context.Context, admitted *apiv1.AdmitResponse) (proceed bool, err error) {
+	if admitted.Proceed && ctx.Err() == nil {
+		return true, nil
+	}
+	request := &apiv1.CheckPermitRequest{Permit: admitted.Permit}
 	ask := func(ctx context.Context) error {
 		answer, err := g.sink.CheckPermit(ctx, request)
 		if reason.Of(err) == reason.StaleView {

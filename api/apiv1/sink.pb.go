@@ -255,7 +255,9 @@ type AdmitResponse struct {
 	Receipt   *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Replayed  bool                   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// With a permit: what the service's owner has declared, if anything.
-	Declarations  *Declarations `protobuf:"bytes,5,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Declarations *Declarations `protobuf:"bytes,5,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	// With a permit: CheckPermit would have said to proceed as this answer left. A holder that acts at once need not ask.
+	Proceed       bool `protobuf:"varint,6,opt,name=proceed,proto3" json:"proceed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *AdmitResponse) GetDeclarations() *Declarations {
 		return x.Declarations
 	}
 	return nil
+}
+
+func (x *AdmitResponse) GetProceed() bool {
+	if x != nil {
+		return x.Proceed
+	}
+	return false
 }
 
 type CheckPermitRequest struct {
@@ -853,14 +862,15 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\bvoidable\x18\a \x01(\bR\bvoidable\x12\x12\n" +
 	"\x04read\x18\b \x01(\bR\x04read\x12\x1d\n" +
 	"\n" +
-	"void_scope\x18\t \x01(\tR\tvoidScope\"\xd3\x01\n" +
+	"void_scope\x18\t \x01(\tR\tvoidScope\"\xed\x01\n" +
 	"\rAdmitResponse\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\tR\tattemptId\x12/\n" +
 	"\areceipt\x18\x03 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
 	"\breplayed\x18\x04 \x01(\bR\breplayed\x12>\n" +
-	"\fdeclarations\x18\x05 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\",\n" +
+	"\fdeclarations\x18\x05 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x18\n" +
+	"\aproceed\x18\x06 \x01(\bR\aproceed\",\n" +
 	"\x12CheckPermitRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\"/\n" +
 	"\x13CheckPermitResponse\x12\x18\n" +

@@ -92,7 +92,7 @@ func answerOf(result *sink.Result, err error) history.Answer {
 	answer := history.Answer{Err: err, First: result.Status == sink.Recorded}
 	switch row := &result.Row; result.Status {
 	case sink.Permitted:
-		answer.Permit = row.Attempt
+		answer.Permit, answer.Proceed = row.Attempt, result.Proceed
 	case sink.Recorded, sink.Replayed:
 		answer.Receipt = &history.Receipt{
 			Root: result.Root, Sequence: row.Sequence, Attempt: row.Attempt, Outcome: row.Outcome,

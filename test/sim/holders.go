@@ -53,12 +53,19 @@ func (w *world) someHabits() habits {
 
 // hold does what package guard does: admit, check, act and settle.
 func (w *world) hold(holder *history.Holder, h habits) error {
-	permit, err := w.admit(holder, h)
+	admitted := w.admit(holder, h)
+	permit, proceed := admitted.Permit, admitted.Proceed
 	if permit == 0 {
-		return err
+		return admitted.Err
 	}
 	e, outcome := holder.Effect, ident.Failed
-	if checked, _ := w.operate(e, sink.Op{Kind: sink.Check, Attempt: permit}); checked.Status == sink.Permitted {
+	if proceed {
+		w.note("checked with its admission")
+	} else {
+		checked, _ := w.operate(e, sink.Op{Kind: sink.Check, Attempt: permit})
+		proceed = checked.Status == sink.Permitted
+	}
+	if proceed {
 		w.dawdle(e, permit, h)
 		outcome = w.act(holder, h)
 		w.sleep(w.plan.latency)
@@ -104,15 +111,15 @@ func (w *world) askAs(holder *history.Holder, kind sink.OpKind, answered func(hi
 	return answer
 }
 
-// admit returns the holder's permit, or 0.
-func (w *world) admit(holder *history.Holder, h habits) (uint64, error) {
+// admit returns the last answer, which has no permit if the holder has given up.
+func (w *world) admit(holder *history.Holder, h habits) history.Answer {
 	answer := w.askAs(holder, sink.Admit, w.history.Admit(holder))
 	if reason.Of(answer.Err) != reason.OutcomeUnknown {
-		return answer.Permit, answer.Err
+		return answer
 	}
 	if !h.givesUp {
 		if answer = w.askAs(holder, sink.Admit, w.history.Admit(holder)); answer.Err == nil {
-			return answer.Permit, nil
+			return answer
 		}
 	}
 	if !h.dies {
@@ -122,7 +129,7 @@ func (w *world) admit(holder *history.Holder, h habits) (uint64, error) {
 			return !retryable(err) || errors.Is(err, reason.InProgress)
 		})
 	}
-	return 0, answer.Err
+	return answer
 }
 
 // settle takes the attempt and the outcome from op. What an open permit keeps is marked, so that its loss shows.

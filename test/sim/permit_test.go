@@ -18,7 +18,21 @@ func TestPermitScripts(t *testing.T) {
 		{"person fails the attempt of a live holder", three, personFailsALiveHolder(false)},
 		{"person fails it just after a change of leader", three, personFailsALiveHolder(true)},
 		{"key is sent again until it is processed", three, keyIsSentAgain},
+		{"holder asks for its permit again after the fence", three, admissionIsRepeatedAfterTheFence},
 	})
+}
+
+// The holder's first answer was lost. The second must not tell it to act if a check has already said to stop.
+func admissionIsRepeatedAfterTheFence(w *world) {
+	root, carrier := w.agent()
+	holder := w.history.Holder(w.history.Effect(carrier, mail, "late"), w.name("holder"), "pay")
+	permit := w.admit(holder, habits{}).Permit
+	w.cut(root, 100)
+	checked, _ := w.operate(holder.Effect, sink.Op{Kind: sink.Check, Attempt: permit})
+	if again := w.admit(holder, habits{}); checked.Status == sink.Stop && again.Proceed {
+		history.Violate(history.Truthful, "%s may proceed behind a fence", holder.Effect)
+	}
+	w.settle(holder, sink.Op{Attempt: permit, Outcome: ident.Failed})
 }
 
 func requestLandsLate(w *world) {

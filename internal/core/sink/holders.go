@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 // aliveFor is how long a holder counts as alive after its last check. A guard checks
@@ -20,8 +21,22 @@ func (r *role) check(op *Op, view slotRanges) Status {
 	if r.fencedFor(r.standing(op.Carrier), open.root) || !view.contain(open.root.Slot()) {
 		return Stop
 	}
-	r.result.Row.Attempt = open.attempt
+	r.result.Row.Attempt, r.result.Proceed = open.attempt, true
 	return Permitted
+}
+
+// checkAdmitted adds a check to the encoded result of an operation, if that gives its holder a permit.
+// The answer is about to leave, so the check is as fresh on arrival as one that the holder asked for.
+func (r *role) checkAdmitted(encodedOp, result []byte, view slotRanges) []byte {
+	if Status(result[0]) != Permitted {
+		return result
+	}
+	var op Op
+	op.decode(&codec.Reader{Rest: encodedOp})
+	r.result.Decode(&codec.Reader{Rest: result})
+	op.Attempt = r.result.Row.Attempt
+	r.check(&op, view)
+	return r.result.append(result[:0])
 }
 
 // holderState counts every holder as alive while the leader is new, since checks are not replicated.

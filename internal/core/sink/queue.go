@@ -110,7 +110,14 @@ func (r *role) proposeOps(work []waitingOp, done func()) {
 		for _, root := range out.drained {
 			r.report(root)
 		}
-		r.answerOps(work, func(i int) []byte { return out.results[out.ends[i]:out.ends[i+1]] })
+		view := r.view.current(r.leader.Now())
+		r.answerOps(work, func(i int) []byte {
+			result := out.results[out.ends[i]:out.ends[i+1]]
+			if !work[i].request.answersAtOnce() {
+				return result
+			}
+			return r.checkAdmitted(work[i].encoded, result, view)
+		})
 	})
 }
 

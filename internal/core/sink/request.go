@@ -30,6 +30,9 @@ func (q *opsRequest) answer(position int, result []byte) {
 	q.unsent, q.unsentBytes, q.unanswered = q.unsent+1, q.unsentBytes+len(result), q.unanswered-1
 }
 
+// answersAtOnce reports that no result waits here for another.
+func (q *opsRequest) answersAtOnce() bool { return q.inParts || len(q.results) == 1 }
+
 // flush sends what may be sent.
 func (q *opsRequest) flush() {
 	more := q.unanswered > 0

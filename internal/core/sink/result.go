@@ -45,6 +45,8 @@ type Result struct {
 	Root ident.Root
 	// Row is set with Recorded and Replayed. It lacks Carrier and Key, which the caller knows.
 	Row ledger.Row
+	// Proceed goes with Permitted. It says that the permit passed a check as this answer left the leader.
+	Proceed bool
 }
 
 func (r *Result) append(b []byte) []byte {
@@ -53,8 +55,11 @@ func (r *Result) append(b []byte) []byte {
 		return b
 	}
 	row := &r.Row
-	if b = binary.AppendUvarint(b, row.Attempt); r.Status == Permitted {
-		return b
+	b = binary.AppendUvarint(b, row.Attempt)
+	if r.Status == Permitted && r.Proceed {
+		return append(b, 1)
+	} else if r.Status == Permitted {
+		return append(b, 0)
 	}
 	b = binary.AppendUvarint(codec.AppendBytes(b, r.Root), row.Sequence)
 	b = binary.AppendUvarint(append(b, byte(row.Outcome)), uint64(row.TimeMs))
@@ -74,7 +79,9 @@ func (r *Result) Decode(in *codec.Reader) {
 		return
 	}
 	row := &r.Row
-	if row.Attempt = in.Uvarint(); r.Status == Permitted {
+	row.Attempt = in.Uvarint()
+	if r.Status == Permitted {
+		r.Proceed = in.Byte() == 1
 		return
 	}
 	r.Root, row.Sequence = viewRoot(in.Bytes()), in.Uvarint()

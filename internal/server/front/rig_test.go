@@ -122,7 +122,7 @@ func results(ops *pb.Ops) (reply *pb.Results, kinds []sink.OpKind) {
 			_, _, _, _, _, _ = in.Bytes(), in.Bytes(), in.Bytes(), in.Uvarint(), in.Byte(), in.Bytes()
 		}
 		if kind == sink.Admit || kind == sink.Check {
-			out = append(out, byte(sink.Permitted), 1)
+			out = append(out, byte(sink.Permitted), 1, 1)
 			continue
 		}
 		out = binary.AppendUvarint(codec.AppendBytes(append(out, byte(sink.Recorded), 0), root), uint64(len(kinds)))

@@ -138,6 +138,7 @@ func (f *flight) spell(position int, result *sink.Result, err error) *apiv1.Sink
 			Cluster: f.server.cluster, Service: f.partition.Service, Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt,
 		}
 		answer.Permit, answer.AttemptId = permit.String(), f.names().AttemptID(permit.Attempt)
+		answer.Proceed = result.Proceed
 		answer.Declarations = f.server.config.Caller.Map().Declarations(f.partition.Service)
 	}
 	return answer

@@ -199,7 +199,7 @@ func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitRe
 	}
 	return &apiv1.AdmitResponse{
 		Permit: answer.Permit, AttemptId: answer.AttemptId, Receipt: answer.Receipt, Replayed: answer.Replayed,
-		Declarations: answer.Declarations,
+		Declarations: answer.Declarations, Proceed: answer.Proceed,
 	}, nil
 }
 

@@ -47,6 +47,8 @@ interface Admitted {
   permit: string;
   attemptId: string;
   declarations: Declarations;
+  /** The sink checked the permit as it answered. */
+  proceed: boolean;
 }
 
 /** Runs the effects of one external service. Get one from Client.guard, share it, and close it at the end. */
@@ -86,7 +88,7 @@ export class Guard {
       const admitted = await this.#admit({ ...request, holder: randomUUID() });
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
-        receipt = await this.#check(admitted.permit);
+        if (!admitted.proceed) receipt = await this.#check(admitted.permit);
         if (!receipt) return this.#act(admitted, { id: admitted.attemptId, ...attempt }, act, read);
       } else {
         receipt = admitted;
@@ -123,6 +125,7 @@ export class Guard {
         permit: String(reply.permit),
         attemptId: String(reply.attemptId),
         declarations: reply.declarations ?? {},
+        proceed: reply.proceed === true,
       };
     };
     const again = (reason: string) => {

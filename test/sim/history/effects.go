@@ -29,8 +29,10 @@ type Receipt struct {
 
 // Answer is a sink's: a refusal, a permit or a receipt.
 type Answer struct {
-	Err     error
-	Permit  uint64
+	Err    error
+	Permit uint64
+	// Proceed says that the permit comes checked.
+	Proceed bool
 	Receipt *Receipt
 	// First says that this request made the receipt.
 	First bool

@@ -74,6 +74,9 @@ var mutants = []mutant{
 	{"forgotten-stop", []edit{
 		{sink + "permits.go", "len(r.Stop) > 0", "false"},
 	}},
+	{"admission-not-checked", []edit{
+		{sink + "holders.go", "	r.check(&op, view)\n", "	r.result.Proceed = true\n"},
+	}},
 	{"person-fails-live-holder", []edit{
 		{sink + "holders.go", "open.checkedMs, open.heardAt =", "open.checkedMs, _ ="},
 	}},

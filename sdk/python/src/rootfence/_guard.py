@@ -95,7 +95,7 @@ class Guard:
             admitted = self._admit({**effect, "holder": secrets.token_urlsafe(16)})
             if isinstance(admitted, Receipt):
                 receipt = admitted
-            elif unused := self._check(admitted["permit"]):
+            elif admitted.get("proceed") is not True and (unused := self._check(admitted["permit"])):
                 receipt = unused
             else:
                 derived = upstream_key(carrier, key, digest)
