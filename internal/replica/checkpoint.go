@@ -22,6 +22,9 @@ const (
 	// snapshotHoldFactor raises Tuning.CatchUpBytes for a member that is catching up.
 	// Cutting off the entries that follow its snapshot would only start another.
 	snapshotHoldFactor = 4
+	// maxLogSegments of the shared log may follow a group's oldest unsaved entry before the group checkpoints.
+	// A start reads the whole log, so this bounds its time, whatever the other groups' rate was.
+	maxLogSegments = 24
 )
 
 var checkpointKey = []byte{0, 'c'}
@@ -78,6 +81,8 @@ type checkpointing struct {
 	membersChanged bool
 	dueBytes       int
 	dueAt          Instant
+	// dueIndex is an entry that keeps too much of the shared log, until it is saved.
+	dueIndex uint64
 	// held is this replica's part of Node.heldBytes.
 	held int
 	// reserved is its part of Node.reservedBytes.
@@ -94,8 +99,19 @@ func (r *replica) planCheckpoint() {
 
 func (r *replica) checkpointsLag() bool { return r.saving && r.unsavedBytes > maxUnsavedBytes }
 
+// askForCheckpoints tells the groups that keep too much of the log.
+func (w *writer) askForCheckpoints() {
+	for _, r := range w.node.sortedReplicas() {
+		if f := w.groups[r.id]; f != nil && len(f.spans) > 0 && f.spans[0].segment+maxLogSegments < w.segment {
+			index := f.spans[0].through
+			r.post(Quiet, func() { r.dueIndex = index })
+		}
+	}
+}
+
 func (r *replica) checkpointIfDue() {
-	due := r.membersChanged || r.unsavedBytes >= r.dueBytes || r.now >= r.dueAt
+	keepsLog := r.saved.index < r.dueIndex && r.dueIndex <= r.applied.index
+	due := keepsLog || r.membersChanged || r.unsavedBytes >= r.dueBytes || r.now >= r.dueAt
 	if !due || r.saving || r.applied == r.saved.position {
 		return
 	}

@@ -46,6 +46,9 @@ type world struct {
 
 	// catchUpBytes, if set, spares a member that lags its snapshot, in nodes that start from now on.
 	catchUpBytes int
+	// These, if set, make checkpoints rarer in those nodes.
+	checkpointAge   time.Duration
+	checkpointBytes int
 
 	applied  map[uint64]string
 	outcomes map[string]error
@@ -227,8 +230,9 @@ func (w *world) start(id nodeID) {
 			topology.KindControl:   replicatest.Open[topology.KindControl],
 		},
 		Tuning: replica.Tuning{
-			SegmentBytes: 1024, CheckpointBytes: 4096, CheckpointAge: 3 * time.Second,
-			TailBytes: 512, CatchUpBytes: max(4096, w.catchUpBytes), ChunkBytes: 256, ReserveBytes: 1 << 20,
+			SegmentBytes: 1024, CheckpointBytes: cmp.Or(w.checkpointBytes, 4096),
+			CheckpointAge: cmp.Or(w.checkpointAge, 3*time.Second),
+			TailBytes:     512, CatchUpBytes: max(4096, w.catchUpBytes), ChunkBytes: 256, ReserveBytes: 1 << 20,
 		},
 	})
 	if err != nil {

@@ -199,6 +199,7 @@ func (w *writer) append() (err error) {
 
 // tidy gives up the segments that no group needs, and looks at the free space.
 func (w *writer) tidy() error {
+	w.askForCheckpoints()
 	needed := w.segment
 	for _, f := range w.groups {
 		if len(f.spans) > 0 {
