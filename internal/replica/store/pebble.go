@@ -25,12 +25,14 @@ type pebbleDB struct {
 	// lastBatch is a size in bytes, from which the next starts.
 	lastBatch    int
 	stopPrefetch func()
+	filters      *keyFilters
+	pace         *pace
 }
 
 func openPebble(v *diskVolume, name string, create bool) (DB, error) {
-	h := newHealth(v.log.With("store", name))
+	h, pace := newHealth(v.log.With("store", name)), newPace()
 	options := tunedOptions()
-	options.FS, options.Cache, options.ErrorIfNotExists = pebbleFS{v.fs, h}, v.cache, !create
+	options.FS, options.Cache, options.ErrorIfNotExists = pebbleFS{v.fs, h, pace}, v.cache, !create
 	options.Logger, options.FileCache = h, v.files
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: h.stopWrites,
@@ -53,12 +55,28 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		pebbleReader: pebbleReader{db, h},
 		db:           db,
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
+		filters:      newKeyFilters(db),
+		pace:         pace,
 	}, nil
 }
 
 func (p *pebbleDB) Close() error {
+	p.pace.lifted.Store(true)
 	p.stopPrefetch()
+	p.filters.close()
 	return p.db.Close()
+}
+
+func (p *pebbleDB) Get(key []byte) (value []byte, found bool) {
+	if p.filters.lacks(key) {
+		p.health.checkRead(nil)
+		return nil, false
+	}
+	value, found = p.pebbleReader.Get(key)
+	if !found {
+		p.filters.noteMiss(key)
+	}
+	return value, found
 }
 
 // isDamage tells a store that must be rebuilt from one that cannot be opened just
@@ -120,11 +138,14 @@ func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) 
 }
 
 func (p *pebbleDB) Commit(fill func(Writer)) error {
+	p.filters.commits.Lock()
+	defer p.filters.commits.Unlock()
 	batch := p.db.NewBatchWithSize(p.lastBatch + p.lastBatch/2)
 	defer batch.Close()
-	w := batchWriter{batch: batch}
+	w := batchWriter{batch: batch, filters: p.filters}
 	fill(&w)
 	p.lastBatch = batch.Len()
+	p.pace.noteCommit(batch.Len())
 	if err := errors.Join(w.err, p.health.writeError()); err != nil || batch.Empty() {
 		return err
 	}
@@ -146,11 +167,13 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 func (p *pebbleDB) Snapshot() Snapshot { return pebbleReader{p.db.NewSnapshot(), p.health} }
 
 type batchWriter struct {
-	batch *pebble.Batch
-	err   error
+	batch   *pebble.Batch
+	filters *keyFilters
+	err     error
 }
 
 func (w *batchWriter) Set(key, value []byte) {
+	w.filters.add(key)
 	w.reserve(len(key) + len(value))
 	w.note(w.batch.Set(key, value, nil))
 }

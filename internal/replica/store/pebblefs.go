@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,14 +18,13 @@ const (
 	blobSuffix    = ".blob"
 	markerPrefix  = "marker."
 	optionsPrefix = "OPTIONS-"
-	// Pebble's own buffer is so small that its system calls cost more than the rest of a compaction.
-	writeBufferBytes = 256 << 10
 )
 
 // pebbleFS is the file system as Pebble 2.1 needs it to be.
 type pebbleFS struct {
 	vfs.FS
 	health *health
+	pace   *pace
 }
 
 func (p pebbleFS) Unwrap() vfs.FS { return p.FS }
@@ -46,7 +43,7 @@ func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 	}
 	file, err := p.FS.Create(path, category)
 	if err == nil && holdsData(path) {
-		file = &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, writeBufferBytes)}
+		file = newPacedFile(file, p.pace)
 	}
 	return file, err
 }
@@ -103,25 +100,4 @@ func checkBlobs(files vfs.FS, dir string, db *pebble.DB) error {
 		return fmt.Errorf("only %d of %d blob files are there: %w", present, live, fs.ErrNotExist)
 	}
 	return err
-}
-
-// bufferedFile is a file that is only appended to, synced and closed.
-type bufferedFile struct {
-	vfs.File
-	buffer *bufio.Writer
-}
-
-func (f *bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
-
-func (f *bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-
-func (f *bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-
-func (f *bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
-
-func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
 }

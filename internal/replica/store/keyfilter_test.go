@@ -1,0 +1,59 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestKeyFiltersHideNoKeyAndAnswerMostMisses(t *testing.T) {
+	const rounds, keysPerRound = 12, minFilterKeys / 2
+	volume := must.Get(OpenVolume("/stores", Options{FS: vfs.NewMem()}))
+	db := must.Get(volume.Open("s")).(*pebbleDB)
+	defer func() { _ = db.Close() }()
+	present := func(n int) []byte { return fmt.Append(nil, "k", n) }
+	absent := func(n int) []byte { return fmt.Append(nil, "k-", n) }
+	miss := func() {
+		for n := range 2 * missesBeforeFilter {
+			if _, found := db.Get(absent(n)); found {
+				t.Errorf("%s was found", absent(n))
+			}
+		}
+	}
+	for round := range rounds {
+		// These misses start builds while the commit runs.
+		var reading sync.WaitGroup
+		reading.Go(miss)
+		err := db.Commit(func(w Writer) {
+			for n := range keysPerRound {
+				w.Set(present(round*keysPerRound+n), nil)
+			}
+		})
+		reading.Wait()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if round == rounds/2 {
+			_ = db.Close()
+			db = must.Get(volume.Open("s")).(*pebbleDB)
+		}
+		miss()
+		db.filters.building.Wait()
+		answered := 0
+		for n := range (round + 1) * keysPerRound {
+			if db.filters.lacks(present(n)) {
+				t.Fatalf("the filter hides %s in round %d", present(n), round)
+			}
+			if db.filters.lacks(absent(n)) {
+				answered++
+			}
+		}
+		if answered < (round+1)*keysPerRound*97/100 {
+			t.Fatalf("the filter answered %d of %d misses", answered, (round+1)*keysPerRound)
+		}
+	}
+}
