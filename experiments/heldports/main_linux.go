@@ -1,0 +1,148 @@
+// Command heldports measures revokes, an established agent and memory while hostile clients hold every
+// authority node's client port. It needs a local cluster that has the service "tickets":
+//
+//	rootfence dev --dir /tmp/held --colocate &
+//	go run ./experiments/heldports -cluster /tmp/held/cluster.json -kind idle -connections 5500
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"log"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+const (
+	service  = "tickets"
+	revokes  = 50
+	warmUp   = 4 * time.Second
+	patience = time.Second
+)
+
+func main() {
+	path := flag.String("cluster", "", "the cluster.json")
+	kind := flag.String("kind", string(hostile.Idle), fmt.Sprint("one of ", hostile.Kinds))
+	connections := flag.Int("connections", 0, "for each node")
+	streams := flag.Int("streams", 0, "for each connection")
+	mib := flag.Int("mib", 0, "for each stream or body")
+	withToken := flag.Bool("token", false, "show a revoked root's token first")
+	flag.Parse()
+	file := must.Get(client.ReadClusterFile(*path))
+	ctx, stop := context.WithCancel(context.Background())
+	operator, config := must.Get(file.Connect(ctx)), must.Get(file.Config())
+	var roots []string
+	for range 2 * revokes {
+		root, _ := newRoot(ctx, operator)
+		roots = append(roots, root)
+	}
+	var shown string
+	if *withToken {
+		root, token := newRoot(ctx, operator)
+		must.Get(0, revoke(config, root))
+		shown = token
+	}
+	_, token := newRoot(ctx, operator)
+	agent := must.Get(client.New(ctx, client.Config{URLs: config.URLs, TLS: config.TLS}))
+	must.Get(agent.Commit(ctx, service, &apiv1.CommitRequest{Token: token, Key: "first"}))
+
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx, agent, token) })
+	for _, node := range file.Nodes {
+		c := &hostile.Client{
+			Kind: hostile.Kind(*kind), URL: node.URL, TLS: config.TLS, Token: shown,
+			Connections: *connections, Streams: *streams, Bytes: *mib << 20,
+		}
+		if node.Role == "authority" {
+			running.Go(func() {
+				must.Get(0, c.Run(ctx))
+				peak := must.Get(must.Get(procfs.NewProc(node.PID)).NewStatus()).VmHWM
+				log.Printf("%s: closed %d connections, peak memory %d MiB", node.Name, c.Closed.Load(), peak>>20)
+			})
+		}
+	}
+	time.Sleep(warmUp)
+	timeRevokes("revokes by operatorUrl", config, roots[:revokes])
+	config.OperatorURLs = nil
+	timeRevokes("revokes by url", config, roots[revokes:])
+	stop()
+	running.Wait()
+}
+
+func newRoot(ctx context.Context, operator *client.Client) (root, token string) {
+	root, services := rand.Text(), []string{service}
+	grant := must.Get(operator.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: root, Services: services}))
+	spawned := must.Get(operator.Spawn(ctx, &apiv1.SpawnRequest{
+		Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "worker", Kind: "task", Services: services}},
+	}))
+	return root, spawned.Carriers[0].Token
+}
+
+// revoke connects anew, as the command line does, and waits for the acknowledgement.
+func revoke(config client.Config, root string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	operator, err := client.New(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	_, err = operator.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: root, Epoch: 1}}, Reason: "test"})
+	return err
+}
+
+// tally has the times of the calls that succeeded.
+type tally struct {
+	times  []time.Duration
+	failed int
+}
+
+func (t *tally) add(began time.Time, err error) {
+	if err != nil {
+		t.failed++
+		return
+	}
+	t.times = append(t.times, time.Since(began).Round(100*time.Microsecond))
+}
+
+func (t *tally) print(what string) {
+	slices.Sort(t.times)
+	if n := len(t.times); n > 0 {
+		log.Printf("%s: %d failed, %d took a median of %v and at most %v", what, t.failed, n, t.times[n/2], t.times[n-1])
+	} else {
+		log.Printf("%s: all %d failed", what, t.failed)
+	}
+}
+
+func timeRevokes(what string, config client.Config, roots []string) {
+	var t tally
+	for _, root := range roots {
+		began := time.Now()
+		t.add(began, revoke(config, root))
+		time.Sleep(100*time.Millisecond - time.Since(began))
+	}
+	t.print(what)
+}
+
+// work commits with no retries, so that a closed connection shows as a failure.
+func work(ctx context.Context, agent *client.Client, token string) {
+	var t tally
+	once, ended := client.Options{Once: true, Timeout: patience}, make(chan error, 1)
+	for ctx.Err() == nil {
+		began := time.Now()
+		agent.CommitFunc(context.WithoutCancel(ctx), service, &apiv1.CommitRequest{Token: token, Key: rand.Text()},
+			once, func(_ *apiv1.CommitResponse, err error) { ended <- err })
+		t.add(began, <-ended)
+	}
+	t.print("the agent's effects")
+}
