@@ -72,6 +72,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is low on disk, so its groups refuse new effects and spawns."
 
+      - alert: RootfencePortShort
+        expr: rootfence_port_short == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is short of {{ $labels.resource }} on its {{ $labels.port }} port."
+
       # The rules above fall silent with the leader that feeds them. These three notice that.
       - alert: RootfenceGroupLeaderless
         expr: |

@@ -1,8 +1,7 @@
 // Command heldports measures revokes, an established agent and memory while hostile clients hold every
-// authority node's client port. It needs a local cluster that has the service "tickets":
+// authority node's client port. It starts three nodes, which also host the agent's service:
 //
-//	rootfence dev --dir /tmp/held --colocate &
-//	go run ./experiments/heldports -cluster /tmp/held/cluster.json -kind idle -connections 5500
+//	go run ./experiments/heldports -program bin/rootfence -kind idle -connections 5500
 package main
 
 import (
@@ -11,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -31,14 +32,21 @@ const (
 )
 
 func main() {
-	path := flag.String("cluster", "", "the cluster.json")
+	program := flag.String("program", "rootfence", "the program that the nodes run")
+	secure := flag.Bool("tls", false, "use TLS")
 	kind := flag.String("kind", string(hostile.Idle), fmt.Sprint("one of ", hostile.Kinds))
 	connections := flag.Int("connections", 0, "for each node")
 	streams := flag.Int("streams", 0, "for each connection")
 	mib := flag.Int("mib", 0, "for each stream or body")
 	withToken := flag.Bool("token", false, "show a revoked root's token first")
 	flag.Parse()
-	file := must.Get(client.ReadClusterFile(*path))
+	dir := must.Get(os.MkdirTemp("", "heldports-"))
+	defer os.RemoveAll(dir)
+	cluster := must.Get(local.Start(context.Background(), local.Spec{
+		Dir: dir, Binary: *program, Colocate: true, TLS: *secure, Services: []local.Service{local.StandIn(service)},
+	}))
+	defer func() { must.Get(0, cluster.Stop()) }()
+	file := cluster.File
 	ctx, stop := context.WithCancel(context.Background())
 	operator, config := must.Get(file.Connect(ctx)), must.Get(file.Config())
 	var roots []string
@@ -63,13 +71,11 @@ func main() {
 			Kind: hostile.Kind(*kind), URL: node.URL, TLS: config.TLS, Token: shown,
 			Connections: *connections, Streams: *streams, Bytes: *mib << 20,
 		}
-		if node.Role == "authority" {
-			running.Go(func() {
-				must.Get(0, c.Run(ctx))
-				peak := must.Get(must.Get(procfs.NewProc(node.PID)).NewStatus()).VmHWM
-				log.Printf("%s: closed %d connections, peak memory %d MiB", node.Name, c.Closed.Load(), peak>>20)
-			})
-		}
+		running.Go(func() {
+			must.Get(0, c.Run(ctx))
+			peak := must.Get(must.Get(procfs.NewProc(node.PID)).NewStatus()).VmHWM
+			log.Printf("%s: closed %d connections, peak memory %d MiB", node.Name, c.Closed.Load(), peak>>20)
+		})
 	}
 	time.Sleep(warmUp)
 	timeRevokes("revokes by operatorUrl", config, roots[:revokes])

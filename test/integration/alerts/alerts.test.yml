@@ -125,6 +125,18 @@ tests:
           - exp_labels: {severity: critical, group: mail.0}
             exp_annotations: {summary: "No leader of mail.0 answers."}
 
+  - name: a port that stays short warns; a burst does not
+    interval: 15s
+    input_series:
+      - {series: 'rootfence_port_short{instance="a", port="client", resource="connections"}', values: 1x8}
+      - {series: 'rootfence_port_short{instance="b", port="client", resource="memory"}', values: 0x5 1 1 1}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: RootfencePortShort
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, port: client, resource: connections}
+            exp_annotations: {summary: "a is short of connections on its client port."}
+
   - name: a node that stays down pages; a restart does not
     interval: 1m
     input_series:
