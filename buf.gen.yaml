@@ -1,8 +1,13 @@
 version: v2
+# The messages of common.proto get a Go package with no gRPC in it, so that reason and token need none.
 plugins:
   - local: [go, run, google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12]
     out: .
-    opt: module=github.com/rootfence/rootfence
+    opt:
+      - module=github.com/rootfence/rootfence
+      - Mrootfence/v1/common.proto=github.com/rootfence/rootfence/api/commonv1;commonv1
   - local: [go, run, google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2]
     out: .
-    opt: module=github.com/rootfence/rootfence
+    opt:
+      - module=github.com/rootfence/rootfence
+      - Mrootfence/v1/common.proto=github.com/rootfence/rootfence/api/commonv1;commonv1

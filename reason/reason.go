@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/api/commonv1"
 )
 
 // Header is the HTTP header and gRPC metadata key that carries the reason.
@@ -66,7 +66,7 @@ type Error struct {
 	Reason  Reason
 	Message string
 	// Revocations has, with Pending and Forced, every epoch that the revoke covers.
-	Revocations []*apiv1.Revocation
+	Revocations []*commonv1.Revocation
 	// Rebound has the carriers that a failed Rebind did rebind.
 	Rebound []string
 }
@@ -88,18 +88,18 @@ func Of(err error) Reason {
 }
 
 // ToProto returns err as it travels, or nil for nil.
-func ToProto(err error) *apiv1.Error {
+func ToProto(err error) *commonv1.Error {
 	if err == nil {
 		return nil
 	}
 	if e, ok := errors.AsType[*Error](err); ok {
-		return &apiv1.Error{Reason: string(e.Reason), Message: e.Message, Revocations: e.Revocations, Rebound: e.Rebound}
+		return &commonv1.Error{Reason: string(e.Reason), Message: e.Message, Revocations: e.Revocations, Rebound: e.Rebound}
 	}
-	return &apiv1.Error{Reason: string(Of(err)), Message: err.Error()}
+	return &commonv1.Error{Reason: string(Of(err)), Message: err.Error()}
 }
 
 // FromProto returns the error that travelled, or nil if it has no reason.
-func FromProto(e *apiv1.Error) error {
+func FromProto(e *commonv1.Error) error {
 	if e.GetReason() == "" {
 		return nil
 	}

@@ -7,6 +7,7 @@
 package apiv1
 
 import (
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -507,7 +508,7 @@ type SpawnAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Carriers      []*SpawnedCarrier      `protobuf:"bytes,2,rep,name=carriers,proto3" json:"carriers,omitempty"`
-	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error         *commonv1.Error        `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,7 +557,7 @@ func (x *SpawnAnswer) GetCarriers() []*SpawnedCarrier {
 	return nil
 }
 
-func (x *SpawnAnswer) GetError() *Error {
+func (x *SpawnAnswer) GetError() *commonv1.Error {
 	if x != nil {
 		return x.Error
 	}
@@ -723,9 +724,9 @@ func (x *RebindResponse) GetRebound() []string {
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Either roots, or a selector of labels and issuer. Epoch 0 means the newest.
-	Roots  []*RootEpoch      `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
-	Labels map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Issuer string            `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Roots  []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Labels map[string]string     `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Issuer string                `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// Needed unless every root has an epoch, or this is a dry run, and ignored then. Otherwise a retry means the first call's set.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Reason    string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -766,7 +767,7 @@ func (*RevokeRequest) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *RevokeRequest) GetRoots() []*RootEpoch {
+func (x *RevokeRequest) GetRoots() []*commonv1.RootEpoch {
 	if x != nil {
 		return x.Roots
 	}
@@ -817,7 +818,7 @@ func (x *RevokeRequest) GetDryRun() bool {
 
 type RevokeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations   []*commonv1.Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,7 +853,7 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *RevokeResponse) GetRevocations() []*Revocation {
+func (x *RevokeResponse) GetRevocations() []*commonv1.Revocation {
 	if x != nil {
 		return x.Revocations
 	}
@@ -1090,7 +1091,7 @@ func (x *AbandonPermitsRequest) GetNote() string {
 type AbandonPermitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order. A permit that was already settled keeps its outcome.
-	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts      []*commonv1.Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,7 +1126,7 @@ func (*AbandonPermitsResponse) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *AbandonPermitsResponse) GetReceipts() []*Receipt {
+func (x *AbandonPermitsResponse) GetReceipts() []*commonv1.Receipt {
 	if x != nil {
 		return x.Receipts
 	}
@@ -1258,7 +1259,7 @@ func (x *GetCertificateRevisionRequest) GetRevision() uint32 {
 type SignIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each needs its epoch, and a final certificate. PENDING names those that have none yet.
-	Roots []*RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	// What the set is, in the caller's words. The index also names the caller's key.
 	Incident      string `protobuf:"bytes,2,opt,name=incident,proto3" json:"incident,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1295,7 +1296,7 @@ func (*SignIndexRequest) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *SignIndexRequest) GetRoots() []*RootEpoch {
+func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
 	if x != nil {
 		return x.Roots
 	}
@@ -1417,8 +1418,8 @@ func (x *ListAcceptancesRequest) GetPageToken() string {
 type ListAcceptancesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Committed, unknown and abandoned effects, partition by partition, each in its log's order.
-	Acceptances   []*Receipt `protobuf:"bytes,1,rep,name=acceptances,proto3" json:"acceptances,omitempty"`
-	NextPageToken string     `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Acceptances   []*commonv1.Receipt `protobuf:"bytes,1,rep,name=acceptances,proto3" json:"acceptances,omitempty"`
+	NextPageToken string              `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,7 +1454,7 @@ func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *ListAcceptancesResponse) GetAcceptances() []*Receipt {
+func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
 	if x != nil {
 		return x.Acceptances
 	}
@@ -1474,9 +1475,9 @@ type Root struct {
 	Services []string               `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
 	Labels   map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The name of the key that created this epoch.
-	Issuer        string      `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	CreatedAt     string      `protobuf:"bytes,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	Revocation    *Revocation `protobuf:"bytes,7,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	Issuer        string               `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	CreatedAt     string               `protobuf:"bytes,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Revocation    *commonv1.Revocation `protobuf:"bytes,7,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,7 +1554,7 @@ func (x *Root) GetCreatedAt() string {
 	return ""
 }
 
-func (x *Root) GetRevocation() *Revocation {
+func (x *Root) GetRevocation() *commonv1.Revocation {
 	if x != nil {
 		return x.Revocation
 	}
@@ -2058,12 +2059,12 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	nil,                                   // 32: rootfence.v1.RevokeRequest.LabelsEntry
 	nil,                                   // 33: rootfence.v1.Root.LabelsEntry
 	nil,                                   // 34: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*Error)(nil),                         // 35: rootfence.v1.Error
-	(*RootEpoch)(nil),                     // 36: rootfence.v1.RootEpoch
-	(*Revocation)(nil),                    // 37: rootfence.v1.Revocation
-	(*Receipt)(nil),                       // 38: rootfence.v1.Receipt
-	(*ListPermitsRequest)(nil),            // 39: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil),           // 40: rootfence.v1.ListPermitsResponse
+	(*commonv1.Error)(nil),                // 35: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 36: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 37: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 38: rootfence.v1.Receipt
+	(*commonv1.ListPermitsRequest)(nil),   // 39: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil),  // 40: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	30, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2134,7 +2135,6 @@ func file_rootfence_v1_authority_proto_init() {
 	if File_rootfence_v1_authority_proto != nil {
 		return
 	}
-	file_rootfence_v1_common_proto_init()
 	file_rootfence_v1_authority_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -8,6 +8,7 @@ package apiv1
 
 import (
 	context "context"
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -59,21 +60,21 @@ type AuthorityClient interface {
 	// Needs the revoker role.
 	AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
-	SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*Receipt, error)
+	SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error)
 	// Says, on a person's word, what became of an effect whose outcome is unknown. Needs the revoker role.
-	AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
+	AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error)
 	// The calls below need the auditor or the revoker role.
-	GetRevocation(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*Revocation, error)
+	GetRevocation(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*commonv1.Revocation, error)
 	// Returns the newest certificate. Only an amendment makes one that follows a final one.
-	GetCertificate(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error)
+	GetCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error)
 	GetCertificateRevision(ctx context.Context, in *GetCertificateRevisionRequest, opts ...grpc.CallOption) (*GetCertificateResponse, error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*SignIndexResponse, error)
 	ListAcceptances(ctx context.Context, in *ListAcceptancesRequest, opts ...grpc.CallOption) (*ListAcceptancesResponse, error)
-	GetRoot(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*Root, error)
+	GetRoot(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*Root, error)
 	ListRoots(ctx context.Context, in *ListRootsRequest, opts ...grpc.CallOption) (*ListRootsResponse, error)
-	ListCarriers(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error)
-	ListPermits(ctx context.Context, in *ListPermitsRequest, opts ...grpc.CallOption) (*ListPermitsResponse, error)
+	ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error)
+	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 }
 
 type authorityClient struct {
@@ -157,9 +158,9 @@ func (c *authorityClient) AbandonPermits(ctx context.Context, in *AbandonPermits
 	return out, nil
 }
 
-func (c *authorityClient) SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*Receipt, error) {
+func (c *authorityClient) SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Receipt)
+	out := new(commonv1.Receipt)
 	err := c.cc.Invoke(ctx, Authority_SettlePermit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -167,9 +168,9 @@ func (c *authorityClient) SettlePermit(ctx context.Context, in *SettlePermitRequ
 	return out, nil
 }
 
-func (c *authorityClient) AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*Receipt, error) {
+func (c *authorityClient) AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Receipt)
+	out := new(commonv1.Receipt)
 	err := c.cc.Invoke(ctx, Authority_AmendOutcome_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -177,9 +178,9 @@ func (c *authorityClient) AmendOutcome(ctx context.Context, in *AmendOutcomeRequ
 	return out, nil
 }
 
-func (c *authorityClient) GetRevocation(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*Revocation, error) {
+func (c *authorityClient) GetRevocation(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*commonv1.Revocation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Revocation)
+	out := new(commonv1.Revocation)
 	err := c.cc.Invoke(ctx, Authority_GetRevocation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -187,7 +188,7 @@ func (c *authorityClient) GetRevocation(ctx context.Context, in *RootEpoch, opts
 	return out, nil
 }
 
-func (c *authorityClient) GetCertificate(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error) {
+func (c *authorityClient) GetCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetCertificateResponse)
 	err := c.cc.Invoke(ctx, Authority_GetCertificate_FullMethodName, in, out, cOpts...)
@@ -227,7 +228,7 @@ func (c *authorityClient) ListAcceptances(ctx context.Context, in *ListAcceptanc
 	return out, nil
 }
 
-func (c *authorityClient) GetRoot(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*Root, error) {
+func (c *authorityClient) GetRoot(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*Root, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Root)
 	err := c.cc.Invoke(ctx, Authority_GetRoot_FullMethodName, in, out, cOpts...)
@@ -247,7 +248,7 @@ func (c *authorityClient) ListRoots(ctx context.Context, in *ListRootsRequest, o
 	return out, nil
 }
 
-func (c *authorityClient) ListCarriers(ctx context.Context, in *RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error) {
+func (c *authorityClient) ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListCarriersResponse)
 	err := c.cc.Invoke(ctx, Authority_ListCarriers_FullMethodName, in, out, cOpts...)
@@ -257,9 +258,9 @@ func (c *authorityClient) ListCarriers(ctx context.Context, in *RootEpoch, opts 
 	return out, nil
 }
 
-func (c *authorityClient) ListPermits(ctx context.Context, in *ListPermitsRequest, opts ...grpc.CallOption) (*ListPermitsResponse, error) {
+func (c *authorityClient) ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ListPermitsResponse)
+	out := new(commonv1.ListPermitsResponse)
 	err := c.cc.Invoke(ctx, Authority_ListPermits_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -287,21 +288,21 @@ type AuthorityServer interface {
 	// Needs the revoker role.
 	AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
-	SettlePermit(context.Context, *SettlePermitRequest) (*Receipt, error)
+	SettlePermit(context.Context, *SettlePermitRequest) (*commonv1.Receipt, error)
 	// Says, on a person's word, what became of an effect whose outcome is unknown. Needs the revoker role.
-	AmendOutcome(context.Context, *AmendOutcomeRequest) (*Receipt, error)
+	AmendOutcome(context.Context, *AmendOutcomeRequest) (*commonv1.Receipt, error)
 	// The calls below need the auditor or the revoker role.
-	GetRevocation(context.Context, *RootEpoch) (*Revocation, error)
+	GetRevocation(context.Context, *commonv1.RootEpoch) (*commonv1.Revocation, error)
 	// Returns the newest certificate. Only an amendment makes one that follows a final one.
-	GetCertificate(context.Context, *RootEpoch) (*GetCertificateResponse, error)
+	GetCertificate(context.Context, *commonv1.RootEpoch) (*GetCertificateResponse, error)
 	GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(context.Context, *SignIndexRequest) (*SignIndexResponse, error)
 	ListAcceptances(context.Context, *ListAcceptancesRequest) (*ListAcceptancesResponse, error)
-	GetRoot(context.Context, *RootEpoch) (*Root, error)
+	GetRoot(context.Context, *commonv1.RootEpoch) (*Root, error)
 	ListRoots(context.Context, *ListRootsRequest) (*ListRootsResponse, error)
-	ListCarriers(context.Context, *RootEpoch) (*ListCarriersResponse, error)
-	ListPermits(context.Context, *ListPermitsRequest) (*ListPermitsResponse, error)
+	ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error)
+	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	mustEmbedUnimplementedAuthorityServer()
 }
 
@@ -333,16 +334,16 @@ func (UnimplementedAuthorityServer) Revoke(context.Context, *RevokeRequest) (*Re
 func (UnimplementedAuthorityServer) AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonPermits not implemented")
 }
-func (UnimplementedAuthorityServer) SettlePermit(context.Context, *SettlePermitRequest) (*Receipt, error) {
+func (UnimplementedAuthorityServer) SettlePermit(context.Context, *SettlePermitRequest) (*commonv1.Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method SettlePermit not implemented")
 }
-func (UnimplementedAuthorityServer) AmendOutcome(context.Context, *AmendOutcomeRequest) (*Receipt, error) {
+func (UnimplementedAuthorityServer) AmendOutcome(context.Context, *AmendOutcomeRequest) (*commonv1.Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method AmendOutcome not implemented")
 }
-func (UnimplementedAuthorityServer) GetRevocation(context.Context, *RootEpoch) (*Revocation, error) {
+func (UnimplementedAuthorityServer) GetRevocation(context.Context, *commonv1.RootEpoch) (*commonv1.Revocation, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
 }
-func (UnimplementedAuthorityServer) GetCertificate(context.Context, *RootEpoch) (*GetCertificateResponse, error) {
+func (UnimplementedAuthorityServer) GetCertificate(context.Context, *commonv1.RootEpoch) (*GetCertificateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCertificate not implemented")
 }
 func (UnimplementedAuthorityServer) GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error) {
@@ -354,16 +355,16 @@ func (UnimplementedAuthorityServer) SignIndex(context.Context, *SignIndexRequest
 func (UnimplementedAuthorityServer) ListAcceptances(context.Context, *ListAcceptancesRequest) (*ListAcceptancesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAcceptances not implemented")
 }
-func (UnimplementedAuthorityServer) GetRoot(context.Context, *RootEpoch) (*Root, error) {
+func (UnimplementedAuthorityServer) GetRoot(context.Context, *commonv1.RootEpoch) (*Root, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoot not implemented")
 }
 func (UnimplementedAuthorityServer) ListRoots(context.Context, *ListRootsRequest) (*ListRootsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRoots not implemented")
 }
-func (UnimplementedAuthorityServer) ListCarriers(context.Context, *RootEpoch) (*ListCarriersResponse, error) {
+func (UnimplementedAuthorityServer) ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCarriers not implemented")
 }
-func (UnimplementedAuthorityServer) ListPermits(context.Context, *ListPermitsRequest) (*ListPermitsResponse, error) {
+func (UnimplementedAuthorityServer) ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPermits not implemented")
 }
 func (UnimplementedAuthorityServer) mustEmbedUnimplementedAuthorityServer() {}
@@ -539,7 +540,7 @@ func _Authority_AmendOutcome_Handler(srv interface{}, ctx context.Context, dec f
 }
 
 func _Authority_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RootEpoch)
+	in := new(commonv1.RootEpoch)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -551,13 +552,13 @@ func _Authority_GetRevocation_Handler(srv interface{}, ctx context.Context, dec 
 		FullMethod: Authority_GetRevocation_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuthorityServer).GetRevocation(ctx, req.(*RootEpoch))
+		return srv.(AuthorityServer).GetRevocation(ctx, req.(*commonv1.RootEpoch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Authority_GetCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RootEpoch)
+	in := new(commonv1.RootEpoch)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -569,7 +570,7 @@ func _Authority_GetCertificate_Handler(srv interface{}, ctx context.Context, dec
 		FullMethod: Authority_GetCertificate_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuthorityServer).GetCertificate(ctx, req.(*RootEpoch))
+		return srv.(AuthorityServer).GetCertificate(ctx, req.(*commonv1.RootEpoch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -629,7 +630,7 @@ func _Authority_ListAcceptances_Handler(srv interface{}, ctx context.Context, de
 }
 
 func _Authority_GetRoot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RootEpoch)
+	in := new(commonv1.RootEpoch)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -641,7 +642,7 @@ func _Authority_GetRoot_Handler(srv interface{}, ctx context.Context, dec func(i
 		FullMethod: Authority_GetRoot_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuthorityServer).GetRoot(ctx, req.(*RootEpoch))
+		return srv.(AuthorityServer).GetRoot(ctx, req.(*commonv1.RootEpoch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -665,7 +666,7 @@ func _Authority_ListRoots_Handler(srv interface{}, ctx context.Context, dec func
 }
 
 func _Authority_ListCarriers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RootEpoch)
+	in := new(commonv1.RootEpoch)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -677,13 +678,13 @@ func _Authority_ListCarriers_Handler(srv interface{}, ctx context.Context, dec f
 		FullMethod: Authority_ListCarriers_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuthorityServer).ListCarriers(ctx, req.(*RootEpoch))
+		return srv.(AuthorityServer).ListCarriers(ctx, req.(*commonv1.RootEpoch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Authority_ListPermits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListPermitsRequest)
+	in := new(commonv1.ListPermitsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -695,7 +696,7 @@ func _Authority_ListPermits_Handler(srv interface{}, ctx context.Context, dec fu
 		FullMethod: Authority_ListPermits_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuthorityServer).ListPermits(ctx, req.(*ListPermitsRequest))
+		return srv.(AuthorityServer).ListPermits(ctx, req.(*commonv1.ListPermitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

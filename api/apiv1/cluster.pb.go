@@ -7,6 +7,7 @@
 package apiv1
 
 import (
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -397,7 +398,7 @@ type Service struct {
 	// It commits with permits. Fixed when the service is added.
 	External bool `protobuf:"varint,2,opt,name=external,proto3" json:"external,omitempty"`
 	// Only an external service has any. Declare changes them.
-	Declarations  *Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Declarations  *commonv1.Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,7 +447,7 @@ func (x *Service) GetExternal() bool {
 	return false
 }
 
-func (x *Service) GetDeclarations() *Declarations {
+func (x *Service) GetDeclarations() *commonv1.Declarations {
 	if x != nil {
 		return x.Declarations
 	}
@@ -2067,7 +2068,7 @@ func (x *AddServiceRequest) GetNewNodes() bool {
 type DeclareRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Declarations *Declarations          `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Declarations *commonv1.Declarations `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	// Keep those that it has, except for a time that is given anew. Otherwise these replace them all.
 	Add           bool `protobuf:"varint,3,opt,name=add,proto3" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2111,7 +2112,7 @@ func (x *DeclareRequest) GetService() string {
 	return ""
 }
 
-func (x *DeclareRequest) GetDeclarations() *Declarations {
+func (x *DeclareRequest) GetDeclarations() *commonv1.Declarations {
 	if x != nil {
 		return x.Declarations
 	}
@@ -2797,7 +2798,7 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*ListKeysResponse)(nil),        // 34: rootfence.v1.ListKeysResponse
 	(*RevokeKeyRequest)(nil),        // 35: rootfence.v1.RevokeKeyRequest
 	nil,                             // 36: rootfence.v1.GetMapResponse.LeadersEntry
-	(*Declarations)(nil),            // 37: rootfence.v1.Declarations
+	(*commonv1.Declarations)(nil),   // 37: rootfence.v1.Declarations
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
@@ -2868,7 +2869,6 @@ func file_rootfence_v1_cluster_proto_init() {
 	if File_rootfence_v1_cluster_proto != nil {
 		return
 	}
-	file_rootfence_v1_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,6 +7,7 @@
 package apiv1
 
 import (
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -83,7 +84,7 @@ func (x *CommitRequest) GetPayload() []byte {
 
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt       *commonv1.Receipt      `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Replayed      bool                   `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -119,7 +120,7 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *CommitResponse) GetReceipt() *Receipt {
+func (x *CommitResponse) GetReceipt() *commonv1.Receipt {
 	if x != nil {
 		return x.Receipt
 	}
@@ -252,10 +253,10 @@ type AdmitResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Permit    string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
 	AttemptId string                 `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	Receipt   *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt   *commonv1.Receipt      `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Replayed  bool                   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// With a permit: what the service's owner has declared, if anything.
-	Declarations *Declarations `protobuf:"bytes,5,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Declarations *commonv1.Declarations `protobuf:"bytes,5,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	// With a permit: CheckPermit would have said to proceed as this answer left. A holder that acts at once need not ask.
 	Proceed       bool `protobuf:"varint,6,opt,name=proceed,proto3" json:"proceed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -306,7 +307,7 @@ func (x *AdmitResponse) GetAttemptId() string {
 	return ""
 }
 
-func (x *AdmitResponse) GetReceipt() *Receipt {
+func (x *AdmitResponse) GetReceipt() *commonv1.Receipt {
 	if x != nil {
 		return x.Receipt
 	}
@@ -320,7 +321,7 @@ func (x *AdmitResponse) GetReplayed() bool {
 	return false
 }
 
-func (x *AdmitResponse) GetDeclarations() *Declarations {
+func (x *AdmitResponse) GetDeclarations() *commonv1.Declarations {
 	if x != nil {
 		return x.Declarations
 	}
@@ -515,7 +516,7 @@ func (x *SettleRequest) GetDeclaration() string {
 type SettleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first settlement, which may be someone else's and have another outcome.
-	Receipt       *Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt       *commonv1.Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,7 +551,7 @@ func (*SettleResponse) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *SettleResponse) GetReceipt() *Receipt {
+func (x *SettleResponse) GetReceipt() *commonv1.Receipt {
 	if x != nil {
 		return x.Receipt
 	}
@@ -690,13 +691,13 @@ func (x *SinkBatch) GetCalls() []*SinkCall {
 type SinkAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Error         *commonv1.Error        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Receipt       *commonv1.Receipt      `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Replayed      bool                   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	Permit        string                 `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	AttemptId     string                 `protobuf:"bytes,6,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	Proceed       bool                   `protobuf:"varint,7,opt,name=proceed,proto3" json:"proceed,omitempty"`
-	Declarations  *Declarations          `protobuf:"bytes,8,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Declarations  *commonv1.Declarations `protobuf:"bytes,8,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,14 +739,14 @@ func (x *SinkAnswer) GetId() uint64 {
 	return 0
 }
 
-func (x *SinkAnswer) GetError() *Error {
+func (x *SinkAnswer) GetError() *commonv1.Error {
 	if x != nil {
 		return x.Error
 	}
 	return nil
 }
 
-func (x *SinkAnswer) GetReceipt() *Receipt {
+func (x *SinkAnswer) GetReceipt() *commonv1.Receipt {
 	if x != nil {
 		return x.Receipt
 	}
@@ -780,7 +781,7 @@ func (x *SinkAnswer) GetProceed() bool {
 	return false
 }
 
-func (x *SinkAnswer) GetDeclarations() *Declarations {
+func (x *SinkAnswer) GetDeclarations() *commonv1.Declarations {
 	if x != nil {
 		return x.Declarations
 	}
@@ -932,24 +933,24 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 
 var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_v1_sink_proto_goTypes = []any{
-	(*CommitRequest)(nil),       // 0: rootfence.v1.CommitRequest
-	(*CommitResponse)(nil),      // 1: rootfence.v1.CommitResponse
-	(*AdmitRequest)(nil),        // 2: rootfence.v1.AdmitRequest
-	(*AdmitResponse)(nil),       // 3: rootfence.v1.AdmitResponse
-	(*CheckPermitRequest)(nil),  // 4: rootfence.v1.CheckPermitRequest
-	(*CheckPermitResponse)(nil), // 5: rootfence.v1.CheckPermitResponse
-	(*SettleRequest)(nil),       // 6: rootfence.v1.SettleRequest
-	(*SettleResponse)(nil),      // 7: rootfence.v1.SettleResponse
-	(*SinkCall)(nil),            // 8: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),           // 9: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),          // 10: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),         // 11: rootfence.v1.SinkAnswers
-	nil,                         // 12: rootfence.v1.SinkAnswers.LeadersEntry
-	(*Receipt)(nil),             // 13: rootfence.v1.Receipt
-	(*Declarations)(nil),        // 14: rootfence.v1.Declarations
-	(*Error)(nil),               // 15: rootfence.v1.Error
-	(*ListPermitsRequest)(nil),  // 16: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 17: rootfence.v1.ListPermitsResponse
+	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
+	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
+	(*AdmitRequest)(nil),                 // 2: rootfence.v1.AdmitRequest
+	(*AdmitResponse)(nil),                // 3: rootfence.v1.AdmitResponse
+	(*CheckPermitRequest)(nil),           // 4: rootfence.v1.CheckPermitRequest
+	(*CheckPermitResponse)(nil),          // 5: rootfence.v1.CheckPermitResponse
+	(*SettleRequest)(nil),                // 6: rootfence.v1.SettleRequest
+	(*SettleResponse)(nil),               // 7: rootfence.v1.SettleResponse
+	(*SinkCall)(nil),                     // 8: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 9: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 10: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 11: rootfence.v1.SinkAnswers
+	nil,                                  // 12: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 13: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 14: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 15: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 16: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 17: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
 	13, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
@@ -990,7 +991,6 @@ func file_rootfence_v1_sink_proto_init() {
 	if File_rootfence_v1_sink_proto != nil {
 		return
 	}
-	file_rootfence_v1_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -8,6 +8,7 @@ package apiv1
 
 import (
 	context "context"
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -41,7 +42,7 @@ type SinkClient interface {
 	Admit(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*AdmitResponse, error)
 	CheckPermit(ctx context.Context, in *CheckPermitRequest, opts ...grpc.CallOption) (*CheckPermitResponse, error)
 	Settle(ctx context.Context, in *SettleRequest, opts ...grpc.CallOption) (*SettleResponse, error)
-	ListPermits(ctx context.Context, in *ListPermitsRequest, opts ...grpc.CallOption) (*ListPermitsResponse, error)
+	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error)
 }
@@ -94,9 +95,9 @@ func (c *sinkClient) Settle(ctx context.Context, in *SettleRequest, opts ...grpc
 	return out, nil
 }
 
-func (c *sinkClient) ListPermits(ctx context.Context, in *ListPermitsRequest, opts ...grpc.CallOption) (*ListPermitsResponse, error) {
+func (c *sinkClient) ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ListPermitsResponse)
+	out := new(commonv1.ListPermitsResponse)
 	err := c.cc.Invoke(ctx, Sink_ListPermits_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -131,7 +132,7 @@ type SinkServer interface {
 	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	CheckPermit(context.Context, *CheckPermitRequest) (*CheckPermitResponse, error)
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
-	ListPermits(context.Context, *ListPermitsRequest) (*ListPermitsResponse, error)
+	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error
 	mustEmbedUnimplementedSinkServer()
@@ -156,7 +157,7 @@ func (UnimplementedSinkServer) CheckPermit(context.Context, *CheckPermitRequest)
 func (UnimplementedSinkServer) Settle(context.Context, *SettleRequest) (*SettleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Settle not implemented")
 }
-func (UnimplementedSinkServer) ListPermits(context.Context, *ListPermitsRequest) (*ListPermitsResponse, error) {
+func (UnimplementedSinkServer) ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPermits not implemented")
 }
 func (UnimplementedSinkServer) Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error {
@@ -256,7 +257,7 @@ func _Sink_Settle_Handler(srv interface{}, ctx context.Context, dec func(interfa
 }
 
 func _Sink_ListPermits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListPermitsRequest)
+	in := new(commonv1.ListPermitsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -268,7 +269,7 @@ func _Sink_ListPermits_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Sink_ListPermits_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SinkServer).ListPermits(ctx, req.(*ListPermitsRequest))
+		return srv.(SinkServer).ListPermits(ctx, req.(*commonv1.ListPermitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

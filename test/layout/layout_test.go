@@ -49,6 +49,10 @@ func TestTheServerImportsNoStandInOrDrill(t *testing.T) {
 	forbid(t, "Deps", []string{"internal/server/...", "sinknode"}, "internal/dev")
 }
 
+func TestTokensNeedNoNetwork(t *testing.T) {
+	forbid(t, "Deps", []string{"token", "reason"}, "net/http", "google.golang.org/grpc")
+}
+
 func TestClientsBringInNoServerTransport(t *testing.T) {
 	forbid(t, "Deps", []string{"client"}, "internal/wire/rpcserver", "connectrpc.com")
 }

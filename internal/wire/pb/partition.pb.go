@@ -7,7 +7,7 @@
 package pb
 
 import (
-	apiv1 "github.com/rootfence/rootfence/api/apiv1"
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -381,7 +381,7 @@ func (x *AwaitFence) GetWaitMs() uint32 {
 
 type PermitPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Permits []*apiv1.Permit        `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
+	Permits []*commonv1.Permit     `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
 	// The next request's "after". 0 at the end.
 	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -418,7 +418,7 @@ func (*PermitPage) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *PermitPage) GetPermits() []*apiv1.Permit {
+func (x *PermitPage) GetPermits() []*commonv1.Permit {
 	if x != nil {
 		return x.Permits
 	}
@@ -666,7 +666,7 @@ var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*PermitPage)(nil),      // 6: rootfence.internal.v1.PermitPage
 	(*GetGauges)(nil),       // 7: rootfence.internal.v1.GetGauges
 	(*Gauges)(nil),          // 8: rootfence.internal.v1.Gauges
-	(*apiv1.Permit)(nil),    // 9: rootfence.v1.Permit
+	(*commonv1.Permit)(nil), // 9: rootfence.v1.Permit
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
 	9, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit

@@ -8,6 +8,7 @@ package pb
 
 import (
 	apiv1 "github.com/rootfence/rootfence/api/apiv1"
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -901,7 +902,7 @@ type Survivors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rebound       uint32                 `protobuf:"varint,1,opt,name=rebound,proto3" json:"rebound,omitempty"`
 	Indeterminate uint32                 `protobuf:"varint,2,opt,name=indeterminate,proto3" json:"indeterminate,omitempty"`
-	First         []*apiv1.Survivor      `protobuf:"bytes,3,rep,name=first,proto3" json:"first,omitempty"`
+	First         []*commonv1.Survivor   `protobuf:"bytes,3,rep,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,7 +951,7 @@ func (x *Survivors) GetIndeterminate() uint32 {
 	return 0
 }
 
-func (x *Survivors) GetFirst() []*apiv1.Survivor {
+func (x *Survivors) GetFirst() []*commonv1.Survivor {
 	if x != nil {
 		return x.First
 	}
@@ -1668,7 +1669,7 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*RootRelease)(nil),       // 33: rootfence.internal.v1.RootRelease
 	(*Adoption)(nil),          // 34: rootfence.internal.v1.Adoption
 	(*CutRecord)(nil),         // 35: rootfence.internal.v1.CutRecord
-	(*apiv1.Survivor)(nil),    // 36: rootfence.v1.Survivor
+	(*commonv1.Survivor)(nil), // 36: rootfence.v1.Survivor
 	(*FeedItem)(nil),          // 37: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{

@@ -8,6 +8,7 @@ package pb
 
 import (
 	apiv1 "github.com/rootfence/rootfence/api/apiv1"
+	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	leafv1 "github.com/rootfence/rootfence/api/leafv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -346,7 +347,7 @@ func (x *SpawnReplies) GetReplies() []*SpawnReply {
 type SpawnReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
-	Error         *apiv1.Error           `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error         *commonv1.Error        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,7 +389,7 @@ func (x *SpawnReply) GetCarriers() [][]byte {
 	return nil
 }
 
-func (x *SpawnReply) GetError() *apiv1.Error {
+func (x *SpawnReply) GetError() *commonv1.Error {
 	if x != nil {
 		return x.Error
 	}
@@ -467,7 +468,7 @@ func (x *Rebind) GetRights() *Rights {
 type CarrierResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order. An empty reason means success.
-	Errors        []*apiv1.Error `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
+	Errors        []*commonv1.Error `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,7 +503,7 @@ func (*CarrierResults) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *CarrierResults) GetErrors() []*apiv1.Error {
+func (x *CarrierResults) GetErrors() []*commonv1.Error {
 	if x != nil {
 		return x.Errors
 	}
@@ -582,7 +583,7 @@ func (x *Cut) GetWaitMs() uint32 {
 // Epoch 0 means the newest. An unknown root or epoch fails the whole request with NOT_FOUND.
 type Await struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roots         []*apiv1.RootEpoch     `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots         []*commonv1.RootEpoch  `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -618,7 +619,7 @@ func (*Await) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Await) GetRoots() []*apiv1.RootEpoch {
+func (x *Await) GetRoots() []*commonv1.RootEpoch {
 	if x != nil {
 		return x.Roots
 	}
@@ -635,7 +636,7 @@ func (x *Await) GetWaitMs() uint32 {
 type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
-	Revocations   []*apiv1.Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations   []*commonv1.Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,7 +671,7 @@ func (*Revocations) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Revocations) GetRevocations() []*apiv1.Revocation {
+func (x *Revocations) GetRevocations() []*commonv1.Revocation {
 	if x != nil {
 		return x.Revocations
 	}
@@ -1003,7 +1004,7 @@ func (x *RootPage) GetNext() []byte {
 // With evidence, what the leader has gathered is committed first, so a later dossier never knows less.
 type Inspect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          *apiv1.RootEpoch       `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Root          *commonv1.RootEpoch    `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Manifest      bool                   `protobuf:"varint,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Evidence      bool                   `protobuf:"varint,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1040,7 +1041,7 @@ func (*Inspect) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Inspect) GetRoot() *apiv1.RootEpoch {
+func (x *Inspect) GetRoot() *commonv1.RootEpoch {
 	if x != nil {
 		return x.Root
 	}
@@ -1847,9 +1848,9 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	nil,                            // 27: rootfence.internal.v1.Authorize.LabelsEntry
 	nil,                            // 28: rootfence.internal.v1.SelectRoots.LabelsEntry
 	(*apiv1.CarrierSpec)(nil),      // 29: rootfence.v1.CarrierSpec
-	(*apiv1.Error)(nil),            // 30: rootfence.v1.Error
-	(*apiv1.RootEpoch)(nil),        // 31: rootfence.v1.RootEpoch
-	(*apiv1.Revocation)(nil),       // 32: rootfence.v1.Revocation
+	(*commonv1.Error)(nil),         // 30: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 31: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 32: rootfence.v1.Revocation
 	(*apiv1.ListRootsRequest)(nil), // 33: rootfence.v1.ListRootsRequest
 	(*apiv1.Root)(nil),             // 34: rootfence.v1.Root
 	(*Revision)(nil),               // 35: rootfence.internal.v1.Revision

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: rootfence/v1/common.proto
 
-package apiv1
+package commonv1
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"

@@ -1,0 +1,17 @@
+package apiv1
+
+import "github.com/rootfence/rootfence/api/commonv1"
+
+// The messages of common.proto. They are generated into a package of their own, which does not import gRPC.
+type (
+	RootEpoch           = commonv1.RootEpoch
+	Error               = commonv1.Error
+	Revocation          = commonv1.Revocation
+	Survivor            = commonv1.Survivor
+	Wait                = commonv1.Wait
+	Declarations        = commonv1.Declarations
+	Receipt             = commonv1.Receipt
+	Permit              = commonv1.Permit
+	ListPermitsRequest  = commonv1.ListPermitsRequest
+	ListPermitsResponse = commonv1.ListPermitsResponse
+)
