@@ -80,18 +80,19 @@ func (r *replica) tickLeader() {
 		}
 	}
 	if 2*silent >= len(r.members.voters) {
-		for range 2 { // The first check forgets who was active, and the second finds nobody.
-			r.feed(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-		}
+		r.raft.stepDown()
 	}
-	if r.advance(); r.state == raft.StateLeader {
+	r.advance()
+	if r.state == raft.StateLeader {
 		r.tendLeadership()
 	} else {
 		r.campaignAt = 0 // Its campaign tells whoever still hears it.
 	}
 }
 
-func (r *replica) mayLead() bool { return !r.underFloor(r.log.last()) && !r.node.resigned.Load() }
+func (r *replica) mayLead() bool {
+	return !r.restart.underFloor(r.log.last()) && !r.node.resigned.Load()
+}
 
 // allow sees each message before raft does, and reports whether raft may.
 func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
@@ -102,7 +103,7 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 			must(r.raft.ForgetLeader())
 			r.campaignAt = min(r.campaignAt, r.node.shell.Now()+r.patience-electionTimeout+electionSlot)
 		}
-		return !r.underFloor(position{m.GetLogTerm(), m.GetIndex()})
+		return !r.restart.underFloor(position{m.GetLogTerm(), m.GetIndex()})
 	case raftpb.MsgTimeoutNow:
 		return r.mayLead()
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -123,18 +124,12 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 // panic. It can only be one that the poll passed over: a removed node, or after a vouch.
 func (r *replica) outbid(term uint64) {
 	r.logger.Error("a leader that was not polled counts on entries that this disk lacks; forcing an election")
-	r.feed(
-		&raftpb.Message{
-			Type: raftpb.MsgStorageAppendResp.Enum(),
-			From: new(raft.LocalAppendThread),
-			Term: new(term + 1),
-		},
-	)
+	r.raft.raiseTerm(term + 1)
 }
 
 func (r *replica) changeLeader(state raft.StateType, leader topology.NodeID) {
 	r.endLeadership()
-	r.cancelTransfers()
+	r.sender.cancel()
 	if state == raft.StateLeader {
 		r.firstWon.CompareAndSwap(0, r.term)
 		r.wonAt = r.ticks

@@ -73,7 +73,7 @@ type request struct {
 
 func (r *replica) beginLeadership() {
 	l := &leadership{r: r, lastIndex: r.applied.index, recentCommit: r.commit, nextRecentCommit: r.commit}
-	for _, p := range r.peers {
+	for _, p := range r.restart.peers {
 		p.fitSince = 0
 	}
 	l.role = r.machine.Lead(l)
@@ -175,7 +175,7 @@ func (l *leadership) flush() {
 	// Proposals wait for a change of members to commit. So a new voter learns that it is
 	// one before it has an entry that counts on it, and reports that entry to polls.
 	if len(l.unsent) > 0 && l.r.applied.index >= l.changeIndex {
-		l.r.feed(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(l.r.node.self)), Entries: l.unsent})
+		l.r.raft.propose(l.unsent...)
 		l.lastIndex += uint64(len(l.unsent))
 		l.unsent = nil
 	}
@@ -219,7 +219,7 @@ func (l *leadership) Map() *topology.Map  { return l.r.node.Map() }
 func (l *leadership) Version() topology.Version { return l.r.version }
 
 func (l *leadership) LowOnDisk() bool {
-	return l.r.node.writer.lowOnDisk.Load() || slices.ContainsFunc(l.r.peers, func(p *peer) bool {
+	return l.r.node.writer.lowOnDisk.Load() || slices.ContainsFunc(l.r.restart.peers, func(p *peer) bool {
 		return p.health&healthLowOnDisk != 0 && l.r.now-p.heard < healthMemory
 	})
 }

@@ -19,8 +19,8 @@ func (r *replica) replaceStores(change func() error, done func()) {
 	r.holdBytes(0)
 	r.setReserve(0)
 	r.reopening = func() {
-		unclosed := r.closeViews()
-		r.transfers = transfers{}
+		unclosed := r.sender.closeViews()
+		r.receiver = snapshotReceiver{replica: r}
 		r.background(func() error {
 			// A damaged store may well fail to close, and all that it took was synced.
 			if err := errors.Join(unclosed, r.stores.close()); err != nil {
@@ -76,7 +76,7 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 
 // beginRun starts the replica as a stranger to its peers, which the restart rule then applies to.
 func (r *replica) beginRun(change func() error) {
-	r.log, r.restart = nil, restart{run: r.node.nonce()}
+	r.log, r.restart = nil, newRestartRule(r, r.node.nonce())
 	r.reopen(change, func() {
 		r.nextTick = 0
 		if r.log.last().less(r.committed) {
@@ -106,7 +106,7 @@ func (r *replica) mayLeave() bool {
 		if a := p.report; a == nil || a.saved < max(r.commit, 1) || a.last.less(r.log.last()) ||
 			slices.Contains(a.savedMembers, r.node.self) {
 			safe = false
-			r.poll(p)
+			r.restart.poll(p)
 		}
 	}
 	return safe
@@ -114,7 +114,7 @@ func (r *replica) mayLeave() bool {
 
 func (r *replica) leave() {
 	r.logger.Info("the group has moved to other nodes; deleting this replica")
-	r.log, r.restart = nil, restart{}
+	r.log, r.restart = nil, newRestartRule(r, 0)
 	r.replaceStores(
 		func() error { return r.stores.remove(storeIncoming, storeDamaged, storeArrived, storeMain) },
 		func() {

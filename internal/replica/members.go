@@ -192,7 +192,7 @@ func (r *replica) nextChange() *raftpb.ConfChange {
 		switch {
 		case !slices.Contains(present, id):
 			return change(raftpb.ConfChangeAddLearnerNode, id)
-		case id != r.node.self && !r.keepsUp(r.peer(id), r.progressOf(id)):
+		case id != r.node.self && !r.keepsUp(r.peer(id), r.raft.progressOf(id)):
 		case slices.Contains(r.members.learners, id):
 			return change(raftpb.ConfChangeAddNode, id)
 		default:

@@ -143,7 +143,7 @@ func (n *Node) Vouch(group topology.GroupID) error {
 	case status.Incomplete && len(status.WaitingFor) > 0:
 		return reason.Invalid.Errorf("the replica of group %d is empty or has lost entries, so nobody can vouch for it; bring back the members that it waits for, or remove those that are gone for good", group)
 	}
-	r.post(Internal, r.vouch)
+	r.post(Internal, func() { r.restart.vouch() })
 	return nil
 }
 
@@ -165,7 +165,7 @@ func (n *Node) Close() error {
 	errs := []error{n.writer.log.Close()}
 	for _, r := range n.sortedReplicas() {
 		r.endLeadership()
-		errs = append(errs, r.closeViews(), r.stores.close())
+		errs = append(errs, r.sender.closeViews(), r.stores.close())
 	}
 	return errors.Join(errs...)
 }
@@ -202,19 +202,19 @@ func (n *Node) dispatch(from topology.NodeID, kind frameKind, group topology.Gro
 		}
 	case framePoll: // Anyone may poll: it changes no log, and a replica that has left needs the answer.
 		g := readGreeting(body)
-		n.deliver(group, body, func(r *replica) { r.onPoll(from, g) }, func() { n.answerAbsent(from, group, g) })
+		n.deliver(group, body, func(r *replica) { r.restart.onPoll(from, g) }, func() { n.answerAbsent(from, group, g) })
 	case frameAnswer:
 		g := readGreeting(body)
-		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onAnswer(from, g) }), nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.restart.onAnswer(from, g) }), nil)
 	case frameRaft:
 		e, m := readEnvelope(body), readMessage(body, from, n.self)
 		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onMessage(from, e, m) }), nil)
 	case frameChunk:
 		e, c := readEnvelope(body), readChunk(body)
-		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onChunk(from, e, c) }), nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.receiver.onChunk(from, e, c) }), nil)
 	case frameChunkAck:
 		e, a := readEnvelope(body), readChunkAck(body)
-		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.onChunkAck(from, e, a) }), nil)
+		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.sender.onAck(from, e, a) }), nil)
 	default:
 		return false
 	}

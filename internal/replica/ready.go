@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"log/slog"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -10,48 +8,19 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const (
-	maxMessageBytes  = 1 << 20
-	maxInflight      = 1024
-	maxInflightBytes = 16 << 20
-	// maxAppliedPerRound is a few milliseconds of work, after which heartbeats and calls get their turn.
-	maxAppliedPerRound = 256 << 10
-)
-
 // startRaft makes the library's node from the log, the term and the vote.
 func (r *replica) startRaft() {
 	must(r.log.SetHardState(&raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}))
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.node.self),
-		ElectionTick:              leaseTicks,
-		HeartbeatTick:             1,
-		Storage:                   r.log,
-		Applied:                   r.applied.index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxCommittedSizePerReady:  maxAppliedPerRound,
-		MaxInflightMsgs:           maxInflight,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug)},
-	})
-	must(err)
+	r.raft = newRaftAdapter(r.node.self, r.log, r.applied.index, r.logger)
 	r.postponeCampaign()
 }
-
-// feed gives raft a message. It refuses only those from strangers, which may be dropped.
-func (r *replica) feed(m *raftpb.Message) { _ = r.raft.Step(m) }
 
 func (r *replica) onMessage(from topology.NodeID, e envelope, m *raftpb.Message) {
 	if !r.admit(from, e) || r.raft == nil || !r.allow(from, m) {
 		return
 	}
 	deposed := r.state == raft.StateLeader && m.GetTerm() > r.term
-	r.feed(m)
+	r.raft.feed(m)
 	if deposed {
 		r.advance() // The Role must not take the requests that are next in the mailbox.
 		if m.GetType() == raftpb.MsgAppResp {
@@ -75,10 +44,10 @@ func (r *replica) advance() (progressed bool) {
 			r.persist(m.Entries, newTerm, m.Responses)
 		case raftpb.MsgStorageApply:
 			r.apply(m.Entries)
-			r.feed(m.Responses[0])
+			r.raft.feed(m.Responses[0])
 			progressed = true
 		case raftpb.MsgSnap:
-			r.beginTransfer(topology.NodeID(m.GetTo()))
+			r.sender.begin(topology.NodeID(m.GetTo()))
 		default:
 			if !r.onlyCarriesCommit(m) {
 				r.sendMessage(m)
@@ -115,7 +84,7 @@ func (r *replica) onlyCarriesCommit(m *raftpb.Message) bool {
 		return false
 	}
 	to := topology.NodeID(m.GetTo())
-	progress, p := r.progressOf(to), r.peer(to)
+	progress, p := r.raft.progressOf(to), r.peer(to)
 	switch {
 	case progress.State != tracker.StateReplicate:
 		return false
@@ -125,15 +94,6 @@ func (r *replica) onlyCarriesCommit(m *raftpb.Message) bool {
 		return false
 	}
 	return true
-}
-
-func (r *replica) progressOf(id topology.NodeID) (progress tracker.Progress) {
-	r.raft.WithProgress(func(each uint64, _ raft.ProgressType, p tracker.Progress) {
-		if each == uint64(id) {
-			progress = p
-		}
-	})
-	return progress
 }
 
 // outgoing is a frame of Raft's that is ready to leave, or nothing.
@@ -150,7 +110,7 @@ func (o outgoing) send(n *Node) {
 
 func (r *replica) frameMessage(m *raftpb.Message) outgoing {
 	to := topology.NodeID(m.GetTo())
-	frame := r.seal(frameRaft, to, messageSize(m))
+	frame := r.beginFrame(frameRaft, to, messageSize(m))
 	if frame == nil {
 		return outgoing{}
 	}
@@ -184,9 +144,7 @@ func (r *replica) persist(entries []*raftpb.Entry, newTerm bool, responses []*ra
 	for _, o := range remote {
 		o.send(r.node)
 	}
-	for _, m := range local {
-		r.feed(m)
-	}
+	r.raft.feed(local...)
 }
 
 // record describes the replica's state, and entries that are in its log.
@@ -212,10 +170,9 @@ func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing)
 			o.send(r.node)
 		}
 		r.mailbox.Post(priority, func() {
-			if r.writes--; generation == r.generation {
-				for _, m := range local {
-					r.feed(m)
-				}
+			r.writes--
+			if generation == r.generation && len(local) > 0 {
+				r.raft.feed(local...)
 			}
 		})
 	}})

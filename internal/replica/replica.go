@@ -39,7 +39,7 @@ type replica struct {
 	reopening func()
 
 	log     *raftLog
-	raft    *raft.RawNode
+	raft    *raftAdapter
 	machine Machine
 
 	// These follow raft, as of its last Ready.
@@ -60,10 +60,11 @@ type replica struct {
 	// writes counts those that the writer has not yet reported as durable.
 	writes int
 
-	restart
+	restart restartRule
 	election
 	checkpointing
-	transfers
+	sender     snapshotSender
+	receiver   snapshotReceiver
 	thrift     thrift
 	leadership *leadership
 	reads      uint64
@@ -77,6 +78,8 @@ type replica struct {
 func spawnReplica(n *Node, id topology.GroupID, recovered []record) *replica {
 	r := &replica{node: n, id: id, logger: n.config.Log.With("group", id), recovered: recovered}
 	r.stores = stores{volume: n.config.Volume, group: id}
+	r.sender.replica, r.receiver.replica = r, r
+	r.restart = newRestartRule(r, 0)
 	r.publish()
 	r.mailbox = n.shell.Spawn(fmt.Sprintf("group %d", id), r.step)
 	return r
@@ -133,7 +136,8 @@ func (r *replica) background(job func() error, done func()) {
 				r.node.shell.Fail(fmt.Errorf("writing the store of group %d: %w", r.id, err))
 				return
 			}
-			switch r.jobs--; {
+			r.jobs--
+			switch {
 			case generation != r.generation:
 			case unreadable:
 				r.repair(err)
@@ -176,7 +180,8 @@ func (r *replica) step() (wake Instant) {
 	wake = min(r.nextTick, r.stepElection(), r.stepLeadership())
 	r.updateReserve()
 	r.checkpointIfDue()
-	if r.advance() || r.raft.HasReady() {
+	progressed := r.advance()
+	if progressed || r.raft.HasReady() {
 		return r.now
 	}
 	return min(wake, r.stepThrift())
@@ -184,12 +189,13 @@ func (r *replica) step() (wake Instant) {
 
 func (r *replica) tick() {
 	// Leaving goes first, because a new round of polls forgets the answers that it needs.
-	if r.ticks++; r.ticks%leaveCheckTicks == 0 && r.mayLeave() {
+	r.ticks++
+	if r.ticks%leaveCheckTicks == 0 && r.mayLeave() {
 		r.leave()
 		return
 	}
 	r.earlierCommit, r.recentCommits = r.recentCommits[0], [2]uint64{r.recentCommits[1], r.commit}
-	r.tickPolls()
+	r.restart.tick()
 	if r.raft != nil {
 		if r.state == raft.StateLeader {
 			r.tickLeader()
@@ -197,7 +203,8 @@ func (r *replica) tick() {
 			r.raft.TickQuiesced() //nolint:staticcheck // Tick would start elections at times that cannot be seeded.
 			r.shareLeader()
 		}
-		r.tickTransfers()
+		r.sender.tick()
+		r.receiver.tick()
 	}
 	r.tickCheckpoints()
 	r.publish()

@@ -67,10 +67,10 @@ func (r *replica) publish() {
 		Learners: r.members.learners,
 	}
 	if r.log != nil {
-		s.Incomplete, s.WaitingFor = r.incomplete(), r.awaited()
+		s.Incomplete, s.WaitingFor = r.incomplete(), r.restart.awaited()
 		// An entry of this term shows that the commit index is the leader's, not one left from before.
 		current := r.applied.term == r.term && r.applied.index+maxApplyLag >= r.commit
-		s.Ready = s.Leader != 0 && current && !r.underFloor(r.log.last())
+		s.Ready = s.Leader != 0 && current && !r.restart.underFloor(r.log.last())
 	}
 	if r.leadership != nil {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -91,9 +91,9 @@ func (r *replica) publish() {
 
 func (r *replica) role() string {
 	switch {
-	case r.log == nil || r.polled && r.raft == nil:
+	case r.log == nil || r.restart.polled && r.raft == nil:
 		return RoleOpening
-	case !r.polled:
+	case !r.restart.polled:
 		return RoleWaiting
 	case r.state == raft.StateLeader:
 		return RoleLeader

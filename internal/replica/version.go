@@ -34,9 +34,7 @@ func (r *replica) wantedVersion() topology.Version {
 // its whole life, and every entry that it proposes is applied at that version.
 func (r *replica) proposeVersion() {
 	entry := &raftpb.Entry{Type: entryVersion.Enum(), Data: codec.AppendNumbers(nil, uint64(r.wantedVersion()))}
-	r.feed(
-		&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.node.self)), Entries: []*raftpb.Entry{entry}},
-	)
+	r.raft.propose(entry)
 }
 
 func (r *replica) applyVersion(e *raftpb.Entry) error {

@@ -98,15 +98,15 @@ var mutants = []mutant{
 		{restart, "		r.term++\n", ""},
 	}},
 	{"dropOld", []edit{
-		{restart, "		p.stranger = true\n		return false\n", "		p.stranger = true\n"},
+		{"internal/replica/runs.go", "		p.stranger = true\n		return false\n", "		p.stranger = true\n"},
 	}},
 	{"repoll", []edit{
-		{restart, "if !r.polled || floor.less(r.floor) {", "if !r.polled {"},
+		{restart, "if !rule.polled || floor.less(rule.floor) {", "if !rule.polled {"},
 	}},
 	{"pollAll", []edit{
 		{restart, "	return slices.DeleteFunc(sortedSet(named), ", `
 			heard := 0
-			for _, p := range r.peers {
+			for _, p := range rule.peers {
 				heard += int(number(p.report != nil))
 			}
 			if named = sortedSet(named); heard > len(named)/2 {
@@ -120,7 +120,7 @@ var mutants = []mutant{
 
 	// Rules that no model covers, to show that the other checks bite too.
 	{"floor", []edit{
-		{restart, "last.less(later(r.floor, r.committed))", "last.less(r.committed)"},
+		{restart, "later(rule.floor, rule.replica.committed)", "rule.replica.committed"},
 	}},
 	{"no-sync", []edit{
 		{"internal/replica/wal/wal.go", "return current.number, l.file.Sync()", "return current.number, nil"},

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// greeting is a poll or its answer. An answer has a report only once the poller's
+// run is adopted, so that nothing from its earlier runs can count after the report.
+type greeting struct {
+	run, nonce, echo uint64
+	report           *report
+}
+
+// report is what a replica holds.
+type report struct {
+	term uint64
+	last position
+	// matched is how much of its log a leader believes the poller to have.
+	matched uint64
+	members []topology.NodeID
+	// saved is the index of its checkpoint, and savedMembers the members there.
+	saved        uint64
+	savedMembers []topology.NodeID
+}
+
+func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
+	b := codec.AppendNumbers(newFrame(kind, group, 0), g.run, g.nonce, g.echo, number(g.report != nil))
+	if a := g.report; a != nil {
+		b = codec.AppendNumbers(b, a.term, a.last.term, a.last.index, a.matched, a.saved)
+		b = appendNodes(appendNodes(b, a.members), a.savedMembers)
+	}
+	return b
+}
+
+func readGreeting(r *codec.Reader) greeting {
+	g := greeting{run: r.Uvarint(), nonce: r.Uvarint(), echo: r.Uvarint()}
+	if readBool(r) {
+		g.report = &report{
+			term:         r.Uvarint(),
+			last:         readPosition(r),
+			matched:      r.Uvarint(),
+			saved:        r.Uvarint(),
+			members:      readNodes(r),
+			savedMembers: readNodes(r),
+		}
+	}
+	return g
+}
+
+// answerAbsent answers for a replica that the node does not have, as an empty one would.
+func (n *Node) answerAbsent(to topology.NodeID, group topology.GroupID, g greeting) {
+	a := &report{}
+	if known := n.Map().Group(group); known != nil {
+		a.members = known.Members
+	}
+	n.send(to, LaneRaft, greeting{echo: g.nonce, report: a}.frame(frameAnswer, group))
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// runs keeps one life of a replica, from a start to its end, apart from all its others and from its peers' others.
+// A frame counts only between two runs that have greeted each other, so nothing sent before a restart is heard after it.
+type runs struct {
+	own   uint64
+	peers []*peer // ascending by id
+	nonce func() uint64
+}
+
+// peer is what a replica knows of another, in this run.
+type peer struct {
+	id topology.NodeID
+	// run is 0 until a greeting echoes nonce. The nonce changes whenever run does,
+	// so a run that is adopted was alive after the one before it.
+	run, nonce uint64
+	// echo is the peer's own nonce.
+	echo   uint64
+	report *report
+	// stranger asks for a poll at the next tick, because the runs do not agree.
+	stranger bool
+
+	// heard is when it was last heard, and heardAt in which tick.
+	heard     Instant
+	heardAt   uint64
+	health    health
+	nextProbe uint64
+	// fitSince is when it began to keep up with this leader, or 0.
+	fitSince Instant
+}
+
+// nonce is never 0, which means none.
+func (n *Node) nonce() uint64 { return n.shell.Random() | 1 }
+
+func (rs *runs) peer(id topology.NodeID) *peer {
+	at, found := slices.BinarySearchFunc(rs.peers, id, func(p *peer, id topology.NodeID) int {
+		return cmp.Compare(p.id, id)
+	})
+	if !found {
+		rs.peers = slices.Insert(rs.peers, at, &peer{id: id, nonce: rs.nonce()})
+	}
+	return rs.peers[at]
+}
+
+// greet adopts the sender's run if the greeting is fresh, and reports whether it was.
+func (rs *runs) greet(p *peer, g greeting) (fresh bool) {
+	p.echo = g.nonce
+	if g.echo != p.nonce {
+		return false
+	}
+	if g.run != p.run {
+		p.run, p.nonce, p.fitSince = g.run, rs.nonce(), 0
+	}
+	return true
+}
+
+func (r *replica) peer(id topology.NodeID) *peer { return r.restart.peer(id) }
+
+// beginFrame begins a frame between two runs. It returns nil if the peer's run is unknown.
+func (r *replica) beginFrame(kind frameKind, to topology.NodeID, bodySize int) []byte {
+	p := r.peer(to)
+	if p.run == 0 {
+		p.stranger = true
+		return nil
+	}
+	return envelope{r.restart.own, p.run, r.health()}.appendTo(newFrame(kind, r.id, bodySize))
+}
+
+// admit reports whether a frame passed between the present runs.
+func (r *replica) admit(from topology.NodeID, e envelope) bool {
+	p := r.peer(from)
+	if e.fromRun != p.run || e.toRun != r.restart.own {
+		p.stranger = true
+		return false
+	}
+	p.heard, p.heardAt, p.health = r.now, r.ticks, e.health
+	return true
+}

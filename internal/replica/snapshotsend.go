@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// snapshotSender streams a leader's store to the members that its log can no longer catch up.
+type snapshotSender struct {
+	replica   *replica
+	transfers []*outgoingSnapshot
+}
+
+type outgoingSnapshot struct {
+	to   topology.NodeID
+	run  uint64
+	view store.Snapshot
+	// chunk is the last one read. While the next is being read, the cursor belongs to that job.
+	chunk          *chunk
+	cursor         snapshotCursor
+	reading, ended bool
+	sent, answered Instant
+}
+
+// snapshotCursor cuts a store into chunks.
+type snapshotCursor struct {
+	// unsent has been read from the store, and resume is the key after it, unless the store is exhausted.
+	unsent, resume []byte
+	exhausted      bool
+}
+
+// next returns at most twice the size. It splits a pair only to keep to that, since the receiver must copy the parts.
+func (c *snapshotCursor) next(view store.Reader, size int) (pairs []byte, final bool) {
+	if !c.exhausted && len(c.unsent) < size {
+		var resume []byte
+		view.Scan(c.resume, nil, func(key, value []byte) bool {
+			if len(c.unsent) >= size {
+				resume = slices.Clone(key)
+				return false
+			}
+			c.unsent = codec.AppendBytes(codec.AppendBytes(c.unsent, key), value)
+			return true
+		})
+		c.resume, c.exhausted = resume, resume == nil
+	}
+	if pairs = c.unsent; len(pairs) > 2*size {
+		c.unsent = pairs[size:]
+		return pairs[:size], false
+	}
+	c.unsent = nil
+	return pairs, c.exhausted
+}
+
+// describeSnapshot offers only a checkpoint that names the present members.
+func (r *replica) describeSnapshot() (*raftpb.Snapshot, error) {
+	if !slices.Equal(r.saved.members.all(), r.members.all()) {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return r.saved.describe(), nil
+}
+
+func (sender *snapshotSender) begin(to topology.NodeID) {
+	r := sender.replica
+	for _, s := range sender.transfers {
+		s.ended = s.ended || s.to == to
+	}
+	r.logger.Info("sending a snapshot", "to", to, "index", r.saved.index)
+	s := &outgoingSnapshot{to: to, run: r.peer(to).run, view: r.stores.main.Snapshot(), answered: r.now}
+	sender.transfers = append(sender.transfers, s)
+	sender.readChunk(s, &chunk{transfer: r.node.nonce()})
+}
+
+func (sender *snapshotSender) readChunk(s *outgoingSnapshot, c *chunk) {
+	r := sender.replica
+	s.reading = true
+	size := r.node.config.Tuning.ChunkBytes
+	r.background(func() error {
+		saved, err := readCheckpoint(s.view)
+		c.of = saved.position
+		c.pairs, c.final = s.cursor.next(s.view, size)
+		return err
+	}, func() {
+		s.reading, s.chunk = false, c
+		sender.sendChunk(s)
+	})
+}
+
+func (sender *snapshotSender) sendChunk(s *outgoingSnapshot) {
+	r := sender.replica
+	s.sent = r.now
+	if frame := r.beginFrame(frameChunk, s.to, len(s.chunk.pairs)); frame != nil && !s.ended {
+		r.node.send(s.to, LaneSnapshots, s.chunk.appendTo(frame))
+	}
+}
+
+func (sender *snapshotSender) onAck(from topology.NodeID, e envelope, a chunkAck) {
+	r := sender.replica
+	at := slices.IndexFunc(sender.transfers, func(s *outgoingSnapshot) bool {
+		return !s.ended && s.chunk != nil && s.chunk.transfer == a.transfer
+	})
+	if !r.admit(from, e) || at < 0 {
+		return
+	}
+	s := sender.transfers[at]
+	s.answered = r.now
+	switch {
+	case a.verdict == verdictInstalled:
+		sender.end(s, raft.SnapshotFinish)
+	case a.verdict == verdictRefused:
+		sender.end(s, raft.SnapshotFailure)
+	case a.next == s.chunk.sequence+1 && !s.chunk.final && !s.reading:
+		sender.readChunk(s, &chunk{transfer: a.transfer, sequence: a.next})
+	}
+}
+
+func (sender *snapshotSender) end(s *outgoingSnapshot, outcome raft.SnapshotStatus) {
+	s.ended = true
+	sender.replica.raft.ReportSnapshot(uint64(s.to), outcome)
+}
+
+func (sender *snapshotSender) cancel() {
+	for _, s := range sender.transfers {
+		s.ended = true
+	}
+}
+
+func (sender *snapshotSender) tick() {
+	r := sender.replica
+	for _, s := range sender.transfers {
+		switch {
+		case s.ended || s.reading:
+		case r.raft.progressOf(s.to).State != tracker.StateSnapshot:
+			s.ended = true
+		case r.peer(s.to).run != s.run || r.now-s.answered > transferTimeout:
+			sender.end(s, raft.SnapshotFailure)
+		case r.now-s.sent > chunkResend:
+			sender.sendChunk(s)
+		}
+	}
+	sender.transfers = slices.DeleteFunc(sender.transfers, func(s *outgoingSnapshot) bool {
+		if s.ended && !s.reading {
+			r.background(s.view.Close, func() {})
+		}
+		return s.ended && !s.reading
+	})
+}
+
+// closeViews is for when no job is running.
+func (sender *snapshotSender) closeViews() (err error) {
+	for _, s := range sender.transfers {
+		err = errors.Join(err, s.view.Close())
+	}
+	sender.transfers = nil
+	return err
+}
