@@ -28,7 +28,7 @@ and a counterexample for each of eight removed rules. Two drafts of the protocol
 decides, and that grants and the birth root's fence share one ordered feed.
 
 The model has no spawns, abandoned permits or provisional certificates. Writing the code for those turned up three rules that
-the starting design lacked. Each has a script in `test/protocol`.
+the starting design lacked. Each has a script among the tests of `internal/core`.
 
 - **A provisional certificate shows only committed evidence.** The plan was to render it from the leader's memory. A new leader
   that cannot reach a partition would then have turned a settled carrier back into an indeterminate one. So asking for a

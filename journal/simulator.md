@@ -7,7 +7,7 @@ model had no snapshots, no unsynced writes and one change of members. Neither ru
 
 ## Choices
 
-- **Real replication under real state machines.** `test/protocol` drives the machines on a fake log, and package `replica`
+- **Real replication under real state machines.** `internal/core/coretest` drives the machines on a fake log, and package `replica`
   tests a toy machine. The simulator joins the two. A seed costs about 0.11 s of CPU (4,000 seeds in 419 s).
 - **Clients are coroutines** (`iter.Pull`), resumed by the scheduler. They read as straight-line code and stay deterministic.
 - **Each seed leaves about half of the faults out.** The restart rule waits for every member, so frequent crashes can hide what

@@ -2,5 +2,5 @@
 // production, through the three failures of scale, and through bad disks.
 //
 // A test of a reported fault cites the report. Those that need an exact interleaving
-// are in test/protocol/field_test.go, and the torn log is in test/sim/torn_test.go.
+// are in internal/core/sink/view_test.go, and the torn log is in test/sim/torn_test.go.
 package field

@@ -16,7 +16,7 @@ import (
 )
 
 // The sinks reach only an authority replica that has missed the revoke. The reply that
-// is held for 20 s is the test of the same name in test/protocol.
+// is held for 20 s is the test of the same name in internal/core/sink.
 //
 // https://github.com/openfga/openfga/pull/2843
 func TestFreshnessJudgedByArrivalTime(t *testing.T) {

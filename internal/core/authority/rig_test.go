@@ -21,7 +21,7 @@ const manifestLimit = 10_000
 var mail = []string{"mail"}
 
 // rig has two shards, and a partition that applies its feed and never sends a leaf. So a root with
-// carriers stays cut, and one without is acknowledged. The tests in test/protocol have real partitions.
+// carriers stays cut, and one without is acknowledged. The tests that use coretest have real partitions.
 type rig struct {
 	t      *testing.T
 	layout *topology.Map

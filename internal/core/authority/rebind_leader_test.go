@@ -1,0 +1,59 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/coretest"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// formerLeader returns a deposed leader of the root's shard, which learns nothing of what happens from now on.
+func formerLeader(w *coretest.World, root ident.Root) *coretest.Group {
+	w.Restart()
+	former := *w.Groups[w.Shard(root).ID]
+	former.Machine = authority.Open(authority.Config{SigningKeyID: "authority"})(former.Spec, former.DB)
+	former.Role = former.Machine.Lead(coretest.Deposed{Group: &former})
+	return &former
+}
+
+func TestADeposedLeaderDoesNotDenyItsSuccessorsCarrier(t *testing.T) {
+	w, r, q, known := rebindWorld(t)
+	former := formerLeader(w, r)
+	sibling, stranger := w.Carrier(r, "sibling", coretest.Both...), w.Carrier(w.Root("new", 0, coretest.Both...), "c", coretest.Both...)
+	for _, carriers := range [][][]byte{{sibling.Key()}, {stranger.Key()}, {known.Key(), sibling.Key()}} {
+		rebind := w.SendTo(former, &pb.Rebind{Carriers: carriers, To: []byte(q), Actor: "issuer"})
+		for end := w.Now + coretest.Lease; w.Now < end; w.Run(coretest.Tick) {
+			former.Role.Step()
+		}
+		w.Check(!rebind.Done, "the deposed leader answered %v, %v", rebind.Reply, rebind.Err)
+		w.Check(len(w.Dossier(q).Adopted) == 0, "the deposed leader acted on its own list of carriers")
+	}
+	w.Must(w.Rebind(sibling, q))
+	w.Must(w.Rebind(stranger, q))
+	w.Want(w.Rebind(ident.Carrier{Birth: r, Ordinal: sibling.Ordinal + 1}, q), reason.NotFound)
+}
+
+func TestAGrantThatWaitsForAFenceLeavesWithoutOne(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	other := w.Root("other", 0, coretest.Both...)
+	w.Carrier(other, "c", coretest.Both...)
+	w.Acknowledge(other)
+
+	began, rebind := w.Now, w.StartRebind(c, q)
+	w.Run(2 * coretest.Tick)
+	w.Check(!rebind.Done, "the grant did not wait, just after a revoke")
+	// An idle shard takes its next step only when it has asked for one.
+	for !rebind.Done {
+		w.Now = max(w.Now, w.Groups[w.Shard(r).ID].Role.Step())
+		w.Run(coretest.Tick)
+	}
+	w.Must(rebind.Rebound())
+	w.Check(w.Now-began < 100*time.Millisecond, "the grant waited %v of simulated time", w.Now-began)
+	w.Check(w.Expect(coretest.Commit(c, "k"), sink.Recorded).Root == q, "not accepted under the new root")
+	w.Check(w.Expect(w.Permit(c, "k", ident.Committed), sink.Recorded).Root == q, "not admitted under the new root")
+}
