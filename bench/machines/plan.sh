@@ -23,9 +23,7 @@ jq -n --arg quarters "$quarters" --arg data "$data" --arg mail "$mail" --arg job
      services: [range(12) | $services[.] + {partitions: $partitions[.], nodes: (3 * $partitions[.])}]}
 ' --args "$@" >"$out/description.json"
 
-rootfence init "$out/description.json" --out "$out/cluster" >/dev/null
-listed=$(jq --slurpfile d "$out/description.json" '.upstreams = [$d[0].services[] | select(.external) | {service: .name, address: .upstream}]' "$out/cluster/cluster.json")
-echo "$listed" >"$out/cluster/cluster.json"
+"$(dirname "$0")/init.sh" "$out"
 
 # The storm keeps its size, so that a revoke's cost can be compared between sizes.
 jq --argjson quarters "$quarters" --argjson machines $# \
