@@ -80,7 +80,11 @@ func (b *bench) runRows(ctx context.Context, names []string, repeats int) error 
 	failed := 0
 	for range repeats {
 		for _, r := range picked {
-			result, err := b.run(ctx, r)
+			run := b.run
+			if r.search {
+				run = b.bisect
+			}
+			result, err := run(ctx, r)
 			switch {
 			case ctx.Err() != nil:
 				return context.Cause(ctx)

@@ -5,6 +5,10 @@ import "slices"
 // row is one measurement: a drill of the workload with its name, unless it says otherwise.
 type row struct {
 	name string
+	// workload names the file, if the row's name does not.
+	workload string
+	// search looks for the highest rate that meets the workload's limits.
+	search bool
 	// flags go to the drill, or to the PostgreSQL driver.
 	flags []string
 	// figures are the report's measures that the row's goals need.
@@ -30,6 +34,7 @@ var (
 		"overload_loss_fraction", "refusal_p50_ms", "refusal_p99_ms", "leader_changes", "ack_p99_ms",
 		"back_to_normal_ms", "memory_gib",
 	}
+	atLimit  = []string{"effects_per_second", "cpu_us_per_effect", "live_p99_ms", "ack_p99_ms", "certificate_p99_ms"}
 	postgres = []string{
 		"effects_per_second", "cpu_us_per_effect", "batch_p50_ms", "batch_p99_ms", storedBytes,
 		"hot_root_accounted_ms", "hot_root_accounted_after_vacuum_ms",
@@ -41,8 +46,13 @@ var rows = []row{
 	{name: "bulk-revoke", figures: slices.Concat(revokes, []string{"ack_max_ms", "live_outage_ms", "setup_spawns_per_second"})},
 	{name: "hot-root", figures: revokes},
 	{name: "throughput", flags: []string{"--colocate", "--in-flight", "40000"}, restart: true, figures: slices.Concat(load, []string{storedBytes, restartSeconds, "generator_cpu_us_per_effect"})},
-	{name: "postgres-copy", postgres: true, figures: postgres},
-	{name: "postgres-insert", postgres: true, flags: []string{"-copy=false", "-batch", "200"}, figures: postgres},
+	{name: "postgres-copy", workload: "throughput", postgres: true, figures: postgres},
+	{
+		name: "postgres-insert", workload: "throughput", postgres: true, figures: postgres,
+		flags: []string{"-copy=false", "-batch", "200"},
+	},
+	{name: "throughput-storm", search: true, flags: []string{"--colocate"}, figures: atLimit},
+	{name: "postgres-storm", workload: "throughput-storm", search: true, postgres: true, figures: atLimit},
 	{name: "all-atomic", figures: revokes},
 	{name: "all-external", figures: revokes},
 	{name: "one-shot", figures: slices.Concat(revokes, []string{"spawns_per_second"})},

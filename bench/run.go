@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/dev/drill"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 type bench struct {
@@ -73,6 +76,8 @@ func (b *bench) run(ctx context.Context, r row) (_ *result, err error) {
 	return j.runDrill(ctx)
 }
 
+func (j job) file() string { return filepath.Join(j.workloads, cmp.Or(j.workload, j.name)+".json") }
+
 // command ends with an interrupt, not a kill, so that it can stop the servers that it started.
 func (j job) command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, program, args...)
@@ -99,7 +104,15 @@ func (j job) runPostgres(ctx context.Context) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
-	command := j.command(ctx, program, slices.Concat(j.flags, []string{"-workload", filepath.Join(j.workloads, "throughput.json")})...)
+	w, err := workload.Read(j.file())
+	if err != nil {
+		return nil, err
+	}
+	args := slices.Concat(j.flags, []string{"-workload", j.file()})
+	if j.search {
+		args = append(args, "-rate", strconv.FormatFloat(j.rate, 'f', -1, 64))
+	}
+	command := j.command(ctx, program, args...)
 	command.Stdout = nil
 	output, err := command.Output()
 	if err != nil {
@@ -110,12 +123,18 @@ func (j job) runPostgres(ctx context.Context) (*result, error) {
 		return nil, err
 	}
 	// The driver prints figures only if its own checks pass.
-	r := &result{drill.Report{Passed: true, Measures: map[string]measure.Value{}}}
+	r := &result{drill.Report{Measures: map[string]measure.Value{}}}
 	for name, field := range fields {
 		if number, ok := field.(float64); ok {
 			r.Measures[name] = measure.Value(number)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(w.Limits)) {
+		if float64(r.Measures[name]) > w.Limits[name] {
+			r.Missed = append(r.Missed, name)
+		}
+	}
+	r.Passed = len(r.Missed) == 0
 	return r, nil
 }
 
@@ -125,7 +144,7 @@ func (j job) runDrill(ctx context.Context) (_ *result, err error) {
 		return nil, err
 	}
 	report, data := j.stem+".json", j.stem+".data"
-	args := slices.Concat([]string{"drill", filepath.Join(j.workloads, j.name+".json"), "--report", report, "--dir", data}, j.flags)
+	args := slices.Concat([]string{"drill", j.file(), "--report", report, "--dir", data}, j.flags)
 	if j.rate > 0 && !slices.Contains(j.flags, "--in-flight") {
 		args = append(args, "--rate", strconv.FormatFloat(j.rate, 'f', -1, 64))
 	}

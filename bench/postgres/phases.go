@@ -24,49 +24,65 @@ type bench struct {
 	traffic *rig.Traffic
 	servers *cluster
 	senders []*sender
-	// operator revokes.
+	// operator revokes, outside a storm.
 	operator *session
+	// opened has the connections to close.
+	opened []*session
 
 	keys, total atomic.Int64
-	// confirmed is by root and carrier. The last root is the hot one, outside the traffic.
+	// confirmed is by root and carrier. The last two roots, the hot one and the audit's, are outside the traffic.
 	confirmed [][]uint32
-	// doomed marks the roots that may be answered as revoked.
-	doomed []atomic.Bool
+	// revoking marks the roots that may be answered as revoked, and stopped those that send no more.
+	revoking, stopped []atomic.Bool
 }
 
 type sender struct {
 	*session
-	rng     *rand.Rand
-	payload []byte
-	batch   []effect
+	rng, arrivals *rand.Rand
+	payload       []byte
+	batch         []effect
 }
 
 func newBench(ctx context.Context, o options, traffic *rig.Traffic, servers *cluster) (*bench, error) {
 	if _, err := servers.admin.Exec(ctx, schema); err != nil {
 		return nil, err
 	}
-	b := &bench{options: o, traffic: traffic, servers: servers, operator: &session{Conn: servers.admin, useCopy: o.useCopy}, doomed: make([]atomic.Bool, traffic.Roots+1)}
-	for range traffic.Roots + 1 {
+	roots := traffic.Roots + 2
+	b := &bench{
+		options: o, traffic: traffic, servers: servers, operator: &session{Conn: servers.admin, useCopy: o.useCopy},
+		revoking: make([]atomic.Bool, roots), stopped: make([]atomic.Bool, roots),
+	}
+	for range roots {
 		b.confirmed = append(b.confirmed, make([]uint32, traffic.CarriersPerRoot))
 	}
-	for i := range o.workers {
-		conn, err := servers.connect(ctx, 0)
-		if err == nil {
-			_, err = conn.Exec(ctx, "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off")
-		}
+	sessions, err := b.connect(ctx, o.workers, "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off")
+	for i, s := range sessions {
+		b.senders = append(b.senders, &sender{
+			session: s, rng: traffic.Random(i), arrivals: traffic.Random(-1 - i),
+			payload: make([]byte, traffic.PayloadBytes.Low), batch: make([]effect, o.batch),
+		})
+	}
+	return b, err
+}
+
+// connect opens n connections to the primary.
+func (b *bench) connect(ctx context.Context, n int, settings string) (sessions []*session, err error) {
+	for range n {
+		conn, err := b.servers.connect(ctx, 0)
 		if err != nil {
 			return nil, err
 		}
-		b.senders = append(b.senders, &sender{
-			session: &session{Conn: conn, useCopy: o.useCopy},
-			rng:     traffic.Random(i), payload: make([]byte, traffic.PayloadBytes.Low), batch: make([]effect, o.batch),
-		})
+		s := &session{Conn: conn, useCopy: b.useCopy}
+		sessions, b.opened = append(sessions, s), append(b.opened, s)
+		if _, err := conn.Exec(ctx, settings); err != nil {
+			return nil, err
+		}
 	}
-	return b, nil
+	return sessions, nil
 }
 
 func (b *bench) close() {
-	for _, s := range b.senders {
+	for _, s := range b.opened {
 		_ = s.Close(context.Background()) // The servers are about to be removed.
 	}
 }
@@ -78,6 +94,9 @@ func (b *bench) draw(s *sender, n int) []effect {
 	firstKey := b.keys.Add(int64(n)) - int64(n)
 	for i := range n {
 		root, carrier, service := b.traffic.Draw(s.rng)
+		for b.stopped[root].Load() {
+			root, carrier, service = b.traffic.Draw(s.rng)
+		}
 		rig.Fill(s.rng, s.payload)
 		s.batch[i] = effect{int32(root), int16(carrier), int16(service), record.Key(record.EffectID(firstKey + int64(i))), sha256.Sum256(s.payload)}
 	}
@@ -95,7 +114,7 @@ func (b *bench) send(ctx context.Context, s *session, batch []effect) error {
 		if verdicts[i] == accepted {
 			atomic.AddUint32(&b.confirmed[e.root][e.carrier], 1)
 			count++
-		} else if verdicts[i] != revoked || !b.doomed[e.root].Load() {
+		} else if verdicts[i] != revoked || !b.revoking[e.root].Load() {
 			return fmt.Errorf("a new effect of root %d got the verdict %d", e.root, verdicts[i])
 		}
 	}
@@ -134,37 +153,47 @@ func (b *bench) usage(ctx context.Context) (u usage, err error) {
 	return u, b.operator.QueryRow(ctx, "SELECT pg_total_relation_size('acceptances'), pg_current_wal_lsn() - '0/0'").Scan(&u.stored, &u.log)
 }
 
-func (b *bench) throughput(ctx context.Context, r *report) error {
+// measure reports the rate of a load, and what it costs the servers.
+func (b *bench) measure(ctx context.Context, r *report, load func() error) error {
 	before, err := b.usage(ctx)
 	if err != nil {
 		return err
 	}
-	var mu sync.Mutex
-	waits, start := measure.Histogram{}, time.Now()
-	err = b.everySender(ctx, func(ctx context.Context, s *sender) (bool, error) {
-		batch, sent := b.draw(s, b.batch), time.Now()
-		err := b.send(ctx, s.session, batch)
-		mu.Lock()
-		defer mu.Unlock()
-		waits.Add(time.Since(sent))
-		return time.Since(start) < b.duration, err
-	})
-	if err != nil {
+	start := time.Now()
+	if err := load(); err != nil {
 		return err
 	}
 	r.Seconds, r.Effects = time.Since(start).Seconds(), b.total.Load()
 	after, err := b.usage(ctx)
 	effects := float64(r.Effects)
 	r.Rate, r.ReplayedRate = effects/r.Seconds, effects/after.at.Sub(start).Seconds()
-	r.BatchP50, r.BatchP99 = waits.Percentile(50), waits.Percentile(99)
 	r.CPU = (after.cpuSeconds - before.cpuSeconds) * 1e6 / effects
 	r.StoredBytes, r.LogBytes = (after.stored-before.stored)/effects, (after.log-before.log)/effects
+	return err
+}
+
+func (b *bench) closedLoop(ctx context.Context, r *report) error {
+	var mu sync.Mutex
+	waits := measure.Histogram{}
+	err := b.measure(ctx, r, func() error {
+		start := time.Now()
+		return b.everySender(ctx, func(ctx context.Context, s *sender) (bool, error) {
+			batch, sent := b.draw(s, b.batch), time.Now()
+			err := b.send(ctx, s.session, batch)
+			mu.Lock()
+			defer mu.Unlock()
+			waits.Add(time.Since(sent))
+			return time.Since(start) < b.duration, err
+		})
+	})
+	r.BatchP50, r.BatchP99 = waits.Percentile(50), waits.Percentile(99)
 	return err
 }
 
 // hotRoot times one revoke on idle servers with fresh statistics, and then its
 // count again after a vacuum, which lets PostgreSQL read the index alone.
 func (b *bench) hotRoot(ctx context.Context, r *report) error {
+	r.HotEffects = b.hotCount
 	var taken atomic.Int64
 	err := b.everySender(ctx, func(ctx context.Context, s *sender) (bool, error) {
 		n := min(b.batch, b.hotCount+b.batch-int(taken.Add(int64(b.batch))))
@@ -201,7 +230,7 @@ func (b *bench) hotRoot(ctx context.Context, r *report) error {
 }
 
 func (b *bench) fence(ctx context.Context, root int32) error {
-	b.doomed[root].Store(true)
+	b.revoking[root].Store(true)
 	return b.operator.fence(ctx, root)
 }
 
@@ -253,8 +282,9 @@ func (b *bench) race(ctx context.Context, r *report) error {
 
 // audit tries each verdict, and counts the rows on all three servers.
 func (b *bench) audit(ctx context.Context, _ *report) error {
-	first := effect{key: "first"}
-	reused, late := effect{key: first.key, digest: [32]byte{1}}, effect{key: "late"}
+	root := b.hot() + 1
+	first := effect{root: root, key: "first"}
+	reused, late := effect{root: root, key: first.key, digest: [32]byte{1}}, effect{root: root, key: "late"}
 	expect := func(e effect, want verdict) error {
 		got, err := b.operator.commit(ctx, []effect{e})
 		if err == nil && got[0] != want {
