@@ -16,6 +16,8 @@ type Book struct {
 	// loaded says that head, rows and tail are set. Only Find and Append need them.
 	loaded        bool
 	used, retired bool
+	// listed says that the directory has the root, or will once its pending rows are stored.
+	listed bool
 	// Marked is the owner's to set. It spares a lookup elsewhere, and turns false whenever the book leaves memory.
 	Marked bool
 	// rows counts the root's rows, pending ones too.
@@ -62,7 +64,7 @@ func (q *query) offer(row *Row) bool {
 }
 
 func (b *Book) findInTail(q *query) bool {
-	if !b.tail.mayHave(q.fingerprint) || b.rows-b.pendingRows() == b.head.sealed.rows {
+	if !b.tail.mayHave(q.fingerprint) || !b.storedAfter(b.head.sealed) {
 		return true
 	}
 	escaping := *q
@@ -142,6 +144,9 @@ func (b *Book) Scan(after uint64, visit func(*Row) bool) { b.ledger.scan(b, afte
 // Retire hints that the root is fenced, so that its memory is freed as soon as
 // its rows are stored. It changes no answer.
 func (b *Book) Retire() { b.ledger.cache.retire(b) }
+
+// storedAfter reports whether the store may have rows of the root that follow a point in its history.
+func (b *Book) storedAfter(point mark) bool { return !b.loaded || b.rows-b.pendingRows() > point.rows }
 
 func (b *Book) pendingRows() uint64 {
 	return b.ledger.active.spanOf(b).rows + b.ledger.frozen.spanOf(b).rows

@@ -21,6 +21,8 @@ type cache struct {
 	ring    []*Book
 	hand    int
 	retired []*Book
+	// unlisted has the roots that the next checkpoint removes from the directory.
+	unlisted []ident.Root
 	// shed moves the search for a filter to drop along the pages.
 	shed uint
 
@@ -95,6 +97,9 @@ func (c *cache) evict(b *Book) {
 	c.ring[last] = nil
 	c.ring = c.ring[:last]
 	c.unlink(b)
+	if b.listed {
+		c.unlisted = append(c.unlisted, b.root)
+	}
 	c.used -= b.weight + b.filtersWeight
 	c.usedByFilters -= b.filtersWeight
 	// The list of the retired may still point here.

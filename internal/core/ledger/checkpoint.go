@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/rootfence/rootfence/internal/replica/store"
+import (
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+)
 
 // checkpoint stores one generation.
 type checkpoint struct {
@@ -12,11 +15,14 @@ type checkpoint struct {
 	rows   uint64
 	// tallies are the running ones of the hottest books, as they stood, which spares hashing their rows again.
 	tallies map[*Book]*tallySet
+	// unlisted has the roots that left memory before their rows in this generation, if any, were appended.
+	unlisted []ident.Root
 
 	// Write leaves these for Done.
-	after meta
-	seals []seal
-	spare *splitSlots
+	after     meta
+	directory directorySizes
+	seals     []seal
+	spare     *splitSlots
 }
 
 // seal is a book's new head, with the filters of the pages just written.
@@ -45,7 +51,10 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 			tallies[b] = b.running.snapshot()
 		}
 	}
+	unlisted := l.cache.unlisted
+	l.cache.unlisted = nil
 	return &checkpoint{
+		unlisted: unlisted, directory: l.directory,
 		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
 		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
 	}
@@ -54,7 +63,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 // Write implements store.Checkpoint.
 func (c *checkpoint) Write(w store.Writer) {
 	c.after, c.seals = c.before, nil
-	if c.rows == c.before.rows && len(c.before.replaced) == 0 {
+	if c.rows == c.before.rows && len(c.before.replaced)+len(c.unlisted) == 0 {
 		return
 	}
 	for _, r := range c.before.replaced {
@@ -64,10 +73,16 @@ func (c *checkpoint) Write(w store.Writer) {
 	}
 	c.after.rows, c.after.lastChained, c.after.replaced = c.rows, c.history.lastChained, nil
 	writer := bookWriter{checkpoint: c, out: w, hasher: newHasher(c.before.hashKey, c.tuning.hashMask)}
+	writer.changes.hasher = newHasher(c.before.hashKey, c.tuning.hashMask)
+	for _, root := range c.unlisted {
+		writer.changes.remove(root)
+	}
+	writer.addTag = writer.appendTag
 	writer.places = c.history.frozen.byBook()
 	for _, b := range c.history.frozen.books {
 		writer.write(b)
 	}
+	c.directory = writer.changes.write(w, c.history.state, c.directory)
 	w.Set(metaKey, appendMeta(nil, &c.after))
 	c.spare = newSplitSlots(int(c.rows - c.before.rows))
 	for _, part := range c.spare {
@@ -82,6 +97,7 @@ func (c *checkpoint) Done() {
 		panic("ledger: a checkpoint is done that was not written")
 	}
 	l.meta, l.stored, l.frozen, l.spare = c.after, c.rows, nil, c.spare
+	l.directory = c.directory
 	for i := range c.seals {
 		c.seals[i].install()
 	}
@@ -116,24 +132,49 @@ type bookWriter struct {
 	// The sorted new entries must outlive the sorts of the pages that they go to.
 	freshSorter, pageSorter sorter
 	fresh, page             []entry
-	key, value              []byte
-	row                     Row
+	key, value, tags        []byte
+	changes                 directoryChanges
+	// addTag is the method appendTag, which would be allocated at each use.
+	addTag func(*Row) bool
+	row    Row
 }
 
 func (w *bookWriter) write(b *Book) {
-	s, h := w.history.frozen.spanOf(b), &b.head
 	if b.sealedBy(w.history.frozen, &w.tuning) {
 		w.seals = append(w.seals, w.seal(b))
-		h = &w.seals[len(w.seals)-1].head
-	} else if w.writeChunks(b, nil); s.end > s.rows {
+		w.changes.replace(b.root, w.writeHead(b.root, &w.seals[len(w.seals)-1].head), nil)
 		return
 	}
-	// Even a root with no runs gets a head, so that one filtered read shows a root to be new.
-	w.value = appendHead(w.value[:0], h)
-	w.out.Set(rootKey(headPrefix, b.root), w.value)
+	s := w.history.frozen.spanOf(b)
+	stored := s.end - s.rows
+	w.tags = w.tags[:0]
+	if !s.listed && stored > b.head.sealed.rows {
+		w.history.scanStored(b.root, b.head.sealed.sequence, w.addTag)
+	}
+	w.writeChunks(b, w.addTag)
+	switch {
+	case s.listed:
+		w.changes.extend(b.root, stored-b.head.sealed.rows, w.tags)
+	case stored == 0: // Even a root with no runs gets a head, so that one filtered read shows a root to be new.
+		w.changes.replace(b.root, w.writeHead(b.root, &b.head), w.tags)
+	default:
+		w.changes.replace(b.root, appendHead(w.value[:0], &b.head), w.tags)
+	}
 }
 
-// writeChunks shows each row to visit, unless that is nil, and returns the last sequence.
+// writeHead returns the head's bytes, which are valid until the next write.
+func (w *bookWriter) writeHead(root ident.Root, h *head) []byte {
+	w.key, w.value = append(append(w.key[:0], headPrefix), root...), appendHead(w.value[:0], h)
+	w.out.Set(w.key, w.value)
+	return w.value
+}
+
+func (w *bookWriter) appendTag(row *Row) bool {
+	w.tags = appendTag(w.tags, w.hasher.sum(row.Carrier, row.Key))
+	return true
+}
+
+// writeChunks shows each row to visit, and returns the last sequence.
 func (w *bookWriter) writeChunks(b *Book, visit func(*Row) bool) uint64 {
 	const prefetchRows = 32
 	g, row := w.history.frozen, &w.row
@@ -144,9 +185,8 @@ func (w *bookWriter) writeChunks(b *Book, visit func(*Row) bool) uint64 {
 			w.noise += g.prefetch(w.places[w.written:min(w.written+prefetchRows, len(w.places))])
 		}
 		g.read(w.places[w.written], b, row)
-		if w.written++; visit != nil {
-			visit(row)
-		}
+		w.written++
+		visit(row)
 		w.value, previous = appendRow(w.value, b.root, row, previous), originOf(row)
 		if left == 1 || len(w.value) >= w.tuning.chunkBytes {
 			w.key = appendChunkKey(w.key[:0], b.root, row.Sequence)

@@ -14,19 +14,21 @@ import (
 // formatVersion opens the meta record, and covers every other record:
 //
 //	L                    meta
+//	D bucket number      record of the directory
 //	H root               head
 //	R root lastSequence  chunk: consecutive rows of one root
 //	T root               tallies
 //	X run page           page of a run
 //
-// Numbers are eight big-endian bytes in keys, and varints in values.
+// Numbers are eight big-endian bytes in keys, or one in those of the directory, and varints in values.
 const formatVersion = 2
 
 const (
-	headPrefix    = 'H'
-	chunkPrefix   = store.Permanent
-	talliesPrefix = 'T'
-	pagePrefix    = 'X'
+	directoryPrefix = 'D'
+	headPrefix      = 'H'
+	chunkPrefix     = store.Permanent
+	talliesPrefix   = 'T'
+	pagePrefix      = 'X'
 )
 
 var metaKey = []byte{'L'}

@@ -49,7 +49,13 @@ func (h *history) scanChunkOf(root ident.Root, sequence uint64, visit func(*Row)
 // tally completes the stored tallies with the rows that are not folded into them.
 // The record says where it ends, so either side of a checkpoint in flight will do.
 func (h *history) tally(b *Book) *tallySet {
-	set, through := h.storedTallies(b.root)
+	set, through := newTallySet(b.root, &h.lastChained), uint64(0)
+	if !b.loaded || b.head.folded.rows > 0 {
+		set, through = h.storedTallies(b.root)
+	}
+	if !b.storedAfter(b.head.folded) {
+		through = max(through, h.stored)
+	}
 	h.scan(b, through, set.add)
 	return set
 }

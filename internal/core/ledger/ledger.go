@@ -53,9 +53,10 @@ type Ledger struct {
 	tuning tuning
 	hasher hasher
 	rows   uint64
-	// meta is as of the last checkpoint that is done.
-	meta  meta
-	cache cache
+	// meta and directory are as of the last checkpoint that is done.
+	meta      meta
+	directory directorySizes
+	cache     cache
 	// spare is an empty table for the next generation, made off this goroutine.
 	spare *splitSlots
 	// page is the buffer of lookups.
@@ -65,7 +66,8 @@ type Ledger struct {
 	noise uint64
 }
 
-// Open returns the ledger in a store, which may be empty. It reads one key.
+// Open returns the ledger in a store, which may be empty. It reads what was
+// in memory at the last checkpoint, but for the filters, and nothing that follows the history.
 //
 // The memory limit, in bytes, bounds what is kept of stored rows. Rows that no
 // checkpoint has saved yet come on top, as do the books that they are in.
@@ -89,6 +91,7 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 	l.history = history{
 		state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, l.spare),
 	}
+	l.loadDirectory()
 	return l
 }
 
@@ -105,10 +108,12 @@ func (l *Ledger) Book(root ident.Root) *Book {
 	c.trim()
 	b := c.find(root)
 	if b == nil {
-		b = &Book{ledger: l, root: ident.Root(strings.Clone(string(root)))}
+		b = &Book{ledger: l, root: cloneRoot(root)}
 		c.add(b)
 	}
 	b.used = true
 	c.current = b
 	return b
 }
+
+func cloneRoot(root ident.Root) ident.Root { return ident.Root(strings.Clone(string(root))) }

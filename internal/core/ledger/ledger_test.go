@@ -107,8 +107,8 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 		t.Errorf("%d rows take %d bytes", rows, stored)
 	}
 
-	if reads := costOf(&db.reads, func() { l = Open(db, 1<<30, []byte("another secret")) }); reads != 1 {
-		t.Errorf("Open took %d reads", reads)
+	if reads := costOf(&db.read, func() { l = Open(db, 1<<30, []byte("another secret")) }); reads > 8<<10 {
+		t.Errorf("Open read %d bytes", reads)
 	}
 	read := costOf(&db.read, func() {
 		if matches(l, bigRoot, nthRow(bigRoot, 0)) != 1 {

@@ -226,6 +226,7 @@ func (x *trial) reopen() {
 	if x.committed != nil {
 		x.awaitCommit()
 	}
+	defer func() { checkDirectory(x.t, x.ledger) }()
 	x.checkpoint, x.model = nil, x.saved.frozenCopy()
 	x.ledger = open(x.db, pick[int64](x, 0, 3<<10, 8<<10, 1<<30), fmt.Append(nil, x.random.Int()), tuning{
 		sealRows: pick[uint64](x, 1, 3, 20, 200), chunkBytes: pick(x, 1, 300, 8<<10),

@@ -57,6 +57,8 @@ type span struct {
 	last       place
 	rows       uint64
 	book       uint32
+	// listed says that the directory has the rows before these.
+	listed bool
 	// end is the number of rows that the root had after the last of these.
 	end uint64
 }
@@ -85,7 +87,8 @@ func (g *generation) add(b *Book, f fingerprint, row *Row) uint64 {
 	at := placeOf(len(g.blocks)-1, start)
 	s := &b.spans[g.number%2]
 	if s.generation != g.number {
-		*s = span{generation: g.number, book: uint32(len(g.books))}
+		*s = span{generation: g.number, book: uint32(len(g.books)), listed: b.listed}
+		b.listed = true
 		g.books = append(g.books, b)
 	}
 	previous := s.last

@@ -1,5 +1,7 @@
 package ledger
 
+import "math/bits"
+
 // tailSet holds the low bits of the fingerprints of a root's tail. It is an
 // open-addressed table, so a lookup reads one cache line however long the tail is.
 type tailSet struct {
@@ -8,18 +10,26 @@ type tailSet struct {
 	rows uint32
 }
 
-// mark is never 0, which is a free slot.
-func (f fingerprint) mark() uint32 { return max(uint32(f), 1) }
+// newTailSet has room for that many rows.
+func newTailSet(rows int) tailSet {
+	if rows == 0 {
+		return tailSet{}
+	}
+	return tailSet{slots: make([]uint32, max(8, 1<<bits.Len(uint(4*rows-1)/3)))}
+}
 
-func (s *tailSet) position(mark uint32) *uint32 {
-	for mask, i := uint32(len(s.slots)-1), mark; ; i++ {
-		if at := &s.slots[i&mask]; *at == mark || *at == 0 {
+// tag is the low bits, but never 0, which is a free slot.
+func (f fingerprint) tag() uint32 { return max(uint32(f), 1) }
+
+func (s *tailSet) position(tag uint32) *uint32 {
+	for mask, i := uint32(len(s.slots)-1), tag; ; i++ {
+		if at := &s.slots[i&mask]; *at == tag || *at == 0 {
 			return at
 		}
 	}
 }
 
-func (s *tailSet) mayHave(f fingerprint) bool { return s.rows > 0 && *s.position(f.mark()) != 0 }
+func (s *tailSet) mayHave(f fingerprint) bool { return s.rows > 0 && *s.position(f.tag()) != 0 }
 
 // add reports whether the table has grown.
 func (s *tailSet) add(f fingerprint) (grown bool) {
@@ -27,12 +37,12 @@ func (s *tailSet) add(f fingerprint) (grown bool) {
 	if grown = 4*int(s.rows) > 3*len(s.slots); grown {
 		full := s.slots
 		s.slots = make([]uint32, max(8, 2*len(full)))
-		for _, mark := range full {
-			if mark != 0 {
-				*s.position(mark) = mark
+		for _, tag := range full {
+			if tag != 0 {
+				*s.position(tag) = tag
 			}
 		}
 	}
-	*s.position(f.mark()) = f.mark()
+	*s.position(f.tag()) = f.tag()
 	return grown
 }

@@ -126,7 +126,7 @@ func (l *Ledger) loadAll(lookups []Lookup) {
 func (b *Book) warmOwn(f fingerprint) (noise uint64) {
 	noise = uint64(b.root[0])
 	if slots := b.tail.slots; len(slots) > 0 {
-		noise += uint64(slots[f.mark()&uint32(len(slots)-1)])
+		noise += uint64(slots[f.tag()&uint32(len(slots)-1)])
 	}
 	for i := range b.head.runs {
 		noise += b.head.runs[i].entries + uint64(len(b.head.runs[i].filters))

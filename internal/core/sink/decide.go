@@ -24,13 +24,11 @@ type standing struct {
 func (m *machine) standing(carrier ident.Carrier) standing {
 	// A marked book says that its root has no record, which is so for nearly every effect.
 	book := m.ledger.Book(carrier.Birth)
-	if book.Marked {
+	if book.Marked || !m.roots.Has(string(carrier.Birth)) {
+		book.Marked = true
 		return standing{carrier: carrier}
 	}
 	birth := m.roots.Get(string(carrier.Birth))
-	if book.Marked = birth == nil; book.Marked {
-		return standing{carrier: carrier}
-	}
 	s := standing{carrier: carrier, birthFenced: birth.FenceIndex != 0}
 	s.ended = s.birthFenced
 	if grants := birth.Grants[carrier.Ordinal]; grants != nil {

@@ -80,7 +80,7 @@ func Open(config Config) replica.Open {
 			atomic:  config.Atomic[group.Service],
 			records: store.NewTable[pb.PartitionRecord](state, 'p', 1),
 			roots:   store.NewTable[pb.SinkRoot](state, 'r', cachedRoots),
-			state:   stagedState{table: store.NewBytesTable(state, 's', cachedValues)},
+			state:   stagedState{table: store.NewBytesTable(state, 's', cachedValues).Preload()},
 			ledger:  ledger.Open(state, config.LedgerMemory, config.Signers[group.Service].Key),
 			audit:   audit.Open(state),
 		}

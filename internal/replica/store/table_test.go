@@ -60,6 +60,9 @@ func TestTableActsLikeAMap(t *testing.T) {
 				t.Fatalf("step %d: scanned %v, want %v", step, got, expected)
 			}
 		default:
+			if _, present := want[key]; random.IntN(2) == 0 && table.Has(key) != present {
+				t.Fatalf("step %d: Has(%q) is not %v", step, key, present)
+			}
 			if got := string(table.Get(key)); got != want[key] {
 				t.Fatalf("step %d: got %q, want %q", step, got, want[key])
 			}
@@ -102,5 +105,18 @@ func TestACheckpointIgnoresLaterChangesInPlace(t *testing.T) {
 				t.Fatalf("round %d: key %d is stored as %d, and is now %d", round, i, was, is)
 			}
 		}
+	}
+}
+
+func TestPreloadCachesTheKeysThatFit(t *testing.T) {
+	volume := store.NewMemory()
+	create(t, volume, "state", map[string]string{"s": "before", "ta": "1", "tb": "2", "tc": "3", "u": "after"})
+	table := store.NewBytesTable(opened(t, volume, "state"), 't', 2).Preload()
+	volume.Corrupt("state")
+	if a, b := table.Get("a"), table.Get("b"); string(a) != "1" || string(b) != "2" {
+		t.Errorf("the values are %q and %q", a, b)
+	}
+	if !isReadError(readError(func() { table.Get("c") })) {
+		t.Error("a key past the capacity was cached")
 	}
 }
