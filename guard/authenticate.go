@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -20,7 +21,7 @@ func (g *Guard) Authenticate(ctx context.Context, text string) error {
 	_, err = g.sink.Admit(ctx, &apiv1.AdmitRequest{Token: text, Key: "authenticate"})
 	switch reason.Of(err) {
 	case reason.Invalid:
-		identifyCaller(ctx, parsed)
+		identifyCaller(ctx, parsed.Carrier)
 		return nil
 	case reason.OutcomeUnknown, "":
 		return reason.Unavailable.Errorf("the sink did not say whether the token is valid; try again")
@@ -28,9 +29,9 @@ func (g *Guard) Authenticate(ctx context.Context, text string) error {
 	return err
 }
 
-// identifyCaller tells a server that shares out its connections whose this call's is. The token must be valid.
-func identifyCaller(ctx context.Context, valid token.Token) {
+// identifyCaller tells a server that shares out its connections whose this call's is. Its token must be valid.
+func identifyCaller(ctx context.Context, carrier ident.Carrier) {
 	if conn := connlimit.FromContext(ctx); conn.Anonymous() {
-		conn.Identify(connlimit.Caller{Name: valid.Carrier.Birth.String()})
+		conn.Identify(connlimit.Caller{Name: carrier.Birth.String()})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -30,6 +31,9 @@ var (
 type fakeSink struct {
 	// around may stand in for the nth call of a kind, counted from 1. It calls apply if the sink is to get it.
 	around func(kind string, n int, apply func() error) error
+
+	// checksAdmissions makes Admit answer whether to proceed.
+	checksAdmissions bool
 
 	mu       sync.Mutex
 	fenced   bool
@@ -79,7 +83,7 @@ func (s *fakeSink) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.Admit
 		if a.receipt != nil {
 			response.Receipt, response.Replayed = a.receipt, true
 		} else {
-			response.Permit, response.AttemptId = a.id, a.id
+			response.Permit, response.AttemptId, response.Proceed = a.id, a.id, s.checksAdmissions && !s.fenced
 		}
 		return nil
 	})
@@ -149,6 +153,23 @@ func (s *fakeSink) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.S
 		response.Receipt = a.receipt
 		return nil
 	})
+}
+
+// Send answers each call by itself, the last first.
+func (s *fakeSink) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer)) {
+	for _, call := range slices.Backward(calls) {
+		answer := &apiv1.SinkAnswer{Id: call.Id}
+		if call.Admit != nil {
+			admitted, err := s.Admit(context.Background(), call.Admit)
+			answer.Permit, answer.AttemptId = admitted.GetPermit(), admitted.GetAttemptId()
+			answer.Proceed, answer.Receipt, answer.Error = admitted.GetProceed(), admitted.GetReceipt(), reason.ToProto(err)
+		} else if settled, err := s.Settle(context.Background(), call.Settle); err != nil {
+			answer.Error = reason.ToProto(err)
+		} else {
+			answer.Receipt = settled.Receipt
+		}
+		take([]*apiv1.SinkAnswer{answer})
+	}
 }
 
 // ListPermits has pages of 100, and finds every open permit due.

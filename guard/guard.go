@@ -87,43 +87,77 @@ func (e *Effect) digest() []byte {
 //
 // What the sink still has to be told when Do returns is sent in the background, until Close.
 func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv1.CommitResponse, error) {
-	parsed, err := token.Parse(effect.Token)
-	if err != nil {
+	var t task
+	if err := t.prepare(effect, upstream); err != nil {
 		return nil, err
 	}
-	digest := effect.digest()
-	effect = effect.For(upstream)
-	for range maxRounds {
-		if ctx.Err() != nil {
-			return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
+	return g.run(ctx, &t, nil, nil, nil)
+}
+
+// task is an effect that is ready to be admitted. Its PayloadDigest is set.
+type task struct {
+	effect   Effect
+	carrier  ident.Carrier
+	upstream Upstream
+}
+
+func (t *task) prepare(effect Effect, upstream Upstream) error {
+	parsed, err := token.Parse(effect.Token)
+	if err != nil {
+		return err
+	}
+	effect.PayloadDigest = effect.digest()
+	*t = task{effect: effect.For(upstream), carrier: parsed.Carrier, upstream: upstream}
+	return nil
+}
+
+func (t *task) admission(holder string) *apiv1.AdmitRequest {
+	e := &t.effect
+	return &apiv1.AdmitRequest{
+		Token: e.Token, Key: e.Key, PayloadDigest: e.PayloadDigest, Holder: holder,
+		Operation: e.Operation, Voidable: e.Voidable, Read: e.Read, VoidScope: e.VoidScope,
+	}
+}
+
+func (t *task) attempt(admitted *apiv1.AdmitResponse) Attempt {
+	e := &t.effect
+	return Attempt{
+		ID: admitted.AttemptId, Carrier: t.carrier, Key: e.Key,
+		Operation: e.Operation, PayloadDigest: e.PayloadDigest, VoidScope: e.VoidScope,
+	}
+}
+
+// run takes the steps of Do. If the first admission has been sent, request is that, with its answer or its error.
+func (g *Guard) run(
+	ctx context.Context, t *task, request *apiv1.AdmitRequest, admitted *apiv1.AdmitResponse, err error,
+) (*apiv1.CommitResponse, error) {
+	for round := range maxRounds {
+		if round > 0 || request == nil {
+			if ctx.Err() != nil {
+				return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
+			}
+			request = t.admission(g.lock.newHolder())
+			admitted, err = g.sink.Admit(ctx, request)
 		}
-		admitted, err := g.admit(ctx, &apiv1.AdmitRequest{
-			Token: effect.Token, Key: effect.Key, PayloadDigest: digest, Holder: g.lock.newHolder(),
-			Operation: effect.Operation, Voidable: effect.Voidable, Read: effect.Read,
-			VoidScope: effect.VoidScope,
-		})
+		if reason.Of(err) == reason.OutcomeUnknown {
+			admitted, err = g.admitAgain(ctx, request, err)
+		}
 		if err != nil {
 			return nil, err
 		}
-		identifyCaller(ctx, parsed)
+		identifyCaller(ctx, t.carrier)
 		receipt := admitted.Receipt
 		if receipt == nil {
 			proceed, checkErr := g.check(ctx, admitted)
 			if proceed {
-				attempt := Attempt{
-					ID: admitted.AttemptId, Carrier: parsed.Carrier, Key: effect.Key,
-					Operation: effect.Operation, PayloadDigest: digest, VoidScope: effect.VoidScope,
-				}
-				result, actErr := g.act(ctx, admitted.Permit, upstream, attempt, effect.Payload)
-				verdict := Classify(observe(result, actErr, effect.Read), admitted.Declarations)
-				return g.conclude(ctx, admitted, digest, verdict, result, actErr)
+				return g.actAndSettle(ctx, t, admitted)
 			}
 			if receipt, err = g.release(ctx, admitted.Permit, checkErr); err != nil {
 				return nil, err
 			}
 		}
-		if !ident.ParseOutcome(receipt.Outcome).FreesKey() {
-			return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, nil
+		if isLasting(receipt) {
+			return replayOf(receipt), nil
 		}
 		// The permit ended unused. Only a new Admit tells why: the carrier is
 		// revoked, the view is stale, or it runs on under another root.
@@ -132,13 +166,19 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 		maxRounds)
 }
 
-// admit asks until it knows whether the holder has a permit. If it never learns,
-// it gives up, so that a permit that nobody holds cannot delay a revoke.
-func (g *Guard) admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
-	admitted, err := g.sink.Admit(ctx, request)
-	if reason.Of(err) != reason.OutcomeUnknown {
-		return admitted, err
-	}
+// isLasting reports whether there is a receipt, and it leaves its key no further attempt.
+func isLasting(receipt *apiv1.Receipt) bool {
+	return receipt != nil && !ident.ParseOutcome(receipt.Outcome).FreesKey()
+}
+
+func replayOf(receipt *apiv1.Receipt) *apiv1.CommitResponse {
+	return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}
+}
+
+// admitAgain follows an admission that got no answer. It asks until it knows whether the holder has a permit.
+// If it never learns, it gives up, so that a permit that nobody holds cannot delay a revoke.
+func (g *Guard) admitAgain(ctx context.Context, request *apiv1.AdmitRequest, err error) (*apiv1.AdmitResponse, error) {
+	var admitted *apiv1.AdmitResponse
 	err = retry(ctx, err, func(ctx context.Context) (err error) {
 		admitted, err = g.sink.Admit(ctx, request)
 		return err
@@ -159,9 +199,14 @@ func (g *Guard) admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.
 		cmp.Or(ctx.Err(), err))
 }
 
+// mayActAtOnce reports that the permit came checked. It is for an answer that has just arrived.
+func mayActAtOnce(ctx context.Context, admitted *apiv1.AdmitResponse) bool {
+	return admitted.Receipt == nil && admitted.Proceed && ctx.Err() == nil
+}
+
 // check asks whether to act. A stale view is an answer, and is not waited out with a permit in hand.
 func (g *Guard) check(ctx context.Context, admitted *apiv1.AdmitResponse) (proceed bool, err error) {
-	if admitted.Proceed && ctx.Err() == nil {
+	if mayActAtOnce(ctx, admitted) {
 		return true, nil
 	}
 	request := &apiv1.CheckPermitRequest{Permit: admitted.Permit}
@@ -177,11 +222,18 @@ func (g *Guard) check(ctx context.Context, admitted *apiv1.AdmitResponse) (proce
 	return proceed && err == nil, err
 }
 
-func (g *Guard) act(
-	ctx context.Context, permit string, upstream Upstream, attempt Attempt, payload []byte,
-) (Result, error) {
-	defer g.pulse.remove(g.pulse.add(permit))
-	return upstream.Act(ctx, attempt, payload)
+func (g *Guard) actAndSettle(
+	ctx context.Context, t *task, admitted *apiv1.AdmitResponse,
+) (*apiv1.CommitResponse, error) {
+	result, actErr := g.act(ctx, t, admitted)
+	end := g.endAct(t, admitted, result, actErr)
+	receipt, err := g.settle(ctx, end.request)
+	return g.conclude(&end, receipt, err)
+}
+
+func (g *Guard) act(ctx context.Context, t *task, admitted *apiv1.AdmitResponse) (Result, error) {
+	defer g.pulse.remove(g.pulse.add(admitted.Permit))
+	return t.upstream.Act(ctx, t.attempt(admitted), t.effect.Payload)
 }
 
 // release fails a permit that was not used. checkErr is why the check got no answer, if it got none.
@@ -196,37 +248,50 @@ func (g *Guard) release(ctx context.Context, permit string, checkErr error) (*ap
 	return receipt, nil
 }
 
-// conclude settles after the upstream was called. The first settlement wins, whoever made it.
-func (g *Guard) conclude(
-	ctx context.Context, admitted *apiv1.AdmitResponse, digest []byte, verdict Verdict, result Result, actErr error,
-) (*apiv1.CommitResponse, error) {
+// ending is how an act ended, with the settlement that says so.
+type ending struct {
+	request   *apiv1.SettleRequest
+	verdict   Verdict
+	actErr    error
+	attemptID string
+	digest    []byte
+}
+
+func (g *Guard) endAct(t *task, admitted *apiv1.AdmitResponse, result Result, actErr error) ending {
+	verdict := Classify(observe(result, actErr, t.effect.Read), admitted.Declarations)
 	if verdict.SameKey != FirstAnswer {
 		result.Body = nil
 	}
-	outcome, attempt := verdict.Outcome, "attempt "+admitted.AttemptId
-	request := g.settlement(admitted.Permit, outcome, result)
+	request := g.settlement(admitted.Permit, verdict.Outcome, result)
 	request.Declaration = cmp.Or(verdict.ReliesOn, verdict.WouldEnd)
-	receipt, err := g.settle(ctx, request)
+	return ending{request, verdict, actErr, admitted.AttemptId, t.effect.PayloadDigest}
+}
+
+// conclude returns the caller's answer, from the sink's answer to the settlement.
+// The first settlement wins, whoever made it.
+func (g *Guard) conclude(end *ending, receipt *apiv1.Receipt, err error) (*apiv1.CommitResponse, error) {
+	outcome, actErr, id := end.verdict.Outcome, end.actErr, end.attemptID
 	switch {
-	case verdict.Holds && actErr != nil:
-		return nil, failed(reason.OutcomeUnknown, "the upstream gave no certain answer, so "+attempt+" stays open", actErr)
+	case end.verdict.Holds && actErr != nil:
+		return nil, failed(reason.OutcomeUnknown,
+			"the upstream gave no certain answer, so attempt "+id+" stays open", actErr)
 	case err != nil:
-		return nil, failed(reason.OutcomeUnknown, "the sink did not confirm that "+attempt+" is "+outcome.String(),
+		return nil, failed(reason.OutcomeUnknown, "the sink did not confirm that attempt "+id+" is "+outcome.String(),
 			errors.Join(err, actErr))
 	case outcome == ident.Read && actErr != nil:
 		return nil, &failure{reason.OutcomeUnknown.Errorf("the read got no answer (%v); "+
 			"it has no effects, so try again with a new key", actErr), actErr}
 	case !isFailed(receipt):
 		// A stream leaves the digest out.
-		receipt.PayloadDigest = digest
+		receipt.PayloadDigest = end.digest
 		return &apiv1.CommitResponse{Receipt: receipt}, nil
 	case outcome != ident.Committed:
 		return nil, failed(reason.Unavailable, "the upstream did not do the effect", cmp.Or(actErr, ErrVoided))
 	}
 	g.log.Error("an upstream did an effect after its attempt was settled as failed; "+
-		"fix the resolver, which must void the attempt at the upstream", "attempt", admitted.AttemptId)
-	return nil, reason.OutcomeUnknown.Errorf("the upstream reports that it did %s, which was already settled as failed; "+
-		"the same key may act twice, so look at the upstream before trying again", attempt)
+		"fix the resolver, which must void the attempt at the upstream", "attempt", id)
+	return nil, reason.OutcomeUnknown.Errorf("the upstream reports that it did attempt %s, which was already "+
+		"settled as failed; the same key may act twice, so look at the upstream before trying again", id)
 }
 
 func isFailed(receipt *apiv1.Receipt) bool { return receipt.GetOutcome() == ident.Failed.String() }

@@ -42,6 +42,12 @@ func cancelAnd(h hook) hook {
 }
 
 func TestRaces(t *testing.T) {
+	for name, w := range ways {
+		t.Run(name, func(t *testing.T) { testRaces(t, w) })
+	}
+}
+
+func testRaces(t *testing.T, w way) {
 	digest := sha256.Sum256(effect.Payload)
 	for _, test := range []struct {
 		name string
@@ -170,7 +176,9 @@ func TestRaces(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
-				r, acts := &race{sink: &fakeSink{}, cancel: cancel}, 0
+				// A race with the check needs a check of its own.
+				racesCheck := test.hooks["check"] != nil || test.hooks["check 1"] != nil
+				r, acts := &race{sink: &fakeSink{checksAdmissions: w.checked && !racesCheck}, cancel: cancel}, 0
 				r.sink.around = func(kind string, n int, apply func() error) error {
 					for _, name := range []string{kind, fmt.Sprint(kind, " ", n)} {
 						if h := test.hooks[name]; h != nil {
@@ -182,7 +190,7 @@ func TestRaces(t *testing.T) {
 					return apply()
 				}
 				g := newGuard(r.sink)
-				response, err := g.Do(ctx, effect, guard.Func(func(
+				response, err := w.do(ctx, g, r.sink, guard.Func(func(
 					context.Context, guard.Attempt, []byte,
 				) (guard.Result, error) {
 					if acts++; test.act != nil {

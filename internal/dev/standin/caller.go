@@ -28,7 +28,7 @@ var (
 )
 
 // Upstream returns the side of mail and jobs that calls the upstream process at
-// address. It connects on first use. It is also a guard.Resolver and an io.Closer.
+// address. It connects on first use. It is also a guard.BatchUpstream, a guard.Resolver and an io.Closer.
 func Upstream(address string) guard.Upstream {
 	c := &caller{address: address, now: time.Now}
 	c.open, c.hangUp = context.WithCancel(context.Background())
@@ -44,18 +44,18 @@ type caller struct {
 
 	mu sync.Mutex
 	// current takes the new calls.
-	current  *line
-	lastID   uint64
+	current  *connection
+	nextID   uint64
 	dialErr  error
 	dialedAt time.Time
 }
 
-// line is one connection. Once replaced it stays open for the calls that it has,
+// connection leads to the upstream. Once replaced it stays open for the calls that it has,
 // since its upstream may only be slow or paused. No call is ever sent on a second one.
-type line struct {
+type connection struct {
 	conn     net.Conn
 	requests *outbox[request]
-	waiting  map[uint64]chan answer
+	waiting  map[uint64]waiter
 	heardAt  time.Time
 }
 
@@ -64,51 +64,104 @@ type answer struct {
 	err  error
 }
 
-var waiters = sync.Pool{New: func() any { return make(chan answer, 1) }}
+// sending is requests that were sent together.
+type sending struct {
+	// answered runs under the caller's lock.
+	answered   func(index int, a answer)
+	unanswered int
+	// stopWatching releases their context.
+	stopWatching func() bool
+}
 
-// Act sends the attempt's identity. The upstream has no use for the payload.
-func (c *caller) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-	happened, err := c.ask(ctx, request{Attempt: attempt.ID, Carrier: attempt.Carrier.String(), Key: attempt.Key})
-	if err == nil && !happened {
-		err = guard.NotDone(errVoid)
+type waiter struct {
+	*sending
+	index int
+}
+
+// answer ends a request, unless it has ended already.
+func (l *connection) answer(id uint64, a answer) {
+	w, waits := l.waiting[id]
+	if !waits {
+		return
 	}
-	return guard.Result{}, err
+	delete(l.waiting, id)
+	w.answered(w.index, a)
+	w.unanswered--
+	if w.unanswered == 0 {
+		w.stopWatching()
+	}
+}
+
+// actError returns the error of an act that got this answer.
+func (a answer) actError() error {
+	if a.err == nil && !a.real {
+		return guard.NotDone(errVoid)
+	}
+	return a.err
+}
+
+// actRequest has the attempt's identity. The upstream has no use for the payload.
+func actRequest(attempt *guard.Attempt) request {
+	return request{Attempt: attempt.ID, Carrier: attempt.Carrier.String(), Key: attempt.Key}
+}
+
+func (c *caller) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+	return guard.Result{}, c.ask(ctx, actRequest(&attempt)).actError()
+}
+
+func (c *caller) Start(ctx context.Context, acts []*guard.Act) {
+	requests := make([]request, len(acts))
+	for i, act := range acts {
+		requests[i] = actRequest(&act.Attempt)
+	}
+	c.send(ctx, requests, func(i int, a answer) {
+		acts[i].End(guard.Result{}, a.actError())
+		acts[i] = nil // A slow act must not keep the others in memory.
+	})
 }
 
 func (c *caller) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	happened, err := c.ask(ctx, request{Attempt: attempt.ID})
-	switch {
-	case err != nil:
-		return guard.Resolution{}, err
-	case happened:
+	switch a := c.ask(ctx, request{Attempt: attempt.ID}); {
+	case a.err != nil:
+		return guard.Resolution{}, a.err
+	case a.real:
 		return guard.Resolution{Outcome: ident.Committed}, nil
 	}
 	return guard.Resolution{Outcome: ident.Failed}, nil
 }
 
-func (c *caller) ask(ctx context.Context, r request) (bool, error) {
+func (c *caller) ask(ctx context.Context, r request) answer {
+	answers := make(chan answer, 1)
+	c.send(ctx, []request{r}, func(_ int, a answer) { answers <- a })
+	return <-answers
+}
+
+// send calls answered once for each request, at the latest when ctx ends.
+func (c *caller) send(ctx context.Context, requests []request, answered func(index int, a answer)) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if err := c.connect(); err != nil {
-		c.mu.Unlock()
-		return false, guard.NotDone(err)
+		for i := range requests {
+			answered(i, answer{err: guard.NotDone(err)})
+		}
+		return
 	}
-	l, w := c.current, waiters.Get().(chan answer)
-	c.lastID++
-	r.ID = c.lastID
-	l.waiting[r.ID] = w
-	l.requests.put(r)
-	c.mu.Unlock()
-	select {
-	case a := <-w:
-		waiters.Put(w)
-		return a.real, a.err
-	case <-ctx.Done():
+	l, s := c.current, &sending{answered: answered, unanswered: len(requests)}
+	first, end := c.nextID, c.nextID+uint64(len(requests))
+	c.nextID = end
+	for i := range requests {
+		requests[i].ID = first + uint64(i)
+		l.waiting[requests[i].ID] = waiter{s, i}
+	}
+	s.stopWatching = context.AfterFunc(ctx, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		delete(l.waiting, r.ID)
+		for id := first; id < end; id++ {
+			l.answer(id, answer{err: fmt.Errorf("waiting for the upstream: %w", ctx.Err())})
+		}
 		c.closeIfSpent(l)
-		return false, fmt.Errorf("waiting for the upstream: %w", ctx.Err())
-	}
+	})
+	l.requests.put(requests...)
 }
 
 func (c *caller) connect() error {
@@ -126,7 +179,8 @@ func (c *caller) connect() error {
 	if c.dialErr, c.dialedAt = err, c.now(); err != nil {
 		return err
 	}
-	l, stop := &line{conn: conn, requests: newOutbox[request](), waiting: map[uint64]chan answer{}, heardAt: c.dialedAt}, make(chan struct{})
+	l := &connection{conn: conn, requests: newOutbox[request](), waiting: map[uint64]waiter{}, heardAt: c.dialedAt}
+	stop := make(chan struct{})
 	c.current = l
 	c.running.Go(func() { l.requests.run(conn, stop) })
 	c.running.Go(func() {
@@ -139,32 +193,28 @@ func (c *caller) connect() error {
 		if c.current == l {
 			c.current = nil
 		}
-		for _, w := range l.waiting {
-			w <- answer{err: fmt.Errorf("the connection to the upstream broke: %w", err)}
+		for id := range l.waiting {
+			l.answer(id, answer{err: fmt.Errorf("the connection to the upstream broke: %w", err)})
 		}
 	})
 	return nil
 }
 
-func (c *caller) deliver(l *line, replies []reply) {
+func (c *caller) deliver(l *connection, replies []reply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.heardAt = c.now()
 	for _, r := range replies {
-		w := l.waiting[r.ID]
-		delete(l.waiting, r.ID)
-		switch {
-		case w == nil:
-		case r.TimedOut:
-			w <- answer{err: errNoReply}
-		default:
-			w <- answer{real: r.Real}
+		if r.TimedOut {
+			l.answer(r.ID, answer{err: errNoReply})
+		} else {
+			l.answer(r.ID, answer{real: r.Real})
 		}
 	}
 	c.closeIfSpent(l)
 }
 
-func (c *caller) closeIfSpent(l *line) {
+func (c *caller) closeIfSpent(l *connection) {
 	if l != c.current && len(l.waiting) == 0 {
 		l.conn.Close()
 	}

@@ -73,10 +73,10 @@ type outbox[T any] struct {
 
 func newOutbox[T any]() *outbox[T] { return &outbox[T]{ready: make(chan struct{}, 1)} }
 
-func (o *outbox[T]) put(item T) {
+func (o *outbox[T]) put(items ...T) {
 	o.mu.Lock()
-	o.items = append(o.items, item)
-	first := len(o.items) == 1
+	first := len(o.items) == 0
+	o.items = append(o.items, items...)
 	o.mu.Unlock()
 	if first {
 		select {

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -29,6 +30,7 @@ type Config struct {
 	Self    topology.NodeID
 	Keyring *token.Keyring
 	Access  access.Authorizer
+	Workers *relay.Workers
 	// Authority says that the node has the authority's role. Without it every call is refused.
 	Authority bool
 	// Signers has the authority's keys, by id. ActiveSigner names the one that signs what is not yet final.

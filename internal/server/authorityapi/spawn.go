@@ -23,15 +23,18 @@ const childrenPerRequest = 1024
 // spawnsPerCheck is how many of a batch's spawns one goroutine checks: about a millisecond of work.
 const spawnsPerCheck = 256
 
-// brood is checked spawns, on their way to one shard.
-type brood struct {
+var errSpawnAbandoned = reason.OutcomeUnknown.Errorf(
+	"the call ended before its tokens were made; send the same request again")
+
+// shardSpawns is checked spawns, on their way to one shard.
+type shardSpawns struct {
 	shard    *topology.Group
 	ids      []uint64
 	spawns   []*pb.Spawn
 	children int
 }
 
-func (b *brood) add(id uint64, parent ident.Carrier, children []*apiv1.CarrierSpec) {
+func (b *shardSpawns) add(id uint64, parent ident.Carrier, children []*apiv1.CarrierSpec) {
 	b.ids, b.spawns = append(b.ids, id), append(b.spawns, &pb.Spawn{Parent: parent.Key(), Children: children})
 	b.children += len(children)
 }
@@ -41,11 +44,15 @@ func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.Spawn
 		return nil, errNoAuthority
 	}
 	m := a.config.Caller.Map()
+	if err := a.config.Workers.Enter(ctx); err != nil {
+		return nil, err
+	}
 	parent, err := a.checkSpawn(m, r)
+	a.config.Workers.Leave()
 	if err != nil {
 		return nil, err
 	}
-	b := &brood{shard: m.Shard(parent.Home())}
+	b := &shardSpawns{shard: m.Shard(parent.Home())}
 	b.add(0, parent, r.Carriers)
 	answer := a.spawn(ctx, b)[0]
 	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
@@ -75,10 +82,16 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 	}.Serve(a.config.Life, a.config.Caller, a.config.Self)
 }
 
-// takeSpawns leaves the stream's reader free: checking a parent's token for a dozen services costs more than all
-// else that it does.
+// takeSpawns spreads a batch over the node's workers, since checking a parent's token for a dozen services
+// costs more than all else that a stream does. While they are busy, the stream is not read.
 func (a *Server) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-	for calls := range slices.Chunk(batch.Calls, spawnsPerCheck) {
+	for rest := batch.Calls; len(rest) > 0; {
+		if err := a.config.Workers.Enter(ctx); err != nil {
+			out.Give(refuseSpawns(rest, err))
+			return
+		}
+		calls := rest[:min(len(rest), spawnsPerCheck)]
+		rest = rest[len(calls):]
 		weight := 0
 		for _, call := range calls {
 			weight += 1 + len(call.Request.GetCarriers())
@@ -86,14 +99,23 @@ func (a *Server) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *r
 		out.Owe(weight)
 		go func() {
 			a.startSpawns(ctx, calls, out)
+			a.config.Workers.Leave()
 			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return all }
 			out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: weight, Unpack: unpack})
 		}()
 	}
 }
 
+func refuseSpawns(calls []*apiv1.SpawnCall, err error) []*apiv1.SpawnAnswer {
+	answers, detail := slab[apiv1.SpawnAnswer](len(calls)), rpc.Detail(err)
+	for i, call := range calls {
+		answers[i].Id, answers[i].Error = call.Id, detail
+	}
+	return answers
+}
+
 func (a *Server) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-	launch := func(b *brood) {
+	launch := func(b *shardSpawns) {
 		out.Owe(b.children)
 		go func() {
 			answers := a.spawn(ctx, b)
@@ -101,7 +123,7 @@ func (a *Server) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out 
 			out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: b.children, Via: b.shard.ID, Unpack: unpack})
 		}()
 	}
-	m, filling := a.config.Caller.Map(), map[*topology.Group]*brood{}
+	m, filling := a.config.Caller.Map(), map[*topology.Group]*shardSpawns{}
 	var refused []*apiv1.SpawnAnswer
 	for _, call := range calls {
 		parent, err := a.checkSpawn(m, call.Request)
@@ -112,7 +134,7 @@ func (a *Server) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out 
 		shard := m.Shard(parent.Home())
 		b := filling[shard]
 		if b == nil {
-			b = &brood{shard: shard}
+			b = &shardSpawns{shard: shard}
 			filling[shard] = b
 		}
 		b.add(call.Id, parent, call.Request.Carriers)
@@ -177,20 +199,27 @@ func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
 }
 
 // spawn asks the shard, and mints tokens only for the carriers that it has durably entered.
-func (a *Server) spawn(ctx context.Context, b *brood) []*apiv1.SpawnAnswer {
+func (a *Server) spawn(ctx context.Context, b *shardSpawns) []*apiv1.SpawnAnswer {
 	q := &relay.Request{To: b.shard, Message: &pb.Spawns{Spawns: b.spawns}, Writes: true}
 	reply, err := relay.Ask[*pb.SpawnReplies](ctx, a.config.Caller, q)
 	if err == nil {
 		err = checkAnswers(b.shard, len(reply.Replies), len(b.spawns))
 	}
-	answers, carriers := slab[apiv1.SpawnAnswer](len(b.spawns)), slab[apiv1.SpawnedCarrier](b.children)
-	spawned := 0
+	if err == nil && a.config.Workers.EnterToFinish(ctx) != nil {
+		err = errSpawnAbandoned
+	}
+	answers := slab[apiv1.SpawnAnswer](len(b.spawns))
+	if err != nil {
+		detail := rpc.Detail(err)
+		for i, answer := range answers {
+			answer.Id, answer.Error = b.ids[i], detail
+		}
+		return answers
+	}
+	defer a.config.Workers.Leave()
+	carriers, spawned := slab[apiv1.SpawnedCarrier](b.children), 0
 	for i, answer := range answers {
 		answer.Id = b.ids[i]
-		if err != nil {
-			answer.Error = rpc.Detail(err)
-			continue
-		}
 		keys, children := reply.Replies[i].Carriers, b.spawns[i].Children
 		refusal := reason.FromProto(reply.Replies[i].Error)
 		if refusal == nil {

@@ -4,8 +4,6 @@ package effects
 import (
 	"context"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,110 +11,107 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/inflight"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 const (
-	// stopPatience is how long a stopping node waits for its external effects to settle.
-	stopPatience = 10 * time.Second
 	// maxActing bounds one service's external effects under way on a node.
 	maxActing = 1 << 14
 	// actTimeout frees the place of an effect whose upstream hangs. Its permit stays open.
 	actTimeout = time.Minute
-	// Effects that begin within cohortSpan share a context, since a timer for each is a tenth of their cost.
-	cohortSpan = time.Second
-	// maxIdle bounds the goroutines that are kept for later effects.
-	maxIdle = 2048
+	// stopPatience is how long a stopping node waits for its external effects to settle.
+	stopPatience = 10 * time.Second
 )
 
-// Runner carries out Commit for a service whose upstream is embedded in the node.
+// Runner carries out Commit for one service. The token of each effect that it is given must have been verified.
 type Runner struct {
-	log      *slog.Logger
 	upstream guard.Upstream
 	guard    *guard.Guard
+	pipeline *guard.Pipeline
+	places   *inflight.Places
+	log      *slog.Logger
 	// life outlasts callers: one that hangs up must not leave a permit open.
 	life context.Context
 	end  context.CancelFunc
-
-	cohort atomic.Pointer[cohort]
-
-	jobs chan func()
-	idle atomic.Int32
-
-	// Places are taken before Commit, which gives them back.
-	Places *inflight.Places
-}
-
-type cohort struct {
-	ctx   context.Context
-	began time.Time
 }
 
 // New returns a runner. Its sink may trust every token.
-func New(sink guard.Sink, upstream guard.Upstream, log *slog.Logger, lock *guard.Lock) *Runner {
-	e := &Runner{log: log, upstream: upstream, jobs: make(chan func()), Places: inflight.New(maxActing)}
-	e.guard = guard.NewUnderLock(sink, log, lock)
-	e.life, e.end = context.WithCancel(context.Background())
-	return e
-}
-
-// Start runs the job of an effect that has entered, on a used goroutine if one
-// is idle: growing a new one's stack is a large part of an effect's cost.
-func (e *Runner) Start(job func()) {
-	select {
-	case e.jobs <- job:
-	default:
-		go e.work(job)
+func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *guard.Lock) *Runner {
+	r := &Runner{
+		upstream: upstream, guard: guard.NewUnderLock(sink, log, lock), places: inflight.New(maxActing), log: log,
 	}
+	r.pipeline = guard.NewPipeline(r.guard, sink, upstream)
+	r.life, r.end = context.WithCancel(context.Background())
+	return r
 }
 
-func (e *Runner) work(job func()) {
-	for ; job != nil; e.idle.Add(-1) {
-		job()
-		if job = nil; e.idle.Add(1) <= maxIdle {
-			job = <-e.jobs
-		}
-	}
-}
-
-// context returns one that ends with life, or a little over actTimeout from now.
-func (e *Runner) context() context.Context {
-	c := e.cohort.Load()
-	if c == nil || time.Since(c.began) > cohortSpan {
-		ctx, end := context.WithTimeout(e.life, cohortSpan+actTimeout)
-		// Nobody knows which effect ends last, so the timeout is what ends it.
-		context.AfterFunc(ctx, end)
-		c = &cohort{ctx, time.Now()}
-		e.cohort.Store(c)
-	}
-	return c.ctx
-}
-
-// Commit needs an effect whose token has been verified.
-func (e *Runner) Commit(carrier ident.Carrier, effect guard.Effect) (*apiv1.SinkAnswer, error) {
-	defer e.Places.Leave(carrier)
-	done, err := e.guard.Do(e.context(), effect, e.upstream)
-	if err != nil {
+// Commit carries out one effect, and waits for it.
+func (r *Runner) Commit(carrier ident.Carrier, request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
+	if err := r.places.Enter(carrier); err != nil {
 		return nil, err
 	}
-	return &apiv1.SinkAnswer{Receipt: done.Receipt, Replayed: done.Replayed}, nil
+	defer r.places.Leave(carrier)
+	ctx, cancel := context.WithTimeout(r.life, actTimeout)
+	defer cancel()
+	return r.guard.Do(ctx, copyEffect(request), r.upstream)
 }
 
-// Of copies a request, which may point into a batch that a slow upstream must not keep in memory.
-func Of(r *apiv1.CommitRequest) guard.Effect {
-	return guard.Effect{Token: strings.Clone(r.Token), Key: strings.Clone(r.Key), Payload: slices.Clone(r.Payload)}
+// Batch is effects that start together. Each has a place at its runner, so a batch must be started.
+type Batch struct {
+	runner   *Runner
+	carriers []ident.Carrier
+	effects  []guard.Effect
+}
+
+// NewBatch returns an empty batch.
+func (r *Runner) NewBatch() *Batch { return &Batch{runner: r} }
+
+// Add refuses the effect if the service, or its root, has too many under way.
+func (b *Batch) Add(carrier ident.Carrier, request *apiv1.CommitRequest) error {
+	if err := b.runner.places.Enter(carrier); err != nil {
+		return err
+	}
+	b.carriers, b.effects = append(b.carriers, carrier), append(b.effects, copyEffect(request))
+	return nil
+}
+
+// Start never blocks. It reports each effect once, by the order in which they were added. The report must not block.
+func (b *Batch) Start(report func([]guard.Finished)) {
+	if len(b.effects) == 0 {
+		return
+	}
+	r, carriers := b.runner, b.carriers
+	ctx, cancel := context.WithTimeout(r.life, actTimeout)
+	var reported atomic.Int64
+	go r.pipeline.Start(ctx, b.effects, func(finished []guard.Finished) {
+		for _, f := range finished {
+			r.places.Leave(carriers[f.Index])
+		}
+		if reported.Add(int64(len(finished))) == int64(len(carriers)) {
+			cancel()
+		}
+		report(finished)
+	})
+}
+
+// copyEffect copies a request, which may point into a message that a slow upstream must not keep in memory.
+func copyEffect(r *apiv1.CommitRequest) guard.Effect {
+	keyAt, payloadAt := len(r.Token), len(r.Token)+len(r.Key)
+	b := make([]byte, 0, payloadAt+len(r.Payload))
+	b = append(append(append(b, r.Token...), r.Key...), r.Payload...)
+	return guard.Effect{Token: codec.View(b[:keyAt]), Key: codec.View(b[keyAt:payloadAt]), Payload: b[payloadAt:]}
 }
 
 // Run resolves permits until ctx ends, and then lets the effects under way settle.
-func (e *Runner) Run(ctx context.Context) {
-	if resolver, ok := e.upstream.(guard.Resolver); ok {
-		e.guard.RunResolver(ctx, resolver)
+func (r *Runner) Run(ctx context.Context) {
+	if resolver, ok := r.upstream.(guard.Resolver); ok {
+		r.guard.RunResolver(ctx, resolver)
 	}
 	<-ctx.Done()
-	defer e.end()
-	defer time.AfterFunc(stopPatience, e.end).Stop()
-	e.Places.Close()
-	close(e.jobs)
-	if err := e.guard.Close(e.life); err != nil {
-		e.log.Warn("stopping with unsettled permits", "err", err)
+	defer r.end()
+	defer time.AfterFunc(stopPatience, r.end).Stop()
+	r.places.Close()
+	if err := r.guard.Close(r.life); err != nil {
+		r.log.Warn("stopping with unsettled permits", "err", err)
 	}
 }

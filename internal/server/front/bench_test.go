@@ -71,15 +71,27 @@ func benchmarkStream(b *testing.B, r *rig, method string, batch proto.Message, c
 	runtime.KeepAlive(ballast)
 }
 
+type instantBatches struct{ guard.Upstream }
+
+func (instantBatches) Start(_ context.Context, acts []*guard.Act) {
+	for _, act := range acts {
+		act.End(guard.Result{}, nil)
+	}
+}
+
 func BenchmarkCommit(b *testing.B) {
 	instant := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) { return guard.Result{}, nil })
-	for _, service := range []string{"tickets", "mail"} {
+	for _, way := range []struct {
+		name, service string
+		upstream      guard.Upstream
+	}{{"atomic", "tickets", nil}, {"external", "mail", instant}, {"batch-upstream", "mail", instantBatches{instant}}} {
+		service := way.service
 		for _, calls := range []int{1, 16, 256} {
-			b.Run(fmt.Sprintf("%s/batch=%d", service, calls), func(b *testing.B) {
-				var flights atomic.Int64
-				r := newRig(b, instant, func(to *topology.Group, request proto.Message, reply replica.Reply) {
-					// Operations share a flight only when a leader takes time, as a real one does.
-					if flights.Add(1); to.External {
+			b.Run(fmt.Sprintf("%s/batch=%d", way.name, calls), func(b *testing.B) {
+				var requests atomic.Int64
+				r := newRig(b, way.upstream, func(to *topology.Group, request proto.Message, reply replica.Reply) {
+					// A real leader answers later, on another goroutine.
+					if requests.Add(1); to.External {
 						time.AfterFunc(time.Millisecond, func() { answerOps(to, request, reply) })
 					} else {
 						answerOps(to, request, reply)
@@ -90,7 +102,7 @@ func BenchmarkCommit(b *testing.B) {
 					call.Commit.Payload = make([]byte, 64)
 				}
 				benchmarkStream(b, r, apiv1.Sink_Stream_FullMethodName, batch, calls)
-				b.ReportMetric(float64(flights.Load())/float64(b.N), "flights/op")
+				b.ReportMetric(float64(requests.Load())/float64(b.N), "requests/op")
 			})
 		}
 	}

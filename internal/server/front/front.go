@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/authorityapi"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -66,16 +68,19 @@ type Front struct {
 func New(config Config) *Front {
 	log := cmp.Or(config.Log, slog.Default())
 	life, stop := context.WithCancel(context.Background())
+	workers := relay.NewWorkers(runtime.GOMAXPROCS(0))
 	f := &Front{cluster: config.Cluster, stop: stop}
 	f.calls = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_api_calls_total", Help: "Calls and streams that have ended, by method and by reason, or OK.",
 	}, []string{"method", "reason"})
 	f.sinks = sinkapi.New(sinkapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
+		Workers:  workers,
 		Services: config.Services, Upstreams: config.Upstreams, Lock: config.Lock, Log: log,
 	})
 	f.authority = authorityapi.New(authorityapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
+		Workers:   workers,
 		Authority: config.Authority, Signers: config.Signers, ActiveSigner: config.ActiveSigner,
 		Sinks: f.sinks, Log: log,
 	})

@@ -65,9 +65,9 @@ func exchange(ctx context.Context, t testing.TB, client apiv1.SinkClient, batche
 
 func TestAStreamMatchesAnswersToCalls(t *testing.T) {
 	t.Parallel()
-	var flights atomic.Int32
+	var requests atomic.Int32
 	r := newRig(t, nil, func(to *topology.Group, request proto.Message, reply replica.Reply) {
-		flights.Add(1)
+		requests.Add(1)
 		go answerOps(to, request, reply)
 	})
 	batch := commits("tickets", 0, 400, func(id int) string { return r.token(fmt.Sprint("root", id), "tickets") })
@@ -82,14 +82,14 @@ func TestAStreamMatchesAnswersToCalls(t *testing.T) {
 			t.Fatalf("call %d got %v", id, answer)
 		}
 	}
-	equal(t, "calls to the two partitions", flights.Load(), 2)
+	equal(t, "calls to the two partitions", requests.Load(), 2)
 }
 
-func TestAStreamSplitsLargeFlightsAndAnswers(t *testing.T) {
+func TestAStreamSplitsLargeRequestsAndAnswers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil, func(to *topology.Group, request proto.Message, reply replica.Reply) {
 		if size := len(request.(*pb.Ops).Data); size > 2<<20+limits.Payload {
-			t.Errorf("a flight has %d bytes", size)
+			t.Errorf("a request has %d bytes", size)
 		}
 		answerOps(to, request, reply)
 	})
@@ -151,9 +151,9 @@ func TestAStreamBoundsWhatItHasUnderWay(t *testing.T) {
 	}
 	var leader sync.WaitGroup
 	leader.Go(func() {
-		// The leader answers nothing until the stream is nearly full, and then one flight at a time.
+		// The leader answers nothing until the stream is nearly full, and then one request at a time.
 		answered := 0
-		eventually(t, "every flight", func() bool {
+		eventually(t, "every request", func() bool {
 			mu.Lock()
 			defer mu.Unlock()
 			if len(held) > 0 && most > bound-limits.CallsPerBatch {

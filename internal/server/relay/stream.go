@@ -29,8 +29,6 @@ type Part[Answer any] struct {
 	Weight int
 	// Via is the group that was asked, or 0.
 	Via topology.GroupID
-	// Burst, if set, waits for the other answers that are about to be posted.
-	Burst interface{ Wait() bool }
 	// Unpack appends the answers. It runs on the stream's writer, and not on a group's goroutine.
 	Unpack func(answers []Answer) []Answer
 }
@@ -47,6 +45,28 @@ type Outbox[Answer any] struct {
 	ended error
 	// memory counts what is owed against the stream's connection.
 	memory *connlimit.Hold
+}
+
+func newOutbox[Answer any](memory *connlimit.Hold) *Outbox[Answer] {
+	out := &Outbox[Answer]{memory: memory}
+	out.toRead.L, out.toWrite.L = &out.mu, &out.mu
+	return out
+}
+
+// Gather lets start begin some calls, and then passes their answers to take as they come, until all are answered.
+func Gather[Answer any](start func(*Outbox[Answer]), take func([]Answer)) {
+	out := newOutbox[Answer](nil)
+	out.ended = io.EOF
+	start(out)
+	for parts, err := out.collect(nil); err == nil; parts, err = out.collect(parts) {
+		var answers []Answer
+		for _, p := range parts {
+			answers = p.Unpack(answers)
+		}
+		if len(answers) > 0 {
+			take(answers)
+		}
+	}
 }
 
 // Owe must precede the post of the same weight.
@@ -107,7 +127,7 @@ func (o *Outbox[Answer]) admit(take func()) bool {
 	return true
 }
 
-// collect takes back the parcels that were sent, and waits for more. It returns
+// collect takes back the parts that were sent, and waits for more. It returns
 // an error once the stream has ended and every call is answered.
 func (o *Outbox[Answer]) collect(sent []Part[Answer]) ([]Part[Answer], error) {
 	o.mu.Lock()
@@ -123,12 +143,6 @@ func (o *Outbox[Answer]) collect(sent []Part[Answer]) ([]Part[Answer], error) {
 			return nil, o.ended
 		}
 		o.toWrite.Wait()
-	}
-	if burst := o.ready[0].Burst; burst != nil {
-		// A woken writer runs before the rest of the burst, and would send a message for each.
-		o.mu.Unlock()
-		burst.Wait()
-		o.mu.Lock()
 	}
 	ready := o.ready
 	o.ready = sent[:0]
@@ -150,24 +164,23 @@ type Stream[Batch, Answer any] struct {
 
 // Serve runs until the caller has no more calls or life ends, and then until those under way are answered.
 func (s Stream[Batch, Answer]) Serve(life context.Context, caller replica.Caller, self topology.NodeID) error {
-	out := &Outbox[Answer]{memory: s.Conn.Hold(0)}
+	out := newOutbox[Answer](s.Conn.Hold(0))
 	defer out.memory.Release()
-	out.toRead.L, out.toWrite.L = &out.mu, &out.mu
 	defer out.end(io.EOF)
 	defer context.AfterFunc(life, func() { out.end(errStopping) })()
 	// The reader ends with the stream, which gRPC closes when serve returns.
 	go s.read(out)
-	var parcels []Part[Answer]
+	var parts []Part[Answer]
 	var answers []Answer
 	for {
 		var err error
-		if parcels, err = out.collect(parcels); errors.Is(err, io.EOF) {
+		if parts, err = out.collect(parts); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		var leaders map[uint32]uint64
-		for _, p := range parcels {
+		for _, p := range parts {
 			if answers = p.Unpack(answers); p.Via != 0 {
 				noteLeader(caller, self, &leaders, p.Via)
 			}

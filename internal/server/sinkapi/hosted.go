@@ -24,8 +24,8 @@ import (
 type hosted struct {
 	server *Server
 	name   string
-	// external is set if this node carries out the service's Commit itself.
-	external *effects.Runner
+	// runner is set if this node carries out the service's Commit itself.
+	runner *effects.Runner
 	// verified is set for the guard of an embedded upstream, whose every token has passed prepare as a Commit.
 	verified bool
 }
@@ -34,7 +34,7 @@ func (s *Server) host(name string) *hosted {
 	h := &hosted{server: s, name: name}
 	if upstream := s.config.Upstreams[name]; upstream != nil {
 		verified := &hosted{server: s, name: name, verified: true}
-		h.external = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock)
+		h.runner = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock)
 	}
 	return h
 }
@@ -57,7 +57,7 @@ func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*t
 	switch commits := call.Commit != nil; {
 	case partitions == nil:
 		return nil, reason.Unavailable.Errorf("this node's map does not have the service %q yet; try again", h.name)
-	case commits && partitions[0].External && h.external == nil:
+	case commits && partitions[0].External && h.runner == nil:
 		return nil, reason.Invalid.Errorf("the service %q commits outside the sink; "+
 			"call the service itself or its proxy, which uses Admit and Settle", h.name)
 	case !commits && !partitions[0].External:
@@ -184,12 +184,10 @@ func (h *hosted) do(call *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 		return nil, err
 	}
 	if op.Kind != sink.Commit || !partition.External {
-		return h.server.send(partition, &op, h.verified)
+		return h.server.Send(partition, &op)
 	}
-	if err := h.external.Places.Enter(op.Carrier); err != nil {
-		return nil, err
-	}
-	return h.external.Commit(op.Carrier, effects.Of(call.Commit))
+	done, err := h.runner.Commit(op.Carrier, call.Commit)
+	return &apiv1.SinkAnswer{Receipt: done.GetReceipt(), Replayed: done.GetReplayed()}, err
 }
 
 func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {

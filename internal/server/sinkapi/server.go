@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/token"
 )
@@ -27,6 +28,7 @@ type Config struct {
 	Self    topology.NodeID
 	Keyring *token.Keyring
 	Access  access.Authorizer
+	Workers *relay.Workers
 	// Services are those that the node serves Sink calls for.
 	Services []string
 	// Upstreams has, by service, the external services whose Commit this node carries out.
@@ -39,11 +41,9 @@ type Config struct {
 // Server is the Sink API.
 type Server struct {
 	apiv1.UnimplementedSinkServer
-	config  Config
-	cluster string
-	hosted  map[string]*hosted
-	// lanes has a *lane for each laneKey that has been used.
-	lanes      sync.Map
+	config     Config
+	cluster    string
+	hosted     map[string]*hosted
 	operations *prometheus.CounterVec
 }
 
@@ -78,8 +78,8 @@ func (s *Server) Sink(service string) guard.Sink {
 func (s *Server) Run() {
 	var runners sync.WaitGroup
 	for _, h := range s.hosted {
-		if h.external != nil {
-			runners.Go(func() { h.external.Run(s.config.Life) })
+		if h.runner != nil {
+			runners.Go(func() { h.runner.Run(s.config.Life) })
 		}
 	}
 	<-s.config.Life.Done()

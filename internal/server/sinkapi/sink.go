@@ -113,6 +113,19 @@ func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 	return h, nil
 }
 
+// checkKey checks the key ahead of a batch, if a call needs it. That may wait for the control group,
+// so it must not happen during a worker's turn.
+func (g *gate) checkKey(calls []*apiv1.SinkCall) {
+	for _, call := range calls {
+		if g.allowed != nil || g.err != nil {
+			return
+		}
+		if call.Commit == nil {
+			_, _ = g.pass(call) // The call gets this error when its turn comes.
+		}
+	}
+}
+
 func count(conditions ...bool) (n int) {
 	for _, c := range conditions {
 		if c {

@@ -1,0 +1,74 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/schedule"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+var (
+	errBusy = reason.Overloaded.Errorf("this node has more calls than it can check; slow down and try again")
+	errGone = reason.Unavailable.Errorf("the call ended before its turn came; try again")
+)
+
+// Workers bounds how many goroutines check or mint tokens for agents' batches at one time.
+//
+// Go has no priorities. Without the bound, a group's goroutine or an operator's call
+// would queue for a processor behind a batch from every stream that has one.
+type Workers struct{ places chan struct{} }
+
+// NewWorkers returns a bound of half the processors.
+func NewWorkers(processors int) *Workers {
+	return &Workers{places: make(chan struct{}, max(processors/2, 1))}
+}
+
+// Enter waits for a turn at new work. It refuses work whose caller has gone, or that a leader would shed by now.
+func (w *Workers) Enter(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return errGone
+	}
+	select {
+	case w.places <- struct{}{}:
+		return nil
+	default:
+	}
+	timer := time.NewTimer(schedule.MaxWait)
+	defer timer.Stop()
+	return w.wait(ctx, timer.C)
+}
+
+// EnterToFinish waits for a turn at work that a group has already committed. It fails only if the caller has gone.
+func (w *Workers) EnterToFinish(ctx context.Context) error { return w.wait(ctx, nil) }
+
+func (w *Workers) wait(ctx context.Context, tooLate <-chan time.Time) error {
+	select {
+	case w.places <- struct{}{}:
+		return nil
+	case <-tooLate:
+		return errBusy
+	case <-ctx.Done():
+		return errGone
+	}
+}
+
+// Leave ends a turn, which must not have waited for anything.
+func (w *Workers) Leave() { <-w.places }
+
+// Refusals words errors for a stream. Under overload most are the same one, and those share one message.
+type Refusals struct {
+	last   *reason.Error
+	detail *apiv1.Error
+}
+
+// Detail returns the error as it travels. Do not change the result.
+func (r *Refusals) Detail(err error) *apiv1.Error {
+	plain, _ := err.(*reason.Error) //nolint:errorlint // A wrapped error has another message.
+	if plain == nil || plain != r.last {
+		r.last, r.detail = plain, rpc.Detail(err)
+	}
+	return r.detail
+}

@@ -1,0 +1,150 @@
+package sinkapi
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/effects"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// batch checks calls that came together, and sorts them by partition. It waits for no others:
+// gathering work into entries is the job of each partition's scheduler.
+type batch struct {
+	server *Server
+	routes *topology.Map
+	out    *outbox
+	// serviceOf returns a call's service, if the caller may use it.
+	serviceOf func(*apiv1.SinkCall) (*hosted, error)
+
+	requests []*request
+	external []*externalCalls
+}
+
+// externalCalls is the commits of a batch that one partition's embedded upstream carries out.
+type externalCalls struct {
+	partition topology.GroupID
+	effects   *effects.Batch
+	// ids and weights are in the order of the effects.
+	ids     []uint64
+	weights []int
+}
+
+// start sees that each call gets one answer in the outbox.
+func (b *batch) start(calls []*apiv1.SinkCall) {
+	var refused []*apiv1.SinkAnswer
+	var refusals relay.Refusals
+	for i, call := range calls {
+		if err := b.add(call, len(calls)-i); err != nil {
+			refused = append(refused, &apiv1.SinkAnswer{Id: call.Id, Error: refusals.Detail(err)})
+		}
+	}
+	for _, r := range b.requests {
+		r.send(b.out)
+	}
+	for _, e := range b.external {
+		e.start(b.out)
+	}
+	b.out.Give(refused)
+}
+
+// add takes one call. left is how many the batch still has, with this one.
+func (b *batch) add(call *apiv1.SinkCall, left int) error {
+	h, err := b.serviceOf(call)
+	if err != nil {
+		return err
+	}
+	var op sink.Op
+	partition, err := h.prepare(b.routes, call, &op)
+	if err != nil {
+		return err
+	}
+	if op.Kind == sink.Commit && partition.External {
+		return b.addExternal(h.runner, partition.ID, op.Carrier, call)
+	}
+	at := slices.IndexFunc(b.requests, func(r *request) bool {
+		return r.partition == partition && r.urgent == endsPermits(op.Kind)
+	})
+	if at < 0 {
+		// Clients route by leader, so the first partition of a batch is often its only one.
+		const usualOpSize = 128
+		expected := min(left/(1+len(b.requests))+1, opsPerRequest)
+		at = len(b.requests)
+		b.requests = append(b.requests, &request{
+			server: b.server, partition: partition,
+			data: make([]byte, 0, expected*usualOpSize), ops: make([]sentOp, 0, expected),
+		})
+	}
+	r := b.requests[at]
+	r.add(call.Id, &op)
+	if r.full() {
+		b.requests = slices.Delete(b.requests, at, at+1)
+		r.send(b.out)
+	}
+	return nil
+}
+
+func (b *batch) addExternal(
+	runner *effects.Runner, partition topology.GroupID, carrier ident.Carrier, call *apiv1.SinkCall,
+) error {
+	at := slices.IndexFunc(b.external, func(e *externalCalls) bool { return e.partition == partition })
+	if at < 0 {
+		at = len(b.external)
+		b.external = append(b.external, &externalCalls{partition: partition, effects: runner.NewBatch()})
+	}
+	e := b.external[at]
+	if err := e.effects.Add(carrier, call.Commit); err != nil {
+		return err
+	}
+	e.ids, e.weights = append(e.ids, call.Id), append(e.weights, relay.Weigh(1, len(call.Commit.Payload)))
+	return nil
+}
+
+func (e *externalCalls) start(out *outbox) {
+	total := 0
+	for _, weight := range e.weights {
+		total += weight
+	}
+	out.Owe(total)
+	// The report may outlive most of the effects, so it must not refer to them.
+	partition, ids, weights := e.partition, e.ids, e.weights
+	e.effects.Start(func(finished []guard.Finished) {
+		part := relay.Part[*apiv1.SinkAnswer]{Via: partition}
+		for _, f := range finished {
+			part.Weight += weights[f.Index]
+		}
+		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return appendFinished(all, finished, ids) }
+		out.Post(part)
+	})
+}
+
+func appendFinished(all []*apiv1.SinkAnswer, finished []guard.Finished, ids []uint64) []*apiv1.SinkAnswer {
+	answers := make([]apiv1.SinkAnswer, len(finished))
+	var refusals relay.Refusals
+	for i, f := range finished {
+		answer := &answers[i]
+		answer.Id = ids[f.Index]
+		if f.Err != nil {
+			answer.Error = refusals.Detail(f.Err)
+		} else {
+			r := f.Response.Receipt
+			r.Carrier, r.Service, r.Key, r.PayloadDigest = "", "", "", nil
+			answer.Receipt, answer.Replayed = r, f.Response.Replayed
+		}
+		all = append(all, answer)
+	}
+	return all
+}
+
+// Send implements guard.BatchSink.
+func (h *hosted) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer)) {
+	relay.Gather(func(out *outbox) {
+		own := func(*apiv1.SinkCall) (*hosted, error) { return h, nil }
+		b := batch{server: h.server, routes: h.server.config.Caller.Map(), out: out, serviceOf: own}
+		b.start(calls)
+	}, take)
+}

@@ -1,0 +1,42 @@
+package sinkapi
+
+import (
+	"cmp"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+)
+
+// usualAnswerSize is close enough to split messages by.
+const usualAnswerSize = 256
+
+// Stream serves batches of calls until the caller has no more, or the node stops.
+func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
+	ctx := calls.Context()
+	key, service := rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader)
+	return relay.Stream[*apiv1.SinkBatch, *apiv1.SinkAnswer]{
+		Conn:    connlimit.FromContext(ctx),
+		Receive: calls.Recv,
+		Calls:   func(batch *apiv1.SinkBatch) int { return len(batch.Calls) },
+		Take: func(received *apiv1.SinkBatch, out *outbox) {
+			// The key is checked for each batch, so that revoking it reaches open streams.
+			g := s.gate(key, cmp.Or(received.Service, service))
+			g.checkKey(received.Calls)
+			b := batch{server: s, routes: s.config.Caller.Map(), out: out, serviceOf: g.pass}
+			if err := s.config.Workers.Enter(ctx); err != nil {
+				b.serviceOf = func(*apiv1.SinkCall) (*hosted, error) { return nil, err }
+			} else {
+				defer s.config.Workers.Leave()
+			}
+			b.start(received.Calls)
+		},
+		Size: func(a *apiv1.SinkAnswer) int {
+			return usualAnswerSize + len(a.Receipt.GetResult()) + len(a.Receipt.GetExternalRef()) + len(a.Permit)
+		},
+		Send: func(answers []*apiv1.SinkAnswer, leaders map[uint32]uint64) error {
+			return calls.Send(&apiv1.SinkAnswers{Answers: answers, Leaders: leaders})
+		},
+	}.Serve(s.config.Life, s.config.Caller, s.config.Self)
+}
