@@ -105,7 +105,7 @@ func (w *world) exportLedger() (rows []*apiv1.Receipt) {
 		}
 		each(w, w.history.Roots, func(root *history.Root) {
 			for after, more := uint64(0), true; more; more = after != 0 {
-				page := insist[*pb.AcceptancePage](w, g.ID, &pb.ListAcceptances{Root: []byte(root.ID), After: after, Rows: pageRows})
+				page := insist(w, g.ID, &pb.ListAcceptances{Root: []byte(root.ID), After: after, Rows: pageRows})
 				receipts, err := sink.Names{Cluster: w.layout.Proto.ClusterId, Group: g}.Unpack(root.ID, page)
 				if err != nil {
 					panic(err)

@@ -25,7 +25,7 @@ func (w *world) createRoot(name string, afterEpoch uint32, services []string) (r
 	request := &pb.Authorize{Root: name, AfterEpoch: afterEpoch, Services: services, Actor: "issuer"}
 	w.persist(request, func() bool {
 		answered := w.history.Authorize(id, services)
-		_, err := call[*apiv1.RootEpoch](w, w.shard(id), request)
+		_, err := call(w, w.shard(id), request)
 		expect(err, request, reason.Revoked)
 		root = answered(err)
 		return !retryable(err)
@@ -44,7 +44,7 @@ func (w *world) spawnChildren(parent *history.Carrier, names ...string) ([]*hist
 		spawn.Children = append(spawn.Children, spec)
 	}
 	answered := w.history.Spawn(parent, spawn.Children)
-	replies, err := call[*pb.SpawnReplies](w, w.shard(parent.ID.Birth), &pb.Spawns{Spawns: []*pb.Spawn{spawn}})
+	replies, err := call(w, w.shard(parent.ID.Birth), &pb.Spawns{Spawns: []*pb.Spawn{spawn}})
 	var ids []ident.Carrier
 	if err == nil {
 		err = reason.FromProto(replies.Replies[0].Error)
@@ -78,7 +78,7 @@ func (w *world) rebind(to *history.Root, carriers ...*history.Carrier) (errs []e
 			request.Carriers, answers = append(request.Carriers, c.ID.Key()), append(answers, w.history.Rebind(c, to))
 		}
 	}
-	results, callErr := call[*pb.CarrierResults](w, home, request)
+	results, callErr := call(w, home, request)
 	for i, answered := range answers {
 		err := callErr
 		if err == nil {
@@ -96,7 +96,7 @@ func (w *world) rebind(to *history.Root, carriers ...*history.Carrier) (errs []e
 func (w *world) cut(root *history.Root, waitMs uint32) bool {
 	answered := w.history.Revoke(root)
 	request := &pb.Cut{Roots: [][]byte{[]byte(root.ID)}, Actor: "operator", Reason: "simulated", WaitMs: waitMs}
-	reply, err := call[*pb.Revocations](w, w.shard(root.ID), request)
+	reply, err := call(w, w.shard(root.ID), request)
 	if expect(err, request); err == nil {
 		w.note("revoke: " + reply.Revocations[0].State)
 		answered(reply.Revocations[0])
@@ -108,7 +108,7 @@ func (w *world) cut(root *history.Root, waitMs uint32) bool {
 func (w *world) watch(root *history.Root) bool {
 	answered := w.history.Status(root)
 	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}, WaitMs: 300}
-	reply, err := call[*pb.Revocations](w, w.shard(root.ID), request)
+	reply, err := call(w, w.shard(root.ID), request)
 	if expect(err, request); err == nil {
 		answered(reply.Revocations[0])
 	}
@@ -122,7 +122,7 @@ func inspection(root *history.Root) *pb.Inspect {
 // certify fetches a certificate, and reports whether there was one.
 func (w *world) certify(root *history.Root) bool {
 	status, answered := w.history.Status(root), w.history.Certificate(root)
-	dossier, err := call[*pb.Dossier](w, w.shard(root.ID), inspection(root))
+	dossier, err := call(w, w.shard(root.ID), inspection(root))
 	if expect(err, inspection(root)); err != nil {
 		return false
 	}

@@ -38,30 +38,30 @@ func (w *world) launch(body func()) {
 }
 
 // call sends a request through a node, as the API does, and waits for the answer.
-func call[R proto.Message](w *world, to topology.GroupID, request proto.Message) (R, error) {
+func call[R proto.Message](w *world, to topology.GroupID, request replica.Request[R]) (R, error) {
 	through := w.entrance
 	if through == nil {
 		through = oneOf(w.random, w.nodes...)
 	}
-	var reply proto.Message
+	var answer R
 	var err error = reason.OutcomeUnknown.Errorf("the node did not answer")
 	if p := through.process; p == nil {
 		w.sleep(w.plan.latency)
 		err = reason.Unavailable.Errorf("the node is down")
 	} else {
 		w.suspend(func(wake func()) {
-			answered := func(message proto.Message, failure error) {
+			answered := func(reply R, failure error) {
 				if !p.dead {
-					w.at(p.time()+w.plan.latency, func() { reply, err = message, failure; wake() })
+					w.at(p.time()+w.plan.latency, func() { answer, err = reply, failure; wake() })
 				}
 			}
 			w.after(w.plan.latency, func() {
-				p.run(false, func() { p.Call(to, request, replica.CallOptions{Timeout: callTimeout}, answered) })
+				options := replica.CallOptions{Timeout: callTimeout}
+				p.run(false, func() { replica.Call(p, to, request, options, answered) })
 			})
 			w.after(callTimeout*3/2, wake)
 		})
 	}
-	answer, _ := reply.(R)
 	if err == nil {
 		w.trace.add(w.now, uint64(to), store.Encode(answer))
 	}
@@ -107,10 +107,10 @@ func (w *world) retry(attempt func() bool) {
 func (w *world) backOff() { w.sleep(w.between(5*time.Millisecond, 300*time.Millisecond)) }
 
 // insist repeats a request until it is answered.
-func insist[R proto.Message](w *world, to topology.GroupID, request proto.Message) (answer R) {
+func insist[R proto.Message](w *world, to topology.GroupID, request replica.Request[R]) (answer R) {
 	w.persist(request, func() bool {
 		var err error
-		answer, err = call[R](w, to, request)
+		answer, err = call(w, to, request)
 		expect(err, request)
 		return err == nil
 	})

@@ -77,7 +77,7 @@ func (w *world) sendInBatch(to topology.GroupID, op sink.Op) (*sink.Result, erro
 		delete(w.gathering, to)
 	}
 	var reply *pb.Results
-	reply, b.err = call[*pb.Results](w, to, &pb.Ops{Data: b.ops})
+	reply, b.err = call(w, to, &pb.Ops{Data: b.ops})
 	in := &codec.Reader{Rest: reply.GetData()}
 	for _, each := range b.results {
 		each.Decode(in)

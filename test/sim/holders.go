@@ -192,7 +192,7 @@ func (w *world) abandon(g *topology.Group) {
 // eachDue leaves the permits of stopped holders to the declared time, which must therefore end them.
 func (w *world) eachDue(g *topology.Group, list *pb.ListPermits, end func(*history.Holder, uint64)) {
 	sent := w.now
-	page, err := call[*pb.PermitPage](w, g.ID, list)
+	page, err := call(w, g.ID, list)
 	expect(err, "a list of permits")
 	for _, open := range page.GetPermits() {
 		holder, permit := w.history.Listed(open, sent)

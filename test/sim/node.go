@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/disk"
@@ -110,12 +108,13 @@ func mapOf(state *pb.ControlState) *topology.Map {
 // followControl polls the control group, as control.Cache does.
 func (p *process) followControl() {
 	watch := &pb.WatchControl{Version: p.node.state.Version, WaitMs: 2000}
-	p.Call(topology.Control, watch, replica.CallOptions{Timeout: 3 * time.Second, Urgent: true}, func(reply proto.Message, err error) {
+	options := replica.CallOptions{Timeout: 3 * time.Second, Urgent: true}
+	replica.Call(p, topology.Control, watch, options, func(state *pb.ControlState, err error) {
 		delay := p.w.between(time.Millisecond, 200*time.Millisecond)
 		p.w.after(delay, func() {
 			p.run(true, func() {
 				if err == nil {
-					p.adopt(reply.(*pb.ControlState))
+					p.adopt(state)
 				}
 				p.followControl()
 			})

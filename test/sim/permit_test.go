@@ -74,7 +74,7 @@ func personFailsALiveHolder(newLeader bool) func(*world) {
 
 func (w *world) firstPermit() (*history.Holder, uint64) {
 	sent := w.now
-	page := insist[*pb.PermitPage](w, w.layout.Partitions(mail)[0].ID, &pb.ListPermits{})
+	page := insist(w, w.layout.Partitions(mail)[0].ID, &pb.ListPermits{})
 	return w.history.Listed(page.Permits[0], sent)
 }
 

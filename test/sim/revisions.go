@@ -28,7 +28,7 @@ func (w *world) certifier(d *pb.Dossier) authority.Certifier {
 // storeSignature makes one attempt, as a front does.
 func (w *world) storeSignature(root *history.Root, unstored *pb.RootRevision) {
 	request := &pb.StoreRevisions{Revisions: []*pb.RootRevision{unstored}}
-	_, err := call[*pb.Empty](w, w.shard(root.ID), request)
+	_, err := call(w, w.shard(root.ID), request)
 	expect(err, request)
 }
 
@@ -74,10 +74,10 @@ func (w *world) amend(row *apiv1.Receipt, outcome ident.Outcome) {
 
 // revise does what a front does before it hands out a certificate. The time tells the rivals' revisions apart.
 func (w *world) revise(root *history.Root, timeMs int64) {
-	dossier := insist[*pb.Dossier](w, w.shard(root.ID), inspection(root))
+	dossier := insist(w, w.shard(root.ID), inspection(root))
 	var news []*pb.PartitionAmendments
 	for _, r := range authority.AmendmentRequests(dossier) {
-		if reply := insist[*pb.PartitionAmendments](w, topology.GroupID(r.Partition), r.Request); reply.Signed != nil {
+		if reply := insist(w, topology.GroupID(r.Partition), r.Request); reply.Signed != nil {
 			news = append(news, reply)
 		}
 	}
@@ -90,13 +90,13 @@ func (w *world) revise(root *history.Root, timeMs int64) {
 		if timeMs > 1 {
 			w.backOff()
 		}
-		insist[*pb.Empty](w, w.shard(root.ID), command)
+		insist(w, w.shard(root.ID), command)
 	}
 	w.checkRevisions(root)
 }
 
 func (w *world) checkRevisions(root *history.Root) {
-	dossier := insist[*pb.Dossier](w, w.shard(root.ID), inspection(root))
+	dossier := insist(w, w.shard(root.ID), inspection(root))
 	var envelopes []string
 	for number := range authority.NewestRevision(dossier) + 1 {
 		issued, _, err := w.certifier(dossier).Render(dossier, number)

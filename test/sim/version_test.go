@@ -14,12 +14,12 @@ func (w *world) raiseVersion() {
 	w.await(10*ms, patience, func() bool { return !w.changingMap })
 	w.changingMap = true
 	w.persist("the next version", func() bool {
-		state := insist[*pb.ControlState](w, topology.Control, &pb.WatchControl{})
+		state := insist(w, topology.Control, &pb.WatchControl{})
 		w.learn(state)
 		raised := w.layout.ClusterVersion() == highestVersion
 		if !raised {
 			raise := &pb.RaiseVersion{Version: uint32(highestVersion), MapVersion: state.Map.Version}
-			_, _ = call[*pb.ControlState](w, topology.Control, raise) // The next round reads the outcome.
+			_, _ = call(w, topology.Control, raise) // The next round reads the outcome.
 		}
 		return raised
 	})

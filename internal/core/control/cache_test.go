@@ -78,9 +78,9 @@ func (g *soloGroup) Call(_ topology.GroupID, request proto.Message, options repl
 	})
 }
 
-func ask[R proto.Message](t *testing.T, g *soloGroup, request proto.Message) R {
+func ask[R proto.Message](t *testing.T, g *soloGroup, request replica.Request[R]) R {
 	t.Helper()
-	reply, err := Ask[R](t.Context(), g, topology.Control, request, replica.CallOptions{})
+	reply, err := Ask(t.Context(), g, topology.Control, request, replica.CallOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -126,10 +126,10 @@ func TestAChangeOfKeysArrivesWithoutWaitingForAPoll(t *testing.T) {
 		g, c, secret := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir()), access.NewKey()
 		follow(t, c, g)
 		expect(t, "before", c, secret, reason.Unauthenticated)
-		ask[*pb.ControlState](t, g, createKey("k", secret, "auditor"))
+		ask(t, g, createKey("k", secret, "auditor"))
 		time.Sleep(time.Millisecond)
 		expect(t, "created", c, secret, nil)
-		ask[*pb.ControlState](t, g, revokeKey("k"))
+		ask(t, g, revokeKey("k"))
 		time.Sleep(time.Millisecond)
 		expect(t, "revoked", c, secret, reason.Unauthenticated)
 	})
@@ -138,8 +138,8 @@ func TestAChangeOfKeysArrivesWithoutWaitingForAPoll(t *testing.T) {
 func TestAnOldDiskNeverRevivesAKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, wiped := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir())
-		ask[*pb.ControlState](t, g, createKey("second", access.NewKey(), "operator"))
-		ask[*pb.ControlState](t, g, revokeKey("operator"))
+		ask(t, g, createKey("second", access.NewKey(), "operator"))
+		ask(t, g, revokeKey("operator"))
 		g.run(func() { g.cutOff = true })
 		follow(t, wiped, g)
 		expect(t, "cut off", wiped, operatorKey, reason.StaleView)
@@ -184,8 +184,8 @@ func TestAMapIsSavedBeforeItIsAnnounced(t *testing.T) {
 		dir := t.TempDir()
 		g := newSoloGroup(t, emptyDB(t))
 		maps := follow(t, newCache(t, dir), g)
-		older := ask[*pb.ControlState](t, g, createKey("k", access.NewKey(), "auditor"))
-		ask[*pb.ControlState](t, g, move("control", "n1", "n4"))
+		older := ask(t, g, createKey("k", access.NewKey(), "auditor"))
+		ask(t, g, move("control", "n1", "n4"))
 		announced := <-maps
 
 		restarted := newCache(t, dir)
@@ -213,19 +213,19 @@ func TestACheckpointKeepsTheStateAndEachEventOnce(t *testing.T) {
 		g := newSoloGroup(t, db)
 		_, vouch, _ := Decide(testState(), remove("n4"), time.Now())
 		record := &pb.RecordEvent{Id: "once", Event: vouch}
-		want := ask[*pb.ControlState](t, g, move("control", "n1", "n4"))
-		ask[*pb.Empty](t, g, record)
+		want := ask(t, g, move("control", "n1", "n4"))
+		ask(t, g, record)
 		if err := db.Commit(g.machine.Checkpoint().Write); err != nil {
 			t.Fatal(err)
 		}
 
 		g = newSoloGroup(t, db)
-		ask[*pb.Empty](t, g, record)
-		ask[*pb.ControlState](t, g, move("control", "n1", "n4"))
-		if got := ask[*pb.ControlState](t, g, &pb.WatchControl{}); !proto.Equal(got, want) {
+		ask(t, g, record)
+		ask(t, g, move("control", "n1", "n4"))
+		if got := ask(t, g, &pb.WatchControl{}); !proto.Equal(got, want) {
 			t.Errorf("the state is %v, want %v", got, want)
 		}
-		if events := ask[*pb.AuditPage](t, g, &pb.ListAudit{}).Events; len(events) != 2 {
+		if events := ask(t, g, &pb.ListAudit{}).Events; len(events) != 2 {
 			t.Errorf("the log has %v, want two events", events)
 		}
 	})

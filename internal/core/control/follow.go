@@ -52,13 +52,8 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 
 func (c *Cache) poll(ctx context.Context, caller replica.Caller, wait time.Duration) error {
 	watch := &pb.WatchControl{Version: c.State().Version, WaitMs: uint32(wait.Milliseconds())}
-	state, err := Ask[*pb.ControlState](
-		ctx,
-		caller,
-		topology.Control,
-		watch,
-		replica.CallOptions{Timeout: wait + pollSlack, Urgent: true},
-	)
+	options := replica.CallOptions{Timeout: wait + pollSlack, Urgent: true}
+	state, err := Ask(ctx, caller, topology.Control, watch, options)
 	if err != nil {
 		return err
 	}
@@ -97,26 +92,19 @@ func (c *Cache) keepSaved(ctx context.Context, announced uint64, onMap func(*top
 
 // Ask calls a group's leader, and waits for its reply.
 func Ask[R proto.Message](
-	ctx context.Context,
-	caller replica.Caller,
-	to topology.GroupID,
-	request proto.Message,
+	ctx context.Context, caller replica.Caller, to topology.GroupID, request replica.Request[R],
 	options replica.CallOptions,
 ) (reply R, err error) {
 	type answer struct {
-		message proto.Message
-		err     error
+		reply R
+		err   error
 	}
 	answered := make(chan answer, 1)
-	caller.Call(to, request, options, func(m proto.Message, err error) { answered <- answer{m, err} })
+	replica.Call(caller, to, request, options, func(reply R, err error) { answered <- answer{reply, err} })
 	select {
 	case <-ctx.Done():
 		return reply, ctx.Err()
 	case a := <-answered:
-		reply, ok := a.message.(R)
-		if a.err == nil && !ok {
-			return reply, fmt.Errorf("group %d answered a %T with a %T", to, request, a.message)
-		}
-		return reply, a.err
+		return a.reply, a.err
 	}
 }

@@ -29,22 +29,17 @@ type role struct {
 type watch struct {
 	version uint64
 	until   replica.Instant
-	reply   replica.Reply
+	reply   replica.Answer[*pb.ControlState]
 }
 
 func (r *role) Request(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.WatchControl:
-		if len(r.watches) >= maxWatches {
-			reply(nil, reason.Overloaded.Errorf("the control group holds %d polls already; try again", maxWatches))
-			return
-		}
-		wait := min(time.Duration(request.WaitMs)*time.Millisecond, pollWait)
-		r.watches = append(r.watches, watch{request.Version, (r.leader.Now() + wait).Truncate(watchTick), reply})
+		r.watch(request, replica.AnswerTo(request, reply))
 	case *pb.ChangeControl:
-		r.change(request, reply)
+		r.change(request, replica.AnswerTo(request, reply))
 	case *pb.RaiseVersion:
-		r.raiseVersion(request, reply)
+		r.raiseVersion(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:
 		r.propose(&pb.ControlEntry{Event: request.Event, EventId: request.Id}, func() { reply(&pb.Empty{}, nil) })
 	case *pb.ListAudit:
@@ -54,9 +49,19 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	}
 }
 
+// watch holds a poll until there is news, or its time is up.
+func (r *role) watch(request *pb.WatchControl, reply replica.Answer[*pb.ControlState]) {
+	if len(r.watches) >= maxWatches {
+		reply(nil, reason.Overloaded.Errorf("the control group holds %d polls already; try again", maxWatches))
+		return
+	}
+	wait := min(time.Duration(request.WaitMs)*time.Millisecond, pollWait)
+	r.watches = append(r.watches, watch{request.Version, (r.leader.Now() + wait).Truncate(watchTick), reply})
+}
+
 // change answers through the log even when nothing changes, since the answer may
 // rest on a proposal that is not yet committed.
-func (r *role) change(change *pb.ChangeControl, reply replica.Reply) {
+func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.ControlState]) {
 	next, event, err := Decide(r.proposed, change, r.leader.WallTime())
 	if err != nil {
 		r.propose(&pb.ControlEntry{}, func() { reply(nil, err) })

@@ -14,7 +14,7 @@ import (
 
 // raiseVersion needs no key: it comes from an authority node that has heard every node of one map.
 // It is refused for any other map, which may have a node that was not asked.
-func (r *role) raiseVersion(raise *pb.RaiseVersion, reply replica.Reply) {
+func (r *role) raiseVersion(raise *pb.RaiseVersion, reply replica.Answer[*pb.ControlState]) {
 	if m := r.proposed.Map; raise.MapVersion != m.Version || raise.Version <= m.ClusterVersion {
 		reply(nil, reason.Unavailable.Errorf("the cluster map changed while the nodes' versions were being checked"))
 		return

@@ -138,13 +138,8 @@ func (s *Server) commit(
 	change *pb.ChangeControl,
 ) (state *pb.ControlState, unconfirmed []string, err error) {
 	change.Secret = rpc.Key(ctx)
-	if state, err = control.Ask[*pb.ControlState](
-		ctx,
-		s.config.Host,
-		topology.Control,
-		change,
-		urgent(callTimeout),
-	); err != nil {
+	state, err = control.Ask(ctx, s.config.Host, topology.Control, change, urgent(callTimeout))
+	if err != nil {
 		return nil, nil, err
 	}
 	if err := s.config.Cache.Adopt(state); err != nil {

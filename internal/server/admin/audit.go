@@ -44,7 +44,7 @@ func (s *Server) ListAuditEvents(
 			list := &pb.ListAudit{After: cursor.Read[id], SinceMs: request.SinceMs}
 			asking.Go(func() {
 				options := replica.CallOptions{Timeout: callTimeout}
-				pages[i], _ = control.Ask[*pb.AuditPage](ctx, s.config.Host, g.ID, list, options)
+				pages[i], _ = control.Ask(ctx, s.config.Host, g.ID, list, options)
 			})
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		if g.Kind != topology.KindControl {
 			// A leader that does not answer shows as not measured.
 			asking.Go(func() {
-				gauges[i], _ = control.Ask[*pb.Gauges](ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(lookTimeout))
+				gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(lookTimeout))
 			})
 		}
 	}

@@ -60,13 +60,7 @@ func (s *Server) raiseVersion(ctx context.Context, m *topology.Map, answers map[
 		return
 	}
 	raise := &pb.RaiseVersion{Version: common, MapVersion: m.Proto.Version}
-	if _, err := control.Ask[*pb.ControlState](
-		ctx,
-		s.config.Host,
-		topology.Control,
-		raise,
-		urgent(callTimeout),
-	); err != nil {
+	if _, err := control.Ask(ctx, s.config.Host, topology.Control, raise, urgent(callTimeout)); err != nil {
 		s.config.Log.Warn("the cluster's version has not risen yet", "version", common, "error", err)
 	}
 }

@@ -118,7 +118,7 @@ func (s *Server) deliverEvent(ctx context.Context, path string) error {
 	} else if err != nil {
 		return err
 	}
-	if _, err := control.Ask[*pb.Empty](ctx, s.config.Host, topology.Control, record, urgent(callTimeout)); err != nil {
+	if _, err := control.Ask(ctx, s.config.Host, topology.Control, record, urgent(callTimeout)); err != nil {
 		return fmt.Errorf("recording %s: %w", path, err)
 	}
 	return os.Remove(path)

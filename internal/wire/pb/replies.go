@@ -1,0 +1,50 @@
+//nolint:revive // The methods differ only in their types, and need no comment each.
+package pb
+
+import "github.com/rootfence/rootfence/api/apiv1"
+
+// This file is written by hand. It pairs each request with its reply, which makes it a replica.Request.
+
+// Requests to the control group.
+
+func (*WatchControl) ReplyType() *ControlState  { return nil }
+func (*ChangeControl) ReplyType() *ControlState { return nil }
+func (*RaiseVersion) ReplyType() *ControlState  { return nil }
+func (*RecordEvent) ReplyType() *Empty          { return nil }
+
+// Requests to an authority shard, from an API.
+
+func (*Authorize) ReplyType() *apiv1.RootEpoch { return nil }
+func (*Spawns) ReplyType() *SpawnReplies       { return nil }
+func (*Rebind) ReplyType() *CarrierResults     { return nil }
+func (*Cut) ReplyType() *Revocations           { return nil }
+func (*Await) ReplyType() *Revocations         { return nil }
+func (*Pin) ReplyType() *Pin                   { return nil }
+func (*SelectRoots) ReplyType() *RootPage      { return nil }
+func (*ListRoots) ReplyType() *RootPage        { return nil }
+func (*Inspect) ReplyType() *Dossier           { return nil }
+func (*StoreRevisions) ReplyType() *Empty      { return nil }
+func (*ListUnsigned) ReplyType() *UnsignedPage { return nil }
+
+// Requests to an authority shard, from another group.
+
+func (*Enroll) ReplyType() *SpawnReplies  { return nil }
+func (*Adopt) ReplyType() *CarrierResults { return nil }
+func (*Releases) ReplyType() *Releases    { return nil }
+func (*GetEnded) ReplyType() *Ended       { return nil }
+func (*Renew) ReplyType() *Renewed        { return nil }
+func (*Delivered) ReplyType() *Empty      { return nil }
+
+// Requests to a sink partition.
+
+func (*Ops) ReplyType() *Results                       { return nil }
+func (*Deliver) ReplyType() *Delivered                 { return nil }
+func (*ListAcceptances) ReplyType() *AcceptancePage    { return nil }
+func (*ListPermits) ReplyType() *PermitPage            { return nil }
+func (*AwaitFence) ReplyType() *Empty                  { return nil }
+func (*GetAmendments) ReplyType() *PartitionAmendments { return nil }
+
+// Requests to any group.
+
+func (*GetGauges) ReplyType() *Gauges    { return nil }
+func (*ListAudit) ReplyType() *AuditPage { return nil }
