@@ -13,14 +13,18 @@ func TestCarriersRoundTrip(t *testing.T) {
 		if got, err := ident.ParseCarrier(want.String()); err != nil || got != want {
 			t.Errorf("%s came back as %s, %v", want, got, err)
 		}
-		if got := ident.CarrierFromKey(want.Key()); got != want || got.Birth.Name() != name || got.Home() != ident.SlotOf(name) {
+		got := ident.CarrierFromKey(want.Key())
+		if got != want || got.Birth.Name() != name || got.Home() != ident.SlotOf(name) {
 			t.Errorf("the key of %s came back as %s", want, got)
 		}
 	}
 }
 
 func TestACarrierHasOneSpelling(t *testing.T) {
-	for _, id := range []string{"", "r", "r/1", "/1/1", "r/0/1", "r/1/0", "r/01/1", "r/1/+1", "r/1/1 ", "r/1/4294967296", strings.Repeat("x", 129) + "/1/1"} {
+	for _, id := range []string{
+		"", "r", "r/1", "/1/1", "r/0/1", "r/1/0", "r/01/1", "r/1/+1", "r/1/1 ", "r/1/4294967296",
+		strings.Repeat("x", 129) + "/1/1",
+	} {
 		if got, err := ident.ParseCarrier(id); err == nil {
 			t.Errorf("%q was read as %s", id, got)
 		}
@@ -35,7 +39,8 @@ func TestSlotsAreFixed(t *testing.T) {
 }
 
 func TestAcceptanceIDsRoundTrip(t *testing.T) {
-	if partition, sequence, err := ident.ParseAcceptanceID(ident.AcceptanceID("my-mail.3", 12)); err != nil || partition != "my-mail.3" || sequence != 12 {
+	partition, sequence, err := ident.ParseAcceptanceID(ident.AcceptanceID("my-mail.3", 12))
+	if err != nil || partition != "my-mail.3" || sequence != 12 {
 		t.Fatalf("got %q, %d, %v", partition, sequence, err)
 	}
 }

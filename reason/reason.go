@@ -93,7 +93,9 @@ func ToProto(err error) *commonv1.Error {
 		return nil
 	}
 	if e, ok := errors.AsType[*Error](err); ok {
-		return &commonv1.Error{Reason: string(e.Reason), Message: e.Message, Revocations: e.Revocations, Rebound: e.Rebound}
+		return &commonv1.Error{
+			Reason: string(e.Reason), Message: e.Message, Revocations: e.Revocations, Rebound: e.Rebound,
+		}
 	}
 	return &commonv1.Error{Reason: string(Of(err)), Message: err.Error()}
 }

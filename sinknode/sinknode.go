@@ -88,7 +88,8 @@ func (i Implementation) checkFor(s Service) error {
 	case s.External && i.Atomic != nil:
 		return errors.New("it is external, but its implementation is atomic; give it an Upstream or nothing")
 	case !s.External && (i.Atomic == nil || i.Upstream != nil || i.HTTP != nil):
-		return errors.New("it is atomic, so it takes an Atomic implementation and nothing else; run it with the program that has one")
+		return errors.New(
+			"it is atomic, so it takes an Atomic implementation and nothing else; run it with the program that has one")
 	case s.Listens != (i.HTTP != nil):
 		return errors.New("it has only one of a port of its own and a handler for that port; give it both, or neither")
 	case i.Resolver != nil && i.HTTP == nil:

@@ -49,14 +49,26 @@ func TestAnImplementationMustFitItsService(t *testing.T) {
 		want    string
 	}{
 		{config.ServiceDescription{}, sinknode.Implementation{}, nil, "it is atomic"},
-		{config.ServiceDescription{}, sinknode.Implementation{Atomic: atomicCode, Upstream: upstream}, nil, "it is atomic"},
+		{
+			config.ServiceDescription{}, sinknode.Implementation{Atomic: atomicCode, Upstream: upstream}, nil,
+			"it is atomic",
+		},
 		{config.ServiceDescription{External: true}, sinknode.Implementation{Atomic: atomicCode}, nil, "it is external"},
-		{config.ServiceDescription{External: true, Listener: true}, sinknode.Implementation{}, nil, "a handler for that port"},
-		{config.ServiceDescription{External: true}, sinknode.Implementation{}, errors.New("no database"), "no database"},
+		{
+			config.ServiceDescription{External: true, Listener: true}, sinknode.Implementation{}, nil,
+			"a handler for that port",
+		},
+		{
+			config.ServiceDescription{External: true}, sinknode.Implementation{}, errors.New("no database"),
+			"no database",
+		},
 	} {
 		c.service.Name = "orders"
 		dir, _ := planFor(t, c.service)
-		err := sinknode.Run(t.Context(), config.SettingsPath(dir, "authority-0"), func(sinknode.Service) (sinknode.Implementation, error) { return c.code, c.err })
+		err := sinknode.Run(t.Context(), config.SettingsPath(dir, "authority-0"),
+			func(sinknode.Service) (sinknode.Implementation, error) {
+				return c.code, c.err
+			})
 		if err == nil || !strings.Contains(err.Error(), "service orders") || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got the error %v, want one with %q", err, c.want)
 		}
@@ -71,7 +83,8 @@ func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
 	})
 	code := sinknode.Implementation{Upstream: upstream, HTTP: func(effects *guard.Guard) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			done, err := effects.Do(r.Context(), guard.Effect{Token: r.FormValue("token"), Key: r.FormValue("key"), Payload: []byte("act")}, upstream)
+			done, err := effects.Do(r.Context(),
+				guard.Effect{Token: r.FormValue("token"), Key: r.FormValue("key"), Payload: []byte("act")}, upstream)
 			fmt.Fprint(w, string(done.GetReceipt().GetResult()), reason.Of(err))
 		})
 	}}
@@ -82,7 +95,10 @@ func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
 		path := config.SettingsPath(dir, n.Name)
 		must.Get(node.Bootstrap(must.Get(config.Load(path)), ""))
 		nodes.Go(func() {
-			if err := sinknode.Run(t.Context(), path, func(sinknode.Service) (sinknode.Implementation, error) { return code, nil }); err != nil {
+			err := sinknode.Run(t.Context(), path, func(sinknode.Service) (sinknode.Implementation, error) {
+				return code, nil
+			})
+			if err != nil {
 				t.Error(err)
 			}
 		})
@@ -112,10 +128,14 @@ func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
 		})
 	}
 
-	must.Get(operator.Commit(t.Context(), "orders", &apiv1.CommitRequest{Token: token, Key: "first", Payload: []byte("act")}))
+	must.Get(operator.Commit(t.Context(), "orders", &apiv1.CommitRequest{
+		Token: token, Key: "first", Payload: []byte("act"),
+	}))
 	answers("first", "act 1")
 	answers("second", "act 2")
-	must.Get(operator.RevokeAndWait(t.Context(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "r", Epoch: 1}}, Reason: "done"}))
+	must.Get(operator.RevokeAndWait(t.Context(), &apiv1.RevokeRequest{
+		Roots: []*apiv1.RootEpoch{{Root: "r", Epoch: 1}}, Reason: "done",
+	}))
 	answers("third", "REVOKED")
 	if acts.Load() != 2 {
 		t.Errorf("the upstream acted %d times, want 2", acts.Load())

@@ -85,7 +85,8 @@ func (k *Keyring) Mint(carrier ident.Carrier, services []string) string {
 	}
 	s := k.signer(Claims{Cluster: k.Cluster, Generation: k.Generation, KeyID: k.Active, Carrier: carrier})
 	defer k.signers.Put(s)
-	size := len(Prefix) + encoding.EncodedLen(len(s.claims)) + len(Authority) + (1+len(services))*(2+macChars) + trailerLen
+	size := len(Prefix) + encoding.EncodedLen(len(s.claims)) + len(Authority) + (1+len(services))*(2+macChars) +
+		trailerLen
 	for _, service := range services {
 		size += len(service)
 	}
@@ -101,7 +102,8 @@ func (k *Keyring) Mint(carrier ident.Carrier, services []string) string {
 // Its error is UNAUTHENTICATED, or FORBIDDEN for an audience that the token lacks, or CheckKey's.
 func (k *Keyring) Verify(t Token, audiences ...string) error {
 	if t.Cluster != k.Cluster || t.Generation != k.Generation {
-		return reason.Unauthenticated.Errorf("the token is from cluster %x, generation %d, and this is %x, generation %d; send it to its own cluster",
+		return reason.Unauthenticated.Errorf(
+			"the token is from cluster %x, generation %d, and this is %x, generation %d; send it to its own cluster",
 			t.Cluster, t.Generation, k.Cluster, k.Generation)
 	}
 	if k.CheckKey != nil {
@@ -119,7 +121,9 @@ func (k *Keyring) Verify(t Token, audiences ...string) error {
 		}
 		var buf [macChars]byte
 		if want := k.appendMAC(buf[:0], s, audience, t.KeyID); len(want) == 0 || !hmac.Equal(want, codec.BytesOf(got)) {
-			return reason.Unauthenticated.Errorf("the token's MAC for %q is wrong, or its key %d is unknown here; use a token that this cluster issued", audience, t.KeyID)
+			return reason.Unauthenticated.Errorf(
+				"the token's MAC for %q is wrong, or its key %d is unknown here; use a token that this cluster issued",
+				audience, t.KeyID)
 		}
 	}
 	return nil

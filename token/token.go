@@ -66,10 +66,12 @@ type Token struct {
 // Parse checks a token's form and checksum. Its error is UNAUTHENTICATED or TOO_LARGE.
 func Parse(text string) (Token, error) {
 	if len(text) > MaxLen {
-		return Token{}, reason.TooLarge.Errorf("the token has %d bytes, and none is longer than %d; send the token as it was issued", len(text), MaxLen)
+		return Token{}, reason.TooLarge.Errorf(
+			"the token has %d bytes, and none is longer than %d; send the token as it was issued", len(text), MaxLen)
 	}
 	if !strings.HasPrefix(text, Prefix) {
-		return Token{}, reason.Unauthenticated.Errorf("the token is missing or does not start with %q; send the token that Spawn returned", Prefix)
+		return Token{}, reason.Unauthenticated.Errorf(
+			"the token is missing or does not start with %q; send the token that Spawn returned", Prefix)
 	}
 	body := text[:max(len(text)-trailerLen, 0)]
 	dot := strings.IndexByte(body, '.')
@@ -146,11 +148,13 @@ func (t Token) mac(audience string, rest *string) (string, error) {
 	}
 	switch {
 	case audience == Authority:
-		return "", reason.Forbidden.Errorf("this token has been narrowed and cannot spawn; use the carrier's whole token")
+		return "", reason.Forbidden.Errorf(
+			"this token has been narrowed and cannot spawn; use the carrier's whole token")
 	case t.Carrier.Ordinal == 0:
 		return "", reason.Forbidden.Errorf("a root's token only spawns; spawn a carrier and use its token")
 	}
-	return "", reason.Forbidden.Errorf("this token does not cover the service %.60q; use a carrier whose services include it", audience)
+	return "", reason.Forbidden.Errorf(
+		"this token does not cover the service %.60q; use a carrier whose services include it", audience)
 }
 
 func appendAudience(b []byte, audience string) []byte {

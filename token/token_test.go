@@ -21,7 +21,10 @@ func authorityKeys() *token.Keyring {
 }
 
 func sinkKeys(service string) *token.Keyring {
-	return &token.Keyring{Cluster: cluster, Generation: 1, Derived: map[string]map[uint16][]byte{service: {1: token.DeriveKey(master, service)}}}
+	return &token.Keyring{
+		Cluster: cluster, Generation: 1,
+		Derived: map[string]map[uint16][]byte{service: {1: token.DeriveKey(master, service)}},
+	}
 }
 
 func verify(keys *token.Keyring, text, audience string) error {
@@ -52,7 +55,9 @@ func TestANarrowedTokenNeitherSpawnsNorSpendsElsewhere(t *testing.T) {
 	if err != nil || strings.Count(narrow, "~") != 1 {
 		t.Fatalf("narrowed to %q, %v", narrow, err)
 	}
-	for audience, want := range map[string]reason.Reason{"pay": "", "mail": reason.Forbidden, token.Authority: reason.Forbidden} {
+	for audience, want := range map[string]reason.Reason{
+		"pay": "", "mail": reason.Forbidden, token.Authority: reason.Forbidden,
+	} {
 		if err := verify(keys, narrow, audience); reason.Of(err) != want {
 			t.Errorf("%s: got %v, want %q", audience, err, string(want))
 		}
@@ -69,7 +74,8 @@ func TestForeignAndForgedTokensAreRefused(t *testing.T) {
 	} {
 		forger := authorityKeys()
 		change(forger)
-		if err := verify(sinkKeys("pay"), forger.Mint(carrier, []string{"pay"}), "pay"); !errors.Is(err, reason.Unauthenticated) {
+		err := verify(sinkKeys("pay"), forger.Mint(carrier, []string{"pay"}), "pay")
+		if !errors.Is(err, reason.Unauthenticated) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

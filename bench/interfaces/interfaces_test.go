@@ -37,7 +37,9 @@ type fleet struct {
 }
 
 func startFleet(b *testing.B) *fleet {
-	cluster := localtest.Start(b, local.Spec{Services: []local.Service{local.StandIn(atomic), {Name: external, External: true}}})
+	cluster := localtest.Start(b, local.Spec{
+		Services: []local.Service{local.StandIn(atomic), {Name: external, External: true}},
+	})
 	f := &fleet{Client: localtest.Connect(b, cluster.File), file: cluster.File}
 	for i := range roots {
 		f.tokens = append(f.tokens, localtest.Carrier(b, f.Client, fmt.Sprint("root-", i), atomic, external))
@@ -57,7 +59,9 @@ func withCallers(b *testing.B, name string, call func(i int) error, counts ...in
 func BenchmarkGoClient(b *testing.B) {
 	f, ctx := startFleet(b), b.Context()
 	withCallers(b, "Commit", func(i int) error {
-		_, err := f.Commit(ctx, atomic, &apiv1.CommitRequest{Token: f.tokens[i%roots], Key: rand.Text(), Payload: payload})
+		_, err := f.Commit(ctx, atomic, &apiv1.CommitRequest{
+			Token: f.tokens[i%roots], Key: rand.Text(), Payload: payload,
+		})
 		return err
 	}, 1, 8, 64, 1024)
 	withCallers(b, "CreateRootAndSpawn", func(i int) error {
@@ -71,7 +75,9 @@ func BenchmarkGoClient(b *testing.B) {
 
 	g := f.Guard(external)
 	defer g.Close(ctx)
-	instant := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) { return guard.Result{}, nil })
+	instant := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		return guard.Result{}, nil
+	})
 	withCallers(b, "Guard", func(i int) error {
 		_, err := g.Do(ctx, guard.Effect{Token: f.tokens[i%roots], Key: rand.Text(), Payload: payload}, instant)
 		return err
@@ -128,7 +134,8 @@ func BenchmarkExport(b *testing.B) {
 			}
 			export := func(format incident.LedgerFormat) func(*lineCounter) error {
 				return func(lines *lineCounter) error {
-					return incident.ExportLedger(b.Context(), f.Client, incident.Epochs{{Root: root, Epoch: 1}}, format, lines)
+					return incident.ExportLedger(b.Context(), f.Client, incident.Epochs{{Root: root, Epoch: 1}}, format,
+						lines)
 				}
 			}
 			run("Acceptances", rows, func(lines *lineCounter) (err error) {

@@ -58,7 +58,8 @@ func startCluster(ctx context.Context, bin string, useTLS bool) (*cluster, error
 	}
 	c := &cluster{servers: []*pgtest.Server{primary}, useTLS: useTLS}
 	if err := c.addStandbys(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("the standbys did not start: %w\n%s", err, c.servers[len(c.servers)-1].Log()), c.close())
+		return nil, errors.Join(
+			fmt.Errorf("the standbys did not start: %w\n%s", err, c.servers[len(c.servers)-1].Log()), c.close())
 	}
 	return c, nil
 }
@@ -89,7 +90,10 @@ func (c *cluster) addStandbys(ctx context.Context) (err error) {
 
 func enableTLS(ctx context.Context, server *pgtest.Server) error {
 	// Any self-signed pair will do, and a new plan's CA is one.
-	plan, err := config.Generate(config.Description{DataDir: "unused", Machines: []config.Machine{{Host: "127.0.0.1"}}, Services: []config.ServiceDescription{{Name: "unused"}}})
+	plan, err := config.Generate(config.Description{
+		DataDir: "unused", Machines: []config.Machine{{Host: "127.0.0.1"}},
+		Services: []config.ServiceDescription{{Name: "unused"}},
+	})
 	if err != nil {
 		return err
 	}
@@ -106,7 +110,8 @@ func (c *cluster) connect(ctx context.Context, server int) (*pgx.Conn, error) {
 	return pgx.Connect(ctx, c.servers[server].URL)
 }
 
-// awaitReplay returns once both standbys are in the quorum, encrypted as asked, and have replayed all that is committed.
+// awaitReplay returns once both standbys are in the quorum, encrypted as asked, and have replayed
+// all that is committed.
 func (c *cluster) awaitReplay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
@@ -114,7 +119,8 @@ func (c *cluster) awaitReplay(ctx context.Context) error {
 	err := c.admin.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position)
 	for ready := 0; err == nil; time.Sleep(20 * time.Millisecond) {
 		err = c.admin.QueryRow(ctx, `SELECT count(*) FROM pg_stat_replication JOIN pg_stat_ssl USING (pid)
-			WHERE sync_state = 'quorum' AND ssl = $1 AND replay_lsn >= $2::text::pg_lsn`, c.useTLS, position).Scan(&ready)
+			WHERE sync_state = 'quorum' AND ssl = $1 AND replay_lsn >= $2::text::pg_lsn`, c.useTLS,
+			position).Scan(&ready)
 		if ready == len(serverNames)-1 {
 			return nil
 		}

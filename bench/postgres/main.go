@@ -53,11 +53,13 @@ type report struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.bin, "bin", "", "PostgreSQL's bin directory (default: found on PATH or under /usr/lib/postgresql)")
+	flag.StringVar(&o.bin, "bin", "",
+		"PostgreSQL's bin directory (default: found on PATH or under /usr/lib/postgresql)")
 	flag.StringVar(&o.workload, "workload", "workloads/throughput.json", "the drill's workload whose traffic is sent")
 	flag.DurationVar(&o.duration, "duration", 0, "length of the timed load (default: the workload's)")
 	flag.Float64Var(&o.rate, "rate", 0, "open the loop: offer this many effects a second, with the workload's storms")
-	flag.DurationVar(&o.linger, "linger", 2*time.Millisecond, "with -rate, the least time between a connection's batches")
+	flag.DurationVar(&o.linger, "linger", 2*time.Millisecond,
+		"with -rate, the least time between a connection's batches")
 	flag.IntVar(&o.workers, "workers", 16, "connections, each with one batch in flight")
 	flag.IntVar(&o.batch, "batch", 1000, "effects in a batch; with -rate, the most")
 	flag.IntVar(&o.hotCount, "hot-root", 1_000_000, "effects behind the root whose revoke is timed")

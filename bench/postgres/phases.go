@@ -98,7 +98,10 @@ func (b *bench) draw(s *sender, n int) []effect {
 			root, carrier, service = b.traffic.Draw(s.rng)
 		}
 		rig.Fill(s.rng, s.payload)
-		s.batch[i] = effect{int32(root), int16(carrier), int16(service), record.Key(record.EffectID(firstKey + int64(i))), sha256.Sum256(s.payload)}
+		s.batch[i] = effect{
+			int32(root), int16(carrier), int16(service), record.Key(record.EffectID(firstKey + int64(i))),
+			sha256.Sum256(s.payload),
+		}
 	}
 	return s.batch[:n]
 }
@@ -150,7 +153,8 @@ func (b *bench) usage(ctx context.Context) (u usage, err error) {
 	if u.cpuSeconds, err = b.servers.cpuSeconds(); err != nil {
 		return u, err
 	}
-	return u, b.operator.QueryRow(ctx, "SELECT pg_total_relation_size('acceptances'), pg_current_wal_lsn() - '0/0'").Scan(&u.stored, &u.log)
+	return u, b.operator.QueryRow(ctx,
+		"SELECT pg_total_relation_size('acceptances'), pg_current_wal_lsn() - '0/0'").Scan(&u.stored, &u.log)
 }
 
 // measure reports the rate of a load, and what it costs the servers.

@@ -70,7 +70,8 @@ func (s *session) commit(ctx context.Context, batch []effect) ([]verdict, error)
 		carriers[i], services[i], keys[i], digests[i] = e.carrier, e.service, []byte(e.key), e.digest[:]
 	}
 	var verdicts []verdict
-	err := s.QueryRow(ctx, "SELECT commit_batch($1, $2, $3, $4, $5, $6)", distinct, roots, carriers, services, keys, digests).Scan(&verdicts)
+	err := s.QueryRow(ctx, "SELECT commit_batch($1, $2, $3, $4, $5, $6)", distinct, roots, carriers, services, keys,
+		digests).Scan(&verdicts)
 	if verdicts == nil {
 		return allAccepted, err
 	}
@@ -123,7 +124,8 @@ func (s *session) fence(ctx context.Context, root int32) error {
 // account counts a root's effects by carrier. The query is planned for this root,
 // so that a large one gets parallel workers.
 func (s *session) account(ctx context.Context, root int32, carriers int) ([]uint32, error) {
-	rows, _ := s.Query(ctx, "SELECT carrier, count(*) FROM acceptances WHERE root = $1 GROUP BY carrier", pgx.QueryExecModeSimpleProtocol, root)
+	rows, _ := s.Query(ctx, "SELECT carrier, count(*) FROM acceptances WHERE root = $1 GROUP BY carrier",
+		pgx.QueryExecModeSimpleProtocol, root)
 	counts := make([]uint32, carriers)
 	var carrier, count int
 	_, err := pgx.ForEachRow(rows, []any{&carrier, &count}, func() error {

@@ -32,7 +32,8 @@ func ReadTraffic(path string) (*Traffic, error) {
 		return nil, err
 	}
 	if w.PayloadBytes.Low != w.PayloadBytes.High || w.Roots == 0 || w.CarriersPerRoot == 0 {
-		return nil, fmt.Errorf("%s needs roots, carriers and payloads of one size, as in workloads/throughput.json", path)
+		return nil, fmt.Errorf("%s needs roots, carriers and payloads of one size, as in workloads/throughput.json",
+			path)
 	}
 	return &Traffic{
 		Workload: w,

@@ -42,10 +42,11 @@ func (n *node) serveEffects(w http.ResponseWriter, _ *http.Request) {
 			return
 		}
 		for group, part := range n.split(frame) {
-			n.host.Call(group, &pb.Ops{Data: part.ops}, replica.CallOptions{Timeout: callTimeout}, func(reply proto.Message, _ error) {
-				results, _ := reply.(*pb.Results)
-				out.put(append(codec.AppendBytes(nil, part.numbers), results.GetData()...))
-			})
+			n.host.Call(group, &pb.Ops{Data: part.ops}, replica.CallOptions{Timeout: callTimeout},
+				func(reply proto.Message, _ error) {
+					results, _ := reply.(*pb.Results)
+					out.put(append(codec.AppendBytes(nil, part.numbers), results.GetData()...))
+				})
 		}
 	}
 }
@@ -58,7 +59,9 @@ func (n *node) split(frame []byte) map[topology.GroupID]*part {
 	owner := n.Map.Shard
 	if n.design == sinkSide {
 		name := n.Services[0].Name
-		groups, owner = n.Map.Partitions(name), func(slot ident.Slot) *topology.Group { return n.Map.Partition(name, slot) }
+		groups, owner = n.Map.Partitions(name), func(slot ident.Slot) *topology.Group {
+			return n.Map.Partition(name, slot)
+		}
 	}
 	parts := make(map[topology.GroupID]*part, len(groups))
 	for in := (codec.Reader{Rest: frame}); len(in.Rest) > 0; {

@@ -89,8 +89,10 @@ func phaseNames() (names []string) {
 }
 
 func (o *options) plan() ([]phase, error) {
-	if o.design != sinkSide && o.design != central || o.shards < 1 || o.rate <= 0 || o.inFlight < 64 || o.duration <= 0 {
-		return nil, errors.New("give -design sink or central, at least 64 -in-flight, and positive -shards, -rate and -duration")
+	if o.design != sinkSide && o.design != central || o.shards < 1 || o.rate <= 0 || o.inFlight < 64 ||
+		o.duration <= 0 {
+		return nil, errors.New(
+			"give -design sink or central, at least 64 -in-flight, and positive -shards, -rate and -duration")
 	}
 	// Connections and views come up in the warm-up, which is checked but not reported.
 	plan := []phase{{name: "warm-up", length: 2 * time.Second}}
@@ -150,7 +152,8 @@ func run(ctx context.Context, o options) (_ *report, err error) {
 func (x *experiment) makeRoots() {
 	x.roots = make([]root, x.traffic.Roots)
 	for rank := range x.roots {
-		x.roots[rank].key, x.roots[rank].confirmed = ident.NewRoot(fmt.Sprint("root-", rank), 1), make([]uint32, x.traffic.CarriersPerRoot)
+		x.roots[rank].key, x.roots[rank].confirmed = ident.NewRoot(fmt.Sprint("root-", rank), 1), make([]uint32,
+			x.traffic.CarriersPerRoot)
 	}
 	for _, rank := range x.traffic.Random(0).Perm(len(x.roots)) {
 		if rank >= len(x.roots)/100 {

@@ -89,7 +89,9 @@ func runNode(command, configPath string) (err error) {
 	if err != nil {
 		return err
 	}
-	peers := peer.New(peer.Config{Self: n.ID, Map: n.Map, Certificate: identity, Authorities: authorities, Log: slog.Default()})
+	peers := peer.New(peer.Config{
+		Self: n.ID, Map: n.Map, Certificate: identity, Authorities: authorities, Log: slog.Default(),
+	})
 	n.link = newSlowLink(peers, n.Map, n.Authority)
 	if n.host, err = host.Start(host.Config{
 		Self: n.ID, DataDir: n.DataDir, Map: n.Map, Network: n.link, Open: n.machines(), Peers: replica.TrustAll{},
@@ -127,7 +129,9 @@ func (n *node) machines() map[string]replica.Open {
 	if n.design == central {
 		return map[string]replica.Open{topology.KindAuthority: openCentral(partition)}
 	}
-	return map[string]replica.Open{topology.KindSink: partition, topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: active})}
+	return map[string]replica.Open{
+		topology.KindSink: partition, topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: active}),
+	}
 }
 
 // serveReady wants each group led by its first member, so that every phase starts alike.
@@ -150,10 +154,11 @@ func (n *node) serveCall(w http.ResponseWriter, r *http.Request) {
 	var reply proto.Message
 	failed := make(chan error, 1)
 	_, isSetUp := request.(*pb.Spawns)
-	n.host.Call(topology.GroupID(group), request, replica.CallOptions{Timeout: 2 * callTimeout, Urgent: !isSetUp}, func(m proto.Message, err error) {
-		reply = m
-		failed <- err
-	})
+	n.host.Call(topology.GroupID(group), request, replica.CallOptions{Timeout: 2 * callTimeout, Urgent: !isSetUp},
+		func(m proto.Message, err error) {
+			reply = m
+			failed <- err
+		})
 	if err := <-failed; err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -194,7 +199,9 @@ func newSlowLink(network replica.Network, m *topology.Map, isAuthority bool) *sl
 	l := &slowLink{Network: network, far: map[topology.NodeID]bool{}, held: make(chan heldFrame, 1<<14)}
 	for _, n := range m.Proto.Nodes {
 		id := topology.NodeID(n.Id)
-		l.far[id] = isAuthority != slices.ContainsFunc(m.Shards, func(g *topology.Group) bool { return slices.Contains(g.Members, id) })
+		l.far[id] = isAuthority != slices.ContainsFunc(m.Shards, func(g *topology.Group) bool {
+			return slices.Contains(g.Members, id)
+		})
 	}
 	go func() {
 		for frame := range l.held {

@@ -85,7 +85,9 @@ func (x *experiment) enrol(ctx context.Context, victims []*root) error {
 			if _, err := x.call(ctx, shard, &pb.Authorize{Root: r.key.Name(), Services: services}); err != nil {
 				return err
 			}
-			reply, err := x.call(ctx, shard, &pb.Spawns{Spawns: []*pb.Spawn{{Parent: ident.Carrier{Birth: r.key}.Key(), Children: children}}})
+			reply, err := x.call(ctx, shard, &pb.Spawns{
+				Spawns: []*pb.Spawn{{Parent: ident.Carrier{Birth: r.key}.Key(), Children: children}},
+			})
 			if err == nil && len(reply.(*pb.SpawnReplies).Replies[0].Carriers) != len(children) {
 				err = fmt.Errorf("spawning under %s: %v", r.key, reply)
 			}
@@ -96,7 +98,9 @@ func (x *experiment) enrol(ctx context.Context, victims []*root) error {
 }
 
 // revokeAll revokes on a schedule, and counts each wait from its due time.
-func (x *experiment) revokeAll(ctx context.Context, victims []*root, start time.Time) (acks, accounts measure.Histogram, err error) {
+func (x *experiment) revokeAll(
+	ctx context.Context, victims []*root, start time.Time,
+) (acks, accounts measure.Histogram, err error) {
 	acks, accounts = measure.Histogram{}, measure.Histogram{}
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -124,7 +128,9 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 	shard := x.groups.Shard(r.key.Slot())
 	var leaves []*pb.PartitionLeaf
 	for final := false; !final; {
-		reply, err := x.call(ctx, shard, &pb.Cut{Roots: [][]byte{[]byte(r.key)}, WaitMs: uint32(callTimeout.Milliseconds())})
+		reply, err := x.call(ctx, shard, &pb.Cut{
+			Roots: [][]byte{[]byte(r.key)}, WaitMs: uint32(callTimeout.Milliseconds()),
+		})
 		if err != nil {
 			return acknowledged, err
 		}
@@ -138,7 +144,9 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 	acknowledged = time.Now()
 	r.acknowledged.Store(true)
 	if x.design == sinkSide {
-		reply, err := x.call(ctx, shard, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.key.Name(), Epoch: r.key.Epoch()}, Evidence: true})
+		reply, err := x.call(ctx, shard, &pb.Inspect{
+			Root: &apiv1.RootEpoch{Root: r.key.Name(), Epoch: r.key.Epoch()}, Evidence: true,
+		})
 		if err != nil {
 			return acknowledged, err
 		}

@@ -95,7 +95,8 @@ func (x *experiment) runPhase(ctx context.Context, p phase) (*result, error) {
 	start, senders := time.Now(), make([]*sender, x.traffic.Services)
 	for i := range senders {
 		x.senders++
-		s := &sender{experiment: x, service: i, firstKey: x.nextKey + uint64(i), start: start, rng: x.traffic.Random(x.senders), waits: measure.Histogram{}}
+		s := &sender{experiment: x, service: i, firstKey: x.nextKey +
+			uint64(i), start: start, rng: x.traffic.Random(x.senders), waits: measure.Histogram{}}
 		senders[i] = s
 		group.Go(func() error { return s.run(running, p) })
 	}
@@ -112,7 +113,8 @@ func (x *experiment) runPhase(ctx context.Context, p phase) (*result, error) {
 	x.addUp(r, senders, p)
 	r.CPU, r.AuthorityCPU = measure.Unmeasured(), measure.Unmeasured()
 	if after, authorityAfter := x.cpuSeconds(); p.kills == 0 {
-		r.CPU, r.AuthorityCPU = (after-cpu)*1e6/measure.Value(r.Effects), (authorityAfter-authorityCPU)*1e6/measure.Value(r.Effects)
+		r.CPU, r.AuthorityCPU = (after-cpu)*1e6/measure.Value(r.Effects),
+			(authorityAfter-authorityCPU)*1e6/measure.Value(r.Effects)
 	}
 	return r, errors.Join(x.audit(ctx), x.cluster.Crashes())
 }
@@ -121,7 +123,8 @@ func (x *experiment) addUp(r *result, senders []*sender, p phase) {
 	all, most := measure.Histogram{}, 0
 	for _, s := range senders {
 		all.Merge(s.waits)
-		r.Effects, r.Rate, most = r.Effects+s.accepted, r.Rate+float64(s.onTime)/p.length.Seconds(), max(most, len(s.effects))
+		r.Effects, r.Rate, most = r.Effects+
+			s.accepted, r.Rate+float64(s.onTime)/p.length.Seconds(), max(most, len(s.effects))
 		if summarize(s.waits).Stalled > 0.01 {
 			r.ServicesStalled++
 		}

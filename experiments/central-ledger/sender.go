@@ -135,11 +135,14 @@ func (s *sender) gather(frame []byte, p phase) (_ []byte, finished bool) {
 		if !p.closedLoop {
 			due = time.Duration(float64(len(s.effects)) * float64(s.traffic.Services) / s.rate * float64(time.Second))
 		}
-		if finished = due >= p.length; finished || due > now || p.closedLoop && s.open >= s.inFlight/s.traffic.Services {
+		finished = due >= p.length
+		if finished || due > now || p.closedLoop && s.open >= s.inFlight/s.traffic.Services {
 			break
 		}
 		root, carrier, _ := s.traffic.Draw(s.rng)
-		s.effects = append(s.effects, effect{due: due, root: int32(root), carrier: int32(carrier), late: s.roots[root].acknowledged.Load()})
+		s.effects = append(s.effects, effect{
+			due: due, root: int32(root), carrier: int32(carrier), late: s.roots[root].acknowledged.Load(),
+		})
 		s.open++
 		frame = s.encode(frame, uint32(len(s.effects)-1))
 	}
@@ -167,10 +170,12 @@ func (s *sender) encode(frame []byte, number uint32) []byte {
 	root := s.roots[e.root].key
 	op := sink.Op{
 		Kind: sink.Commit, Carrier: ident.Carrier{Birth: root, Ordinal: uint32(e.carrier) + 1},
-		Key: []byte(record.Key(record.EffectID(s.firstKey + uint64(number)*uint64(s.traffic.Services)))), Payload: s.payloadOf(number),
+		Key:     []byte(record.Key(record.EffectID(s.firstKey + uint64(number)*uint64(s.traffic.Services)))),
+		Payload: s.payloadOf(number),
 	}
 	s.op = op.Append(s.op[:0])
-	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(frame, uint64(number)), uint64(root.Slot())), s.op)
+	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(frame, uint64(number)), uint64(root.Slot())),
+		s.op)
 }
 
 func (s *sender) receive(answers *bufio.Reader, p phase) error {
@@ -206,7 +211,8 @@ func (s *sender) take(frame []byte, p phase) error {
 		root, refusal := &s.roots[e.root], result.Err()
 		switch {
 		case refusal == nil && !e.late && (result.Status == sink.Recorded || e.failures > 0) &&
-			result.Root == root.key && result.Row.Outcome == ident.Committed && result.Row.PayloadDigest == sha256.Sum256(s.payloadOf(number)):
+			result.Root == root.key && result.Row.Outcome == ident.Committed &&
+			result.Row.PayloadDigest == sha256.Sum256(s.payloadOf(number)):
 			atomic.AddUint32(&root.confirmed[e.carrier], 1)
 			s.waits.Add(now - e.due)
 			if s.accepted++; now <= p.length {

@@ -61,7 +61,9 @@ func fillRoot(ctx context.Context, c *client.Client, root string, atOnce int) er
 	}
 	request := &apiv1.SpawnRequest{Token: grant.Token}
 	for i := range *carriers {
-		request.Carriers = append(request.Carriers, &apiv1.CarrierSpec{Name: "worker-" + strconv.Itoa(i), Kind: "task", Services: services})
+		request.Carriers = append(request.Carriers, &apiv1.CarrierSpec{
+			Name: "worker-" + strconv.Itoa(i), Kind: "task", Services: services,
+		})
 	}
 	spawned, err := c.Spawn(ctx, request)
 	if err != nil {
@@ -72,7 +74,9 @@ func fillRoot(ctx context.Context, c *client.Client, root string, atOnce int) er
 	for i := range *effects {
 		commits.Go(func() error {
 			key := "effect-" + strconv.Itoa(i)
-			_, err := c.Commit(ctx, "tickets", &apiv1.CommitRequest{Token: spawned.Carriers[i%*carriers].Token, Key: key, Payload: []byte(key)})
+			_, err := c.Commit(ctx, "tickets", &apiv1.CommitRequest{
+				Token: spawned.Carriers[i%*carriers].Token, Key: key, Payload: []byte(key),
+			})
 			return err
 		})
 	}

@@ -41,7 +41,8 @@ func TestCalls(t *testing.T) {
 		ctx, timeIsUp := context.WithTimeout(t.Context(), time.Minute)
 		node := &scriptedNode{callVector: v, timeIsUp: timeIsUp}
 		result := make(chan string)
-		node.connect(t).CommitFunc(ctx, "mail", &apiv1.CommitRequest{Token: tokens.Parse[0].Token, Key: "k"}, client.Options{Once: v.Once},
+		node.connect(t).CommitFunc(ctx, "mail", &apiv1.CommitRequest{Token: tokens.Parse[0].Token, Key: "k"},
+			client.Options{Once: v.Once},
 			func(done *apiv1.CommitResponse, err error) {
 				go func() { result <- told(done.GetReceipt().GetOutcome(), err) }()
 			})
@@ -108,7 +109,9 @@ func (n *scriptedNode) Stream(stream apiv1.Sink_StreamServer) error {
 			if answer == "hang up" {
 				return errors.New(answer)
 			}
-			reply := &apiv1.SinkAnswer{Id: call.Id, Error: reason.ToProto(errorOf(answer)), Receipt: &apiv1.Receipt{Outcome: answer}}
+			reply := &apiv1.SinkAnswer{
+				Id: call.Id, Error: reason.ToProto(errorOf(answer)), Receipt: &apiv1.Receipt{Outcome: answer},
+			}
 			if err := stream.Send(&apiv1.SinkAnswers{Answers: []*apiv1.SinkAnswer{reply}}); err != nil {
 				return err
 			}

@@ -36,7 +36,9 @@ type guardVectors struct {
 func TestGuardScripts(t *testing.T) {
 	var vectors guardVectors
 	load(t, "guard.json", &vectors)
-	effect := guard.Effect{Token: vectors.Effect.Token, Key: vectors.Effect.Key, Payload: []byte(vectors.Effect.Payload)}
+	effect := guard.Effect{
+		Token: vectors.Effect.Token, Key: vectors.Effect.Key, Payload: []byte(vectors.Effect.Payload),
+	}
 	for _, v := range vectors.Scripts {
 		t.Run(v.Name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -83,7 +85,8 @@ func reply[M proto.Message](s *script, call string, message M) (M, error) {
 }
 
 func (s *script) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
-	if want := s.vectors.Effect; r.Token != want.Token || r.Key != want.Key || !bytes.Equal(r.PayloadDigest, want.PayloadDigest) {
+	want := s.vectors.Effect
+	if r.Token != want.Token || r.Key != want.Key || !bytes.Equal(r.PayloadDigest, want.PayloadDigest) {
 		s.t.Errorf("the guard admitted %v", r)
 	}
 	if !slices.Contains(s.holders, r.Holder) {
@@ -105,7 +108,8 @@ func (s *script) Settle(_ context.Context, r *apiv1.SettleRequest) (*apiv1.Settl
 	if r.UpstreamFinished {
 		words = append(words, "finished")
 	}
-	return reply(s, strings.Join(slices.DeleteFunc(words, func(w string) bool { return w == "" }), " "), &apiv1.SettleResponse{})
+	return reply(s, strings.Join(slices.DeleteFunc(words, func(w string) bool { return w == "" }), " "),
+		&apiv1.SettleResponse{})
 }
 
 func (s *script) Act(_ context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {

@@ -66,7 +66,9 @@ func TestTokens(t *testing.T) {
 			t.Fatalf("%s: %v", v.Name, err)
 		}
 		c := parsed.Carrier
-		got := claims{hex.EncodeToString(parsed.Cluster[:]), c.String(), c.Birth.Name(), c.Birth.Epoch(), c.Ordinal, nil}
+		got := claims{
+			hex.EncodeToString(parsed.Cluster[:]), c.String(), c.Birth.Name(), c.Birth.Epoch(), c.Ordinal, nil,
+		}
 		for audience := range parsed.Audiences() {
 			got.Audiences = append(got.Audiences, audience)
 		}

@@ -34,7 +34,8 @@ func TestRevocationStorm(t *testing.T) {
 	for i := range roots {
 		creating.Go(func() error {
 			services := []string{"tickets", "payments"}[:1+i%2]
-			_, err := s.TryRoot(&apiv1.CreateRootRequest{Root: fmt.Sprint("leaked-", i), Services: services, Labels: leaked}, carriers)
+			_, err := s.TryRoot(
+				&apiv1.CreateRootRequest{Root: fmt.Sprint("leaked-", i), Services: services, Labels: leaked}, carriers)
 			return err
 		})
 	}
@@ -56,7 +57,8 @@ func TestRevocationStorm(t *testing.T) {
 	for i := range roots {
 		s.Until("the new leader has finished the storm", func() bool { return acknowledged(i) })
 		c := s.Certificate(fmt.Sprint("leaked-", i))
-		s.check(c.Verdict == certificate.VerdictQuiescent && c.Counts.Rejected == carriers, "%s is %s with %+v", c.Root, c.Verdict, c.Counts)
+		s.check(c.Verdict == certificate.VerdictQuiescent && c.Counts.Rejected == carriers, "%s is %s with %+v", c.Root,
+			c.Verdict, c.Counts)
 	}
 	// From now on only a renewal with the new leader lets an effect through.
 	time.Sleep(time.Until(killed.Add(s.Lease())))
@@ -110,14 +112,19 @@ func TestOverBroadSelector(t *testing.T) {
 	} {
 		bad.request.Reason = "test"
 		_, err := s.Client.Revoke(s.Ctx, bad.request)
-		s.check(errors.Is(err, bad.want) && strings.Contains(err.Error(), bad.names), "%v: got %v, want %s that names %q", bad.request, err, string(bad.want), bad.names)
+		s.check(errors.Is(err, bad.want) && strings.Contains(err.Error(), bad.names),
+			"%v: got %v, want %s that names %q", bad.request, err, string(bad.want), bad.names)
 	}
 
 	list, out := filepath.Join(t.TempDir(), "list"), t.TempDir()
 	s.Must(os.WriteFile(list, []byte(strings.Join(misspelt, "\n")), 0o600))
-	for names, selection := range map[string][]string{"--issuer": {"--issuer", ""}, "--label": {"--label", "owner="}, "rnu-3": {"--from", list}} {
-		status, output := s.rootfence(append([]string{"revoke", "--reason", "test", "--yes", "--out", out}, selection...)...)
-		s.check(status == 1 && strings.Contains(output, names), "revoke %q exited with %d:\n%s", selection, status, output)
+	for names, selection := range map[string][]string{
+		"--issuer": {"--issuer", ""}, "--label": {"--label", "owner="}, "rnu-3": {"--from", list},
+	} {
+		status, output := s.rootfence(
+			append([]string{"revoke", "--reason", "test", "--yes", "--out", out}, selection...)...)
+		s.check(status == 1 && strings.Contains(output, names),
+			"revoke %q exited with %d:\n%s", selection, status, output)
 	}
 	for _, root := range roots {
 		s.check(s.revocation(root).State == "live", "%s was revoked", root)
@@ -141,9 +148,13 @@ func TestExpansionRacesTheCut(t *testing.T) {
 
 	// Neither an agent's token, nor a key that may only revoke, nor a revoked root authorizes a rebind.
 	carrier := s.Root("r", 1, fleet.Services...)[0]
-	revoker, err := s.Client.Cluster(client.Options{}).CreateKey(s.Ctx, &apiv1.CreateKeyRequest{Name: "on-call", Roles: []string{"revoker"}})
+	revoker, err := s.Client.Cluster(client.Options{}).CreateKey(s.Ctx, &apiv1.CreateKeyRequest{
+		Name: "on-call", Roles: []string{"revoker"},
+	})
 	s.Must(err)
-	for key, want := range map[string]reason.Reason{carrier.Token: reason.Unauthenticated, revoker.Secret: reason.Forbidden} {
+	for key, want := range map[string]reason.Reason{
+		carrier.Token: reason.Unauthenticated, revoker.Secret: reason.Forbidden,
+	} {
 		file := *s.Cluster.File
 		file.OperatorKey = key
 		other, err := file.Connect(s.Ctx)
@@ -169,7 +180,8 @@ func (s *site) raceTheCut(root string, headStart time.Duration) (rebound bool) {
 		time.Sleep(-headStart)
 		for spawnErr == nil {
 			var child *apiv1.SpawnedCarrier
-			if child, spawnErr = s.spawn(parent, fmt.Sprint("child-", len(children)), fleet.Services...); spawnErr == nil {
+			child, spawnErr = s.spawn(parent, fmt.Sprint("child-", len(children)), fleet.Services...)
+			if spawnErr == nil {
 				children = append(children, child)
 			}
 		}
@@ -208,7 +220,8 @@ func (s *site) raceTheCut(root string, headStart time.Duration) (rebound bool) {
 func TestFalseAcknowledgement(t *testing.T) {
 	s := start(t, local.Spec{})
 	create := func(root string) *apiv1.SpawnedCarrier {
-		carriers, err := s.TryRoot(&apiv1.CreateRootRequest{Root: root, Services: fleet.Services, Labels: map[string]string{"team": "red"}}, 1)
+		carriers, err := s.TryRoot(
+			&apiv1.CreateRootRequest{Root: root, Services: fleet.Services, Labels: map[string]string{"team": "red"}}, 1)
 		s.Must(err)
 		return carriers[0]
 	}
@@ -223,7 +236,8 @@ func TestFalseAcknowledgement(t *testing.T) {
 	}
 	s.cutOff(s.Nodes("mail")...)
 	status, output := revoke("2s")
-	s.check(status == 3 && strings.Contains(output, "mail") && len(finals()) == 0, "revoke exited with %d and wrote %q:\n%s", status, finals(), output)
+	s.check(status == 3 && strings.Contains(output, "mail") && len(finals()) == 0,
+		"revoke exited with %d and wrote %q:\n%s", status, finals(), output)
 
 	request := &apiv1.RevokeRequest{Labels: map[string]string{"team": "red"}, RequestId: "again", Reason: "another"}
 	s.Pending(request)
@@ -241,7 +255,8 @@ func TestFalseAcknowledgement(t *testing.T) {
 	_, output = revoke("2m")
 	s.check(len(finals()) == 1, "the retry wrote %q:\n%s", finals(), output)
 	final := s.Certified("r", carrier, certificate.Rejected, 0)
-	s.check(final.Cut.Authority == cut.Cut.Authority && final.Reason == "leak", "the retry began another revoke: %+v, then %+v", cut.Cut, final.Cut)
+	s.check(final.Cut.Authority == cut.Cut.Authority && final.Reason == "leak",
+		"the retry began another revoke: %+v, then %+v", cut.Cut, final.Cut)
 	s.check(s.revocation("later").State == "live", "the retry revoked a root that began after the first call")
 	status, output = s.rootfence("revoke", "r", "--reason", "leak", "--yes", "--out", t.TempDir())
 	s.check(status == 0, "revoke exited with %d:\n%s", status, output)

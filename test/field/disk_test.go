@@ -57,7 +57,8 @@ func TestANearlyFullDiskKeepsRoomForRevokes(t *testing.T) {
 	s.Until("spawns are refused", func() bool {
 		tries++
 		answer := make(chan error, 1)
-		s.Client.SpawnFunc(s.Ctx, spawnRequest(spared, fmt.Sprint("child-", tries), "mail"), client.Options{Once: true}, func(_ *apiv1.SpawnResponse, err error) { answer <- err })
+		s.Client.SpawnFunc(s.Ctx, spawnRequest(spared, fmt.Sprint("child-", tries), "mail"), client.Options{Once: true},
+			func(_ *apiv1.SpawnResponse, err error) { answer <- err })
 		return reason.Of(<-answer) == reason.Overloaded
 	})
 	s.ReplayedEverywhere("tickets", fleet.Effect(revoked, "old"), receipt)
@@ -82,7 +83,8 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	s.setDisk(failingDisk, victim)
 	s.Until(victim+" has stopped", func() bool { return s.Cluster.PID(victim) == 0 })
 	crash := fmt.Sprint(s.Cluster.Crashes())
-	s.check(strings.Contains(crash, "exit status 1") && strings.Contains(crash, "the sync failed"), "the crashes are: %s", crash)
+	s.check(strings.Contains(crash, "exit status 1") && strings.Contains(crash, "the sync failed"),
+		"the crashes are: %s", crash)
 	traffic.Revoke(3)
 	traffic.Progress()
 

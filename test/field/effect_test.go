@@ -51,9 +51,10 @@ func TestCancellationMistakenForAStop(t *testing.T) {
 	// This runner's jobs send mail that nothing fences, so the whole job is one effect.
 	launcher = s.Root("unfenced", 1, "runner")[0]
 	runner, sink := s.Client.Guard("runner"), s.Client.Sink("runner", client.Options{})
-	_, err := runner.Do(s.Ctx, guard.Effect{Token: launcher.Token, Key: "job"}, guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
-		return guard.Result{}, context.Canceled
-	}))
+	_, err := runner.Do(s.Ctx, guard.Effect{Token: launcher.Token, Key: "job"},
+		guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+			return guard.Result{}, context.Canceled
+		}))
 	s.Want(err, reason.OutcomeUnknown)
 	s.Pending(fleet.Revocation("unfenced"))
 	s.awaitWaitForPermit("unfenced")
@@ -103,9 +104,12 @@ func TestZombieAttempt(t *testing.T) {
 	s.Acknowledge("r")
 	s.Each(s.Cluster.Resume, stalled...)
 
-	for first, zombie := range map[*apiv1.Receipt]func() (*apiv1.CommitResponse, error){paid.Receipt: zombiePayment, mailed.Receipt: zombieMail} {
+	for first, zombie := range map[*apiv1.Receipt]func() (*apiv1.CommitResponse, error){
+		paid.Receipt: zombiePayment, mailed.Receipt: zombieMail,
+	} {
 		reply, err := zombie()
-		s.check(first.Outcome == "committed" && (fleet.Passing(err) || reply.GetReceipt().GetId() == first.Id), "after %v, the zombie got %v, %v", first, reply, err)
+		s.check(first.Outcome == "committed" && (fleet.Passing(err) || reply.GetReceipt().GetId() == first.Id),
+			"after %v, the zombie got %v, %v", first, reply, err)
 	}
 	s.ReplayedEverywhere("payments", payment, paid.Receipt)
 	s.ReplayedEverywhere("mail", mail, mailed.Receipt)
@@ -139,7 +143,8 @@ func TestUnknownOutcomeRetried(t *testing.T) {
 			_, err := s.CommitAt(node, "mail", fleet.Effect(carrier, "k"))
 			s.check(fleet.Passing(err), "a retry at %s got %v", node, err)
 		}
-		s.check(!s.Certified("r", carrier, certificate.Indeterminate, 0).Final, "final before the upstream has answered")
+		s.check(!s.Certified("r", carrier, certificate.Indeterminate, 0).Final,
+			"final before the upstream has answered")
 	}
 	s.Pending(fleet.Revocation("r"))
 
@@ -182,7 +187,8 @@ func TestPauseBetweenCheckAndCommit(t *testing.T) {
 	s.Pending(fleet.Revocation("jobs"))
 	s.awaitWaitForPermit("jobs")
 	time.Sleep(time.Until(wake))
-	s.check(!s.Certified("jobs", carriers["jobs"], certificate.Indeterminate, 0).Final, "time alone ended the wait for a permit")
+	s.check(!s.Certified("jobs", carriers["jobs"], certificate.Indeterminate, 0).Final,
+		"time alone ended the wait for a permit")
 
 	s.Each(s.Cluster.Resume, paused...)
 	s.Must(s.Upstream("mail").Set(s.Ctx, standin.Behavior{}))

@@ -54,11 +54,14 @@ func TestADamagedLogHeals(t *testing.T) {
 func TestADamagedStoreHeals(t *testing.T) {
 	s := start(t, local.Spec{Colocate: true})
 	// A node saves its copy of the map and the keys when they first change.
-	_, err := s.Client.Cluster(client.Options{}).CreateKey(s.Ctx, &apiv1.CreateKeyRequest{Name: "auditor", Roles: []string{"auditor"}})
+	_, err := s.Client.Cluster(client.Options{}).CreateKey(s.Ctx, &apiv1.CreateKeyRequest{
+		Name: "auditor", Roles: []string{"auditor"},
+	})
 	s.Must(err)
 	tables, manifests := []string{"stores/*/*.sst"}, []string{"stores/*/MANIFEST-*"}
 	s.heals(
-		damage{"flipped-tables", tables, flipBytes}, damage{"truncated-tables", tables, truncate}, damage{"deleted-tables", tables, os.Remove},
+		damage{"flipped-tables", tables, flipBytes}, damage{"truncated-tables", tables, truncate},
+		damage{"deleted-tables", tables, os.Remove},
 		damage{"truncated-manifests", manifests, truncate}, damage{"deleted-manifests", manifests, os.Remove},
 		damage{"flipped-everywhere", []string{"stores/*/*", "log/*", "control.state"}, flipBytes},
 	)
@@ -101,12 +104,15 @@ func (s *site) forgetAndRejoin(victim string, d damage, traffic *fleet.Traffic) 
 	})
 	s.awaitProblem(ignorant, fmt.Sprintf("tickets.0 on %s waits to hear from %s", victim, holder))
 	// Each of these waits through several elections for a leader.
-	for _, answer := range []func() (*apiv1.CommitResponse, error){s.Send(victim, "tickets", old), s.Send(victim, "tickets", late), s.Send(ignorant, "tickets", late)} {
+	for _, answer := range []func() (*apiv1.CommitResponse, error){
+		s.Send(victim, "tickets", old), s.Send(victim, "tickets", late), s.Send(ignorant, "tickets", late),
+	} {
 		reply, err := answer()
 		s.check(fleet.Passing(err), "without the only good copy, the answer was %v, %v", reply, err)
 	}
 	led := func(g *apiv1.GroupHealth) bool { return g.Leader != "" }
-	s.check(!slices.ContainsFunc(s.health(ignorant).GetGroups(), led), "a leader was elected with the vote of %s", victim)
+	s.check(!slices.ContainsFunc(s.health(ignorant).GetGroups(), led),
+		"a leader was elected with the vote of %s", victim)
 	s.check(s.readiness(victim) == http.StatusServiceUnavailable, "%s says that it is ready", victim)
 
 	s.heal()

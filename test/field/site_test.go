@@ -129,7 +129,9 @@ func (s *site) awaitRecovery() {
 	s.Must(s.Cluster.WaitReady(s.Ctx))
 	layout, preferred := s.Client.Map(), map[uint32]string{}
 	for _, g := range layout.Groups {
-		preferred[g.Id] = layout.Nodes[slices.IndexFunc(layout.Nodes, func(n *apiv1.Node) bool { return n.Id == g.Members[0] })].Name
+		preferred[g.Id] = layout.Nodes[slices.IndexFunc(layout.Nodes, func(n *apiv1.Node) bool {
+			return n.Id == g.Members[0]
+		})].Name
 	}
 	s.Until("the cluster is healthy and its leaders are spread out", func() bool {
 		s.Must(s.Cluster.Crashes())
@@ -175,7 +177,9 @@ func (s *site) spawn(parent *apiv1.SpawnedCarrier, name string, services ...stri
 }
 
 func spawnRequest(parent *apiv1.SpawnedCarrier, name string, services ...string) *apiv1.SpawnRequest {
-	return &apiv1.SpawnRequest{Token: parent.Token, Carriers: []*apiv1.CarrierSpec{{Name: name, Kind: "job", Services: services}}}
+	return &apiv1.SpawnRequest{
+		Token: parent.Token, Carriers: []*apiv1.CarrierSpec{{Name: name, Kind: "job", Services: services}},
+	}
 }
 
 func (s *site) child(parent *apiv1.SpawnedCarrier, name string, services ...string) *apiv1.SpawnedCarrier {

@@ -18,7 +18,8 @@ func (t *Traffic) checkNothingCommitsLate() {
 			}
 			if calls := mails[[2]string{a.carrier.Id, c.request.Key}]; a.service == "mail" {
 				if len(calls) != 1 || calls[0].Ended > t.acknowledged[c.receipt.Root].UnixNano() {
-					t.Errorf("P1: %s did not become real exactly once before the acknowledgement: %v", c.receipt.Id, calls)
+					t.Errorf("P1: %s did not become real exactly once before the acknowledgement: %v",
+						c.receipt.Id, calls)
 				}
 			}
 		}
@@ -46,7 +47,8 @@ func (t *Traffic) checkLedger() {
 	for _, a := range t.agents {
 		for _, c := range a.history {
 			confirmed++
-			if row := rows[c.receipt.Id]; row.GetCarrier() != a.carrier.Id || row.Key != c.request.Key || row.Service != a.service {
+			row := rows[c.receipt.Id]
+			if row.GetCarrier() != a.carrier.Id || row.Key != c.request.Key || row.Service != a.service {
 				t.Errorf("P3: %s is in the ledger as %v", c.receipt.Id, row)
 			}
 		}

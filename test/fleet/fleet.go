@@ -128,7 +128,9 @@ func (f *Fleet) TryRoot(request *apiv1.CreateRootRequest, carriers int) ([]*apiv
 	}
 	spawn := &apiv1.SpawnRequest{Token: grant.Token}
 	for i := range carriers {
-		spawn.Carriers = append(spawn.Carriers, &apiv1.CarrierSpec{Name: fmt.Sprint("c", i), Kind: "task", Services: request.Services})
+		spawn.Carriers = append(spawn.Carriers, &apiv1.CarrierSpec{
+			Name: fmt.Sprint("c", i), Kind: "task", Services: request.Services,
+		})
 	}
 	spawned, err := f.Client.Spawn(f.Ctx, spawn)
 	return spawned.GetCarriers(), err
@@ -158,10 +160,11 @@ func (f *Fleet) Send(node, service string, request *apiv1.CommitRequest) func() 
 	var reply *apiv1.CommitResponse
 	var err error
 	done := make(chan struct{})
-	f.Client.CommitFunc(f.Ctx, service, request, client.Options{Once: true, Node: node, Timeout: time.Minute}, func(r *apiv1.CommitResponse, e error) {
-		reply, err = r, e
-		close(done)
-	})
+	f.Client.CommitFunc(f.Ctx, service, request, client.Options{Once: true, Node: node, Timeout: time.Minute},
+		func(r *apiv1.CommitResponse, e error) {
+			reply, err = r, e
+			close(done)
+		})
 	return func() (*apiv1.CommitResponse, error) {
 		<-done
 		return reply, err

@@ -52,7 +52,9 @@ func (f *Fleet) Certificate(root string) *certificate.Certificate {
 }
 
 // Certified requires that the root's certificate has the carrier in that bucket, with that many effects.
-func (f *Fleet) Certified(root string, carrier *apiv1.SpawnedCarrier, bucket certificate.Bucket, accepted uint64) *certificate.Certificate {
+func (f *Fleet) Certified(
+	root string, carrier *apiv1.SpawnedCarrier, bucket certificate.Bucket, accepted uint64,
+) *certificate.Certificate {
 	f.Helper()
 	c := f.Certificate(root)
 	at := slices.IndexFunc(c.Carriers, func(e certificate.Carrier) bool { return e.ID == carrier.Id })

@@ -11,7 +11,8 @@ func block(language, body string) string { return "```" + language + "\n" + body
 
 func TestAGuideFailsWhereItsReaderWould(t *testing.T) {
 	for name, c := range map[string]struct{ guide, problem string }{
-		"one shell":         {block("sh", "x=42") + block("json", "false") + block("sh", "echo a $x b; echo c") + block("text", "a … b\nc"), ""},
+		"one shell": {block("sh", "x=42") + block("json", "false") + block("sh", "echo a $x b; echo c") +
+			block("text", "a … b\nc"), ""},
 		"no commands":       {block("bash", "true"), "no ```sh block"},
 		"a failed command":  {block("sh", "false | cat\ntrue"), "exit status 1"},
 		"an early exit":     {block("sh", "exit 0") + block("sh", "true"), "line 5 did not run"},
@@ -28,7 +29,9 @@ func TestAGuideFailsWhereItsReaderWould(t *testing.T) {
 
 func TestWhatAGuideLeavesRunningIsEnded(t *testing.T) {
 	dir := t.TempDir()
-	guide := block("sh", "(trap 'touch ended; exit' TERM; touch began; while :; do sleep 0.05 || true; done) &\nuntil [ -e began ]; do sleep 0.05; done")
+	guide := block("sh",
+		"(trap 'touch ended; exit' TERM; touch began; while :; do sleep 0.05 || true; done) &\n"+
+			"until [ -e began ]; do sleep 0.05; done")
 	if err := run(t.Context(), parse(guide), dir, t.TempDir(), nil); err != nil {
 		t.Fatal(err)
 	}

@@ -63,7 +63,8 @@ func TestTheVerifierNeedsNoNetwork(t *testing.T) {
 
 func TestCoresDoNoIO(t *testing.T) {
 	cores := []string{"internal/core/authority", "internal/core/sink", "internal/core/ledger", "internal/core/audit"}
-	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/replica/host", "internal/server")
+	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/replica/host",
+		"internal/server")
 }
 
 func TestStandInsAndTheDrillUseOnlyPublicInterfaces(t *testing.T) {

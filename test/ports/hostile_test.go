@@ -62,7 +62,8 @@ func TestHostileCallersKeepOutNobody(t *testing.T) {
 				t.Errorf("status exited %d: %s", code, output)
 			}
 			node := r.nodes[0]
-			if series := `port_short{port="client",resource="` + c.exhausts + `"}`; r.metric(node.OperatorURL, series) != 1 {
+			series := `port_short{port="client",resource="` + c.exhausts + `"}`
+			if r.metric(node.OperatorURL, series) != 1 {
 				t.Errorf("%s is not set", series)
 			}
 			newcomer := apiv1.NewSinkClient(r.dial(node.URL))

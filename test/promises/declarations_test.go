@@ -125,7 +125,8 @@ func (p *proxied) killInMidRequest(node int, root string) {
 
 func TestDeclarationsLeaveNoRevokeWaitingForAPerson(t *testing.T) {
 	p := startProxied(t)
-	calls := []string{"POST 200", "POST 201", "POST 404", "POST 429", "POST 500", "POST 502", "POST 202", "POST hang-up",
+	calls := []string{"POST 200", "POST 201", "POST 404", "POST 429", "POST 500", "POST 502", "POST 202",
+		"POST hang-up",
 		"GET 200", "GET 503", "POST 200", "POST 200"}
 	ctx, stop := context.WithCancel(p.Ctx)
 	var agents sync.WaitGroup

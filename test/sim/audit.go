@@ -78,7 +78,8 @@ func (w *world) awaitReplicas() {
 		return !whole || applied < commit || slices.ContainsFunc(w.nodes, stray)
 	}
 	if !w.await(20*time.Millisecond, patience, func() bool { return !slices.ContainsFunc(w.layout.Groups, behind) }) {
-		history.Violate(history.Progress, "the replicas have not caught up %v after the last fault\n%s", patience, w.describeReplicas())
+		history.Violate(history.Progress,
+			"the replicas have not caught up %v after the last fault\n%s", patience, w.describeReplicas())
 	}
 }
 
@@ -137,8 +138,10 @@ func (w *world) compareReplicas() {
 		}
 		first := w.node(g.Members[0]).process.machines[g.ID].answers(reads)
 		for _, id := range g.Members[1:] {
-			if len(first) != len(reads) || !slices.EqualFunc(first, w.node(id).process.machines[g.ID].answers(reads), proto.Equal) {
-				history.Violate(history.OneLog, "the replicas of %s on nodes %d and %d hold different states", g.Name, g.Members[0], id)
+			if len(first) != len(reads) ||
+				!slices.EqualFunc(first, w.node(id).process.machines[g.ID].answers(reads), proto.Equal) {
+				history.Violate(history.OneLog,
+					"the replicas of %s on nodes %d and %d hold different states", g.Name, g.Members[0], id)
 			}
 		}
 	}

@@ -92,7 +92,8 @@ func (w *world) persist(goal any, attempt func() bool) {
 			calm = w.now
 		}
 		if w.now-calm > patience {
-			history.Violate(history.Progress, "no success %v after the last fault: %v\n%s", patience, goal, w.describeReplicas())
+			history.Violate(history.Progress,
+				"no success %v after the last fault: %v\n%s", patience, goal, w.describeReplicas())
 		}
 	}
 }

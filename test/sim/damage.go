@@ -122,7 +122,8 @@ func (w *world) standing(g *topology.Group) (applied, commit uint64, whole bool)
 	for _, id := range members {
 		s := w.node(id).status(g.ID)
 		applied, commit = min(applied, s.Applied), max(commit, s.Commit)
-		whole = whole && s.Ready && s.Term == w.groups[g.ID].term && slices.Equal(s.Voters, members) && len(s.Learners) == 0
+		whole = whole && s.Ready && s.Term == w.groups[g.ID].term && slices.Equal(s.Voters, members) &&
+			len(s.Learners) == 0
 	}
 	return applied, commit, whole
 }

@@ -30,7 +30,9 @@ func (w *world) changeMap(change *pb.ChangeControl) {
 	change.Secret, change.MapVersion, w.changingMap = operatorKey, w.layout.Proto.Version, true
 	w.launch(func() {
 		w.learn(insist(w, topology.Control, change))
-		w.persist("a map on every disk", func() bool { return w.unreplaced == nil || !slices.ContainsFunc(w.nodes, w.lacksMap) })
+		w.persist("a map on every disk", func() bool {
+			return w.unreplaced == nil || !slices.ContainsFunc(w.nodes, w.lacksMap)
+		})
 		w.changingMap, w.unreplaced = false, nil
 	})
 }

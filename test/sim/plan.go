@@ -49,8 +49,9 @@ func drawPlan(random *rand.Rand) plan {
 	const ms = time.Millisecond
 	size := oneOf(random, 1, 3, 3, 3, 3, 3, 3, 3, 5, 5)
 	p := plan{
-		nodes:         size + oneOf(random, 0, 1, 1, 2, 3, 4),
-		services:      oneOf(random, []string{payments}, []string{mail}, []string{jobs, payments}, []string{mail, payments}, []string{jobs, mail}, []string{jobs, mail, payments}),
+		nodes: size + oneOf(random, 0, 1, 1, 2, 3, 4),
+		services: oneOf(random, []string{payments}, []string{mail}, []string{jobs, payments},
+			[]string{mail, payments}, []string{jobs, mail}, []string{jobs, mail, payments}),
 		partitions:    map[string][][]uint64{},
 		lease:         oneOf(random, 600*ms, 1000*ms, 3000*ms),
 		manifestLimit: oneOf[uint32](random, 6, 40, 40, 40),
@@ -107,7 +108,9 @@ func drawPlan(random *rand.Rand) plan {
 func nodeName(id topology.NodeID) string { return fmt.Sprintf("n%d", id) }
 
 func (p *plan) clusterMap() *apiv1.ClusterMap {
-	m := &apiv1.ClusterMap{ClusterId: clusterID, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()), ManifestLimit: p.manifestLimit}
+	m := &apiv1.ClusterMap{
+		ClusterId: clusterID, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()), ManifestLimit: p.manifestLimit,
+	}
 	for i := range p.nodes {
 		m.Nodes = append(m.Nodes, &apiv1.Node{Id: uint64(i + 1), Name: nodeName(topology.NodeID(i + 1))})
 	}

@@ -11,7 +11,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(16) {
 		first, again := Run(seed, nil), Run(seed, io.Discard)
 		if first.Trace != again.Trace || seen[first.Trace] {
-			t.Errorf("seed %d has the traces %x and %x, which should be equal and its own", seed, first.Trace, again.Trace)
+			t.Errorf("seed %d has the traces %x and %x, which should be equal and its own",
+				seed, first.Trace, again.Trace)
 		}
 		seen[first.Trace] = true
 	}

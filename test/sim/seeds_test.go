@@ -17,13 +17,15 @@ const fixedSeeds = 400
 // would keep every promise, and so would faults that never strike.
 var coverage = map[string]int{
 	"payments: ok": 10_000, "payments: REVOKED": 1000, "payments: STALE_VIEW": 100, "payments: OVERLOADED": 10,
-	"settled: committed": 10_000, "settled: failed": 100, "settled: unknown": 100, "settled: abandoned": 100, "giving up": 100,
+	"settled: committed": 10_000, "settled: failed": 100, "settled: unknown": 100, "settled: abandoned": 100,
+	"giving up":        100,
 	"settled: refused": 100, "settled: not_processed": 100, "settled: open": 100,
 	"shared a request": 1000,
 	"rebind: ok":       1000, "rebind: REVOKED": 1000, "spawned under another root": 100,
 	"revoke: acknowledged": 1000, "revoke: forced": 10, "certificate: pending": 100, "certificate: quiescent": 1000,
-	"disk: empty": 10, "disk: rolled back": 10, "disk: corrupt log": 10, "disk: corrupt store": 1, "disk: corrupt open store": 1,
-	"crash inside a write": 10, "crash inside a step": 10, "pause inside a step": 10, "fault: blackout": 10,
+	"disk: empty": 10, "disk: rolled back": 10, "disk: corrupt log": 10, "disk: corrupt store": 1,
+	"disk: corrupt open store": 1,
+	"crash inside a write":     10, "crash inside a step": 10, "pause inside a step": 10, "fault: blackout": 10,
 	"certificate from a stored signature": 1000, "amended": 100,
 	"moving": 10, "node lost for good": 1, "log: installed a snapshot": 100,
 }

@@ -93,7 +93,9 @@ func play(p plan, random *rand.Rand, log io.Writer, story func(*world)) (report 
 		report = Report{Trace: uint64(w.trace), Counts: w.counts, Simulated: w.now}
 		if cause := recover(); cause != nil {
 			violation, _ := cause.(*history.Violation)
-			violation = cmp.Or(violation, &history.Violation{Promise: history.NoPanic, Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())})
+			violation = cmp.Or(violation, &history.Violation{
+				Promise: history.NoPanic, Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack()),
+			})
 			report.Failure = fmt.Errorf("at %.6f s: %w", w.now.Seconds(), violation)
 		}
 	}()
@@ -130,7 +132,8 @@ func (w *world) build() {
 		topology.KindControl:   control.Open(w.initial),
 		topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: certificate.Authority}),
 		topology.KindSink: sink.Open(sink.Config{
-			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: till{w}}, LedgerMemory: w.plan.ledgerMemory,
+			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: till{w}},
+			LedgerMemory: w.plan.ledgerMemory,
 		}),
 	}
 	for i := range w.plan.nodes {

@@ -37,12 +37,14 @@ func TestTornTailTwoCrashes(t *testing.T) {
 			}
 			survived[torn.Receipt.Sequence < accepted.Receipt.Sequence]++
 		}
-		if failure := play(script{sinks: []uint64{1}}.plan(), rand.New(rand.NewPCG(1, 0)), nil, story).Failure; failure != nil {
+		failure := play(script{sinks: []uint64{1}}.plan(), rand.New(rand.NewPCG(1, 0)), nil, story).Failure
+		if failure != nil {
 			t.Fatalf("cut at byte %d: %v", cut, failure)
 		}
 	}
 	if survived[false] == 0 || survived[true] == 0 {
-		t.Errorf("the cuts missed the effect's entry: it survived %d and was lost to %d", survived[true], survived[false])
+		t.Errorf("the cuts missed the effect's entry: it survived %d and was lost to %d",
+			survived[true], survived[false])
 	}
 }
 

@@ -40,7 +40,8 @@ func takeOver(t *testing.T, fixture string) {
 		s.checkExport(prefix+"-pending", 4, 3)
 		s.finishRebound(prefix, round)
 		s.finishSecondEpoch(prefix+"-again", round)
-		certified = append(certified, prefix+"-done", prefix+"-moved", prefix+"-live", prefix+"-pending", prefix+"-heir")
+		certified = append(certified, prefix+"-done", prefix+"-moved", prefix+"-live", prefix+"-pending",
+			prefix+"-heir")
 	}
 	if s.record.BusyToken != "" {
 		s.finishBusyRoot()
@@ -193,7 +194,8 @@ func (s *site) do(call upgrade.Call) upgrade.Object {
 func (s *site) pay(token, key string, cents, balance int) (root string) {
 	s.t.Helper()
 	receipt := s.do(upgrade.Pay(token, key, cents))["receipt"]
-	if got := must.Get(base64.StdEncoding.DecodeString(upgrade.Text(receipt, "result"))); string(got) != fmt.Sprint(balance) {
+	got := must.Get(base64.StdEncoding.DecodeString(upgrade.Text(receipt, "result")))
+	if string(got) != fmt.Sprint(balance) {
 		s.t.Errorf("the payment %s left the balance %q, and not %d", key, got, balance)
 	}
 	return upgrade.Text(receipt, "root")
@@ -208,13 +210,15 @@ func (s *site) checkSurvivors(root string) {
 	trust := must.Get(certificate.ReadTrust(filepath.Join(s.Dir, "trust.json")))
 	counts := must.Get(certificate.Verify([]byte(s.envelope(root, 1)), trust)).Counts
 	status := s.do(upgrade.AtAuthority("GetRevocation", upgrade.Epoch(root, 1)))
-	got, want := fmt.Sprint(status["rebound"], status["indeterminate"]), fmt.Sprint(counts.Rebound, counts.Indeterminate)
+	got := fmt.Sprint(status["rebound"], status["indeterminate"])
+	want := fmt.Sprint(counts.Rebound, counts.Indeterminate)
 	if got != want {
 		s.t.Errorf("the rebound and indeterminate carriers of %s are %s, and in its certificate %s", root, got, want)
 	}
 }
 
-// certify revokes an epoch, and compares its certificate's counts of effects with those wanted, in the manifest's order.
+// certify revokes an epoch, and compares its certificate's counts of effects with those wanted, in
+// the manifest's order.
 func (s *site) certify(root string, epoch int, accepted ...uint64) {
 	s.t.Helper()
 	s.do(upgrade.Revoke(root, epoch, waitMs))
@@ -226,7 +230,8 @@ func (s *site) certify(root string, epoch int, accepted ...uint64) {
 		got = append(got, carrier.Accepted)
 	}
 	if !c.Final || c.Verdict != certificate.VerdictQuiescent || !slices.Equal(got, accepted) {
-		s.t.Errorf("the certificate of %s is final: %t, %s, and counts %v; want %v", root, c.Final, c.Verdict, got, accepted)
+		s.t.Errorf("the certificate of %s is final: %t, %s, and counts %v; want %v",
+			root, c.Final, c.Verdict, got, accepted)
 	}
 }
 

@@ -37,7 +37,8 @@ func HoldGoal(ctx context.Context) {
 		live := max(sample[0].Value.Uint64(), 4<<20)
 		peak = max(live, peak-peak/peakDecay)
 		// A change stops the world for a moment, so small ones are left out.
-		if next := 100 * (max(2*peak, minHeapGoal) - live) / live; next > percent+percent/4 || next < percent-percent/8 {
+		next := 100 * (max(2*peak, minHeapGoal) - live) / live
+		if next > percent+percent/4 || next < percent-percent/8 {
 			percent = next
 			debug.SetGCPercent(int(percent))
 		}

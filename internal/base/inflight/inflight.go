@@ -12,7 +12,8 @@ import (
 )
 
 var (
-	errFull   = reason.Overloaded.Errorf("too many effects are waiting for this service's upstream, for this root or in all; slow down and try again")
+	errFull = reason.Overloaded.Errorf(
+		"too many effects are waiting for this service's upstream, for this root or in all; slow down and try again")
 	errClosed = reason.Unavailable.Errorf("this node is stopping; try another node")
 )
 

@@ -36,7 +36,8 @@ func TestRead(t *testing.T) {
 }
 
 func TestReadRefuses(t *testing.T) {
-	if _, err := Read(saved(t, "12345"), 4); err == nil || !strings.Contains(err.Error(), "list.txt has more than the limit of 4 bytes") {
+	_, err := Read(saved(t, "12345"), 4)
+	if err == nil || !strings.Contains(err.Error(), "list.txt has more than the limit of 4 bytes") {
 		t.Errorf("one byte too many: %v", err)
 	}
 	if _, err := Read(filepath.Join(t.TempDir(), "absent"), 4); !errors.Is(err, fs.ErrNotExist) {

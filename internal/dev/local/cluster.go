@@ -88,7 +88,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	for _, service := range slices.Sorted(maps.Keys(record.Upstreams)) {
 		address, dir := record.Upstreams[service], c.path(upstreamsDir, service)
 		argv := []string{c.spec.Binary, "upstream", "--listen", address, "--dir", dir}
-		c.File.Upstreams = append(c.File.Upstreams, client.ClusterUpstream{Service: service, Address: address, DataDir: dir, Argv: argv})
+		c.File.Upstreams = append(c.File.Upstreams, client.ClusterUpstream{
+			Service: service, Address: address, DataDir: dir, Argv: argv,
+		})
 		if err := c.run(upstreamName(service), argv); err != nil {
 			return err
 		}
@@ -193,7 +195,8 @@ func (c *Cluster) Resume(name string) error {
 	})
 }
 
-// Restart kills a process if it is running, starts it again and updates cluster.json. It does not wait for it to be ready.
+// Restart kills a process if it is running, starts it again and updates cluster.json.
+// It does not wait for it to be ready.
 func (c *Cluster) Restart(name string) error {
 	if err := c.Kill(name); err != nil {
 		return err

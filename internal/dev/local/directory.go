@@ -117,7 +117,8 @@ func (c *Cluster) bootstrap(ctx context.Context, plan *config.Plan) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, node := range plan.Nodes {
 		group.Go(func() error {
-			command := exec.CommandContext(ctx, c.spec.Binary, "bootstrap", "--config", config.SettingsPath(c.spec.Dir, node.Name))
+			command := exec.CommandContext(ctx, c.spec.Binary, "bootstrap", "--config",
+				config.SettingsPath(c.spec.Dir, node.Name))
 			command.Env = append(os.Environ(), c.spec.Env...)
 			if output, err := command.CombinedOutput(); err != nil {
 				return fmt.Errorf("bootstrapping %s: %w: %s", node.Name, err, output)
@@ -145,7 +146,8 @@ func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 	c.held = append(c.held, claim)
 	for _, node := range plan.Nodes {
 		if err := awaitRelease(ctx, func() error { return checkFree(node.Listen) }); err != nil {
-			return nil, fmt.Errorf("the port of %s is taken: %w; if that node was started by hand, stop it first", node.Name, err)
+			return nil, fmt.Errorf("the port of %s is taken: %w; if that node was started by hand, stop it first",
+				node.Name, err)
 		}
 	}
 	return plan, nil

@@ -23,7 +23,10 @@ func check(t *testing.T, errs ...error) {
 }
 
 func small(t *testing.T) local.Spec {
-	return local.Spec{Dir: t.TempDir(), Binary: localtest.Binary(t), Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("mail")}}
+	return local.Spec{
+		Dir: t.TempDir(), Binary: localtest.Binary(t), Colocate: true, Shards: 1,
+		Services: []local.Service{local.StandIn("mail")},
+	}
 }
 
 func wantRefusal(t *testing.T, spec local.Spec, want string) {
@@ -42,13 +45,18 @@ func TestTheSpecReachesTheCluster(t *testing.T) {
 	spec.Shards, spec.Partitions, spec.Lease, spec.ManifestLimit, spec.TLS = 2, 3, 2*time.Second, 17, true
 	cluster := localtest.Start(t, spec)
 	operator := localtest.Connect(t, cluster.File)
-	if m := operator.Map(); len(m.Nodes) != 3 || len(m.Groups) != 1+2+3 || m.LeaseMs != 2000 || m.ManifestLimit != 17 || !strings.HasPrefix(m.Nodes[0].Url, "https:") {
+	m := operator.Map()
+	if len(m.Nodes) != 3 || len(m.Groups) != 1+2+3 || m.LeaseMs != 2000 || m.ManifestLimit != 17 ||
+		!strings.HasPrefix(m.Nodes[0].Url, "https:") {
 		t.Errorf("the map is %v", m)
 	}
 	// Ready means that the first attempt at an effect works.
 	done := make(chan error, 1)
 	request := &apiv1.CommitRequest{Token: localtest.Carrier(t, operator, "r", "mail"), Key: "k"}
-	operator.CommitFunc(t.Context(), "mail", request, client.Options{Once: true}, func(_ *apiv1.CommitResponse, err error) { done <- err })
+	operator.CommitFunc(t.Context(), "mail", request, client.Options{Once: true},
+		func(_ *apiv1.CommitResponse, err error) {
+			done <- err
+		})
 	check(t, <-done)
 }
 

@@ -42,7 +42,8 @@ func (cs closers) Close() (err error) {
 
 func address(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
 
-// ClaimPorts finds at least count ports on which nothing listens, and keeps other clusters off them until the claim is closed.
+// ClaimPorts finds at least count ports on which nothing listens, and keeps other clusters off them
+// until the claim is closed.
 func ClaimPorts(count int) (PortRange, io.Closer, error) {
 	r := PortRange{Blocks: (count + blockSize - 1) / blockSize}
 	starts := (highestPort+1-lowestPort)/blockSize - r.Blocks + 1
@@ -54,7 +55,9 @@ func ClaimPorts(count int) (PortRange, io.Closer, error) {
 		}
 		claim.Close()
 	}
-	return r, nil, fmt.Errorf("no run of %d ports is free between %d and %d; stop other clusters, or ask for fewer nodes", count, lowestPort, highestPort)
+	return r, nil, fmt.Errorf(
+		"no run of %d ports is free between %d and %d; stop other clusters, or ask for fewer nodes",
+		count, lowestPort, highestPort)
 }
 
 // claim returns what it could claim, even with an error.

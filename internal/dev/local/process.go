@@ -51,7 +51,9 @@ type process struct {
 }
 
 func (c *Cluster) spawn(name string, argv []string) (*process, error) {
-	p := &process{name: name, logPath: c.LogPath(name), command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
+	p := &process{
+		name: name, logPath: c.LogPath(name), command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{}),
+	}
 	if err := os.MkdirAll(filepath.Dir(p.logPath), 0o700); err != nil {
 		return nil, err
 	}
@@ -69,7 +71,8 @@ func (c *Cluster) spawn(name string, argv []string) (*process, error) {
 	go func() {
 		_ = p.command.Wait() // ProcessState has the outcome.
 		if !p.doomed.Load() {
-			c.spec.Log.Warn("a process has ended, and is not restarted", "name", name, "status", p.command.ProcessState.String(), "log", p.logPath)
+			c.spec.Log.Warn("a process has ended, and is not restarted", "name", name, "status",
+				p.command.ProcessState.String(), "log", p.logPath)
 		}
 		close(p.exited)
 	}()
@@ -108,7 +111,8 @@ func (p *process) crash() error {
 	if p.running() || p.doomed.Load() {
 		return nil
 	}
-	return fmt.Errorf("%s has ended (%s); %s ends with:\n%s", p.name, p.command.ProcessState, p.logPath, Tail(p.logPath))
+	return fmt.Errorf("%s has ended (%s); %s ends with:\n%s",
+		p.name, p.command.ProcessState, p.logPath, Tail(p.logPath))
 }
 
 // Tail returns the end of a log file, or why it cannot.

@@ -24,7 +24,8 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	web := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: access.TLS}}
 	defer web.CloseIdleConnections()
 	for _, upstream := range c.File.Upstreams {
-		if err := c.await(ctx, upstreamName(upstream.Service), func() error { return probeListener(upstream.Address) }); err != nil {
+		err := c.await(ctx, upstreamName(upstream.Service), func() error { return probeListener(upstream.Address) })
+		if err != nil {
 			return err
 		}
 	}

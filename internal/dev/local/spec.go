@@ -60,7 +60,8 @@ type Service struct {
 	Command []string
 }
 
-// StandIn returns the stand-in of that name or, for any other name, an external service that serves only Admit and Settle.
+// StandIn returns the stand-in of that name or, for any other name, an external service that serves
+// only Admit and Settle.
 func StandIn(name string) Service {
 	handler := standin.Handler(name)
 	return Service{Name: name, Handler: handler, External: handler == "" || handler == standin.HandlerUpstream}
@@ -135,7 +136,9 @@ func (s *Spec) checkAgainst(have *config.Description) error {
 	note(differs("TLS", want.TLS, have.TLS))
 	note(differs("peer proxy", want.PeerProxy, have.PeerProxy))
 	for _, service := range s.Services {
-		if !slices.ContainsFunc(have.Services, func(h config.ServiceDescription) bool { return h.Name == service.Name }) {
+		if !slices.ContainsFunc(have.Services, func(h config.ServiceDescription) bool {
+			return h.Name == service.Name
+		}) {
 			note(fmt.Errorf("it has no service %q", service.Name))
 		}
 	}
@@ -152,12 +155,15 @@ func (s *Spec) checkAgainst(have *config.Description) error {
 		if service.Proxy != nil && !service.Proxy.Equal(h.Proxy) {
 			note(fmt.Errorf("it has other proxy settings for %s", h.Name))
 		}
-		if service.Upstream != "" && service.Upstream != h.Upstream || service.Resolver != "" && service.Resolver != h.Resolver {
+		if service.Upstream != "" && service.Upstream != h.Upstream ||
+			service.Resolver != "" && service.Resolver != h.Resolver {
 			note(fmt.Errorf("it has another password for %s", h.Name))
 		}
 	}
 	if problem != nil {
-		return fmt.Errorf("%s has another cluster: %w; ask only for the directory to bring that one back, or use a new directory", s.Dir, problem)
+		return fmt.Errorf(
+			"%s has another cluster: %w; ask only for the directory to bring that one back, or use a new directory",
+			s.Dir, problem)
 	}
 	return nil
 }

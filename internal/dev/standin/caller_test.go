@@ -48,7 +48,9 @@ func TestNewCallsLeaveASilentConnectionAndItsOwnStillEnd(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	port := &stalling{Listener: listener, stalled: make(chan struct{}), resume: make(chan struct{}), hungUp: make(chan struct{})}
+	port := &stalling{
+		Listener: listener, stalled: make(chan struct{}), resume: make(chan struct{}), hungUp: make(chan struct{}),
+	}
 	// The deadline only turns a hang into a failure.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	dir, served := t.TempDir(), make(chan error)
@@ -72,7 +74,8 @@ func TestNewCallsLeaveASilentConnectionAndItsOwnStillEnd(t *testing.T) {
 		clock = clock.Add(d)
 	}
 	act := func(id string) error {
-		_, err := c.Act(ctx, guard.Attempt{ID: id, Carrier: ident.Carrier{Birth: ident.NewRoot("run", 1), Ordinal: 1}}, nil)
+		_, err := c.Act(ctx, guard.Attempt{ID: id, Carrier: ident.Carrier{Birth: ident.NewRoot("run", 1), Ordinal: 1}},
+			nil)
 		return err
 	}
 

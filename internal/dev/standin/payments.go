@@ -65,7 +65,8 @@ func add(state service.State, root, account string, cents int64) (balance int64,
 	balance, _ = binary.Varint(state.Get(key))
 	switch {
 	case cents < -balance:
-		return 0, fmt.Errorf("overdraft: the account has %d cents, and %d were asked for; deposit first", balance, -cents)
+		return 0, fmt.Errorf("overdraft: the account has %d cents, and %d were asked for; deposit first",
+			balance, -cents)
 	case cents > math.MaxInt64-balance:
 		return 0, errOverflow
 	}

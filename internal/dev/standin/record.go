@@ -78,7 +78,10 @@ func (e *Entry) append(b []byte) []byte {
 func (e *Entry) decode(body []byte) {
 	number := func(i int) int64 { return int64(binary.BigEndian.Uint64(body[8*i:])) }
 	flags := body[numberBytes-1]
-	*e = Entry{Began: number(0), Ended: number(1), Delay: time.Duration(number(2)), Real: flags&flagReal != 0, LostReply: flags&flagLostReply != 0}
+	*e = Entry{
+		Began: number(0), Ended: number(1), Delay: time.Duration(number(2)), Real: flags&flagReal != 0,
+		LostReply: flags&flagLostReply != 0,
+	}
 	texts := string(body[numberBytes:])
 	for _, text := range [...]*string{&e.AttemptID, &e.Carrier, &e.Key} {
 		*text, texts, _ = strings.Cut(texts, "\x00")
@@ -106,7 +109,8 @@ func readEntries(from io.Reader, visit func(*Entry)) (whole int64, err error) {
 			}
 		}
 		if size < numberBytes || size > maxEntry || crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(buffer[4:]) {
-			return whole, fmt.Errorf("the entry at byte %d is damaged; start again in an empty directory", whole+int64(len(recordHeader)))
+			return whole, fmt.Errorf("the entry at byte %d is damaged; start again in an empty directory",
+				whole+int64(len(recordHeader)))
 		}
 		entry.decode(body)
 		visit(&entry)

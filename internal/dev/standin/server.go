@@ -18,7 +18,8 @@ const helloTimeout = 10 * time.Second
 func ListenUpstream(address string, allowRemote bool) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("%q is not an address to listen on (%w); use HOST:PORT, such as 127.0.0.1:7500", address, err)
+		return nil, fmt.Errorf("%q is not an address to listen on (%w); use HOST:PORT, such as 127.0.0.1:7500",
+			address, err)
 	}
 	if !resolved.IP.IsLoopback() && !allowRemote {
 		return nil, fmt.Errorf("%q is not a loopback address, and anyone who reaches an upstream can control it; "+

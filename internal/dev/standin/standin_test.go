@@ -20,7 +20,9 @@ func (s state) Set(key string, value []byte) { s[key] = value }
 // apply discards the writes of a declined effect, as a partition does.
 func (s state) apply(handler, root, payload string) string {
 	draft := maps.Clone(s)
-	effect := service.Effect{Carrier: ident.Carrier{Birth: ident.NewRoot(root, 1), Ordinal: 1}, Payload: []byte(payload)}
+	effect := service.Effect{
+		Carrier: ident.Carrier{Birth: ident.NewRoot(root, 1), Ordinal: 1}, Payload: []byte(payload),
+	}
 	result, err := standin.Atomic(handler).Apply(draft, effect)
 	if err != nil {
 		return err.Error()
@@ -41,7 +43,8 @@ func TestPaymentsKeepsEachRootsAccounts(t *testing.T) {
 		{"a", `{"from":"x","to":"y","cents":1}`, "the balance would overflow"},
 		{"a", `{"from":"\u0078","cents":70}`, "0"},
 	} {
-		if got, _, _ := strings.Cut(s.apply("payments", step.root, step.payload), ":"); !strings.HasPrefix(got+";", step.want+";") {
+		got, _, _ := strings.Cut(s.apply("payments", step.root, step.payload), ":")
+		if !strings.HasPrefix(got+";", step.want+";") {
 			t.Errorf("%s of %s got %q, want %q", step.payload, step.root, got, step.want)
 		}
 	}
@@ -50,8 +53,10 @@ func TestPaymentsKeepsEachRootsAccounts(t *testing.T) {
 var malformedPayments = []string{
 	``, `null`, `[]`, `{}`, `{"cents":1}`, `{"to":"a"}`, `{"to":"a","cents":0}`, `{"to":"a","cents":-5}`,
 	`{"to":"a","cents":1.5}`, `{"to":"a","cents":1e2}`, `{"to":"a","cents":"1"}`, `{"to":"a","cents":01}`,
-	`{"to":"a","cents":9223372036854775808}`, `{"to":"a","cents":18446744073709551617}`, `{"to":"a","cents":1,"cents":2}`,
-	`{"to":"a","cents":1,"other":1}`, `{"to":"a","cents":1,"memo":[[]]}`, `{"to":"a","cents":1}x`, `{"to":"a","cents":1}{}`,
+	`{"to":"a","cents":9223372036854775808}`,
+	`{"to":"a","cents":18446744073709551617}`, `{"to":"a","cents":1,"cents":2}`,
+	`{"to":"a","cents":1,"other":1}`,
+	`{"to":"a","cents":1,"memo":[[]]}`, `{"to":"a","cents":1}x`, `{"to":"a","cents":1}{}`,
 	`{"to":"a","cents":1`, `{"to":"` + strings.Repeat("a", 65) + `","cents":1}`,
 }
 
@@ -79,7 +84,8 @@ func FuzzPayments(f *testing.F) {
 func TestAppendPaymentIsAcceptedAtEverySize(t *testing.T) {
 	for size := range 100 {
 		payload := standin.AppendPayment(nil, size)
-		if got := (state{}).apply("payments", "a", string(payload)); got != "1" || len(payload) != max(size, standin.MinPayment) {
+		got := (state{}).apply("payments", "a", string(payload))
+		if got != "1" || len(payload) != max(size, standin.MinPayment) {
 			t.Errorf("size %d gave %s, which got %q", size, payload, got)
 		}
 	}
@@ -87,7 +93,8 @@ func TestAppendPaymentIsAcceptedAtEverySize(t *testing.T) {
 
 func TestTicketsAreNumberedForEachRoot(t *testing.T) {
 	s := state{}
-	got := s.apply("tickets", "a", "") + s.apply("tickets", "a", "printer on fire") + s.apply("tickets", "b", strings.Repeat("\xff", 1000))
+	got := s.apply("tickets", "a", "") + s.apply("tickets", "a", "printer on fire") +
+		s.apply("tickets", "b", strings.Repeat("\xff", 1000))
 	if got != "121" || !bytes.Contains(s["a"], []byte("printer on fire")) {
 		t.Errorf("the numbers are %s, and the board is %q", got, s["a"])
 	}
@@ -95,7 +102,8 @@ func TestTicketsAreNumberedForEachRoot(t *testing.T) {
 
 func TestGenericCounts(t *testing.T) {
 	s := state{}
-	if got := s.apply("generic", "a", "x") + s.apply("generic", "b", ""); got != "" || !bytes.Equal(s["count"], []byte{2}) {
+	got := s.apply("generic", "a", "x") + s.apply("generic", "b", "")
+	if got != "" || !bytes.Equal(s["count"], []byte{2}) {
 		t.Errorf("got %q, and the state %v", got, s)
 	}
 }
@@ -105,7 +113,8 @@ func TestEveryNameHasAHandler(t *testing.T) {
 	for _, name := range append([]string{"crm"}, standin.Names...) {
 		handlers[standin.Handler(name)]++
 	}
-	if want := map[string]int{"": 1, "payments": 1, "tickets": 1, "upstream": 2, "generic": 8}; !maps.Equal(handlers, want) {
+	want := map[string]int{"": 1, "payments": 1, "tickets": 1, "upstream": 2, "generic": 8}
+	if !maps.Equal(handlers, want) {
 		t.Errorf("got %v", handlers)
 	}
 }
@@ -114,7 +123,9 @@ func BenchmarkApply(b *testing.B) {
 	for _, handler := range []string{"payments", "tickets", "generic"} {
 		b.Run(handler, func(b *testing.B) {
 			s, atomic := state{}, standin.Atomic(handler)
-			effect := service.Effect{Carrier: ident.Carrier{Birth: ident.NewRoot("root-12345", 1)}, Payload: standin.AppendPayment(nil, 256)}
+			effect := service.Effect{
+				Carrier: ident.Carrier{Birth: ident.NewRoot("root-12345", 1)}, Payload: standin.AppendPayment(nil, 256),
+			}
 			b.ReportAllocs()
 			for b.Loop() {
 				if _, err := atomic.Apply(s, effect); err != nil {

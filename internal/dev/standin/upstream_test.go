@@ -51,7 +51,10 @@ func startUpstream(t testing.TB, dir string) *upstream {
 }
 
 func attempt(n int) guard.Attempt {
-	return guard.Attempt{ID: fmt.Sprint("c-mail.0-", n+1), Carrier: ident.Carrier{Birth: ident.NewRoot("run", 2), Ordinal: 3}, Key: "same"}
+	return guard.Attempt{
+		ID: fmt.Sprint("c-mail.0-", n+1), Carrier: ident.Carrier{Birth: ident.NewRoot("run", 2), Ordinal: 3},
+		Key: "same",
+	}
 }
 
 func (u *upstream) act(n int) error {
@@ -74,7 +77,8 @@ func (u *upstream) set(b standin.Behavior) {
 }
 
 func (u *upstream) record(prefix string) (entries []standin.Entry) {
-	if err := u.control.Record(u.Context(), prefix, func(e *standin.Entry) { entries = append(entries, *e) }); err != nil {
+	err := u.control.Record(u.Context(), prefix, func(e *standin.Entry) { entries = append(entries, *e) })
+	if err != nil {
 		u.Fatal(err)
 	}
 	return entries
@@ -104,7 +108,8 @@ func TestUpstreamRecordsEveryCallAndDeduplicatesNone(t *testing.T) {
 		t.Fatalf("the record has %v", entries)
 	}
 	e := entries[2]
-	if !e.Real || e.AttemptID != attempt(1).ID || e.Carrier != "run/2/3" || e.Key != "same" || e.Birth() != ident.NewRoot("run", 2) || e.Ended < began {
+	if !e.Real || e.AttemptID != attempt(1).ID || e.Carrier != "run/2/3" || e.Key != "same" ||
+		e.Birth() != ident.NewRoot("run", 2) || e.Ended < began {
 		t.Errorf("the last entry is %+v", e)
 	}
 }
@@ -131,7 +136,8 @@ func TestAHeldActIsRefusedOnceItIsVoid(t *testing.T) {
 	u.await(func(s standin.Status) bool { return s.Held == 1 })
 	outcome := u.resolve(0)
 	u.set(standin.Behavior{})
-	if err, entries := <-acted, u.record(""); outcome != ident.Failed || err == nil || len(entries) != 1 || entries[0].Real {
+	err, entries := <-acted, u.record("")
+	if outcome != ident.Failed || err == nil || len(entries) != 1 || entries[0].Real {
 		t.Errorf("it was resolved as %s, got %v, and the record has %v", outcome, err, entries)
 	}
 }
@@ -154,7 +160,8 @@ func TestSlowCallsAndLostReplies(t *testing.T) {
 	lost, lostReal := 0, 0
 	for _, e := range u.record("") {
 		_, number, _ := ident.ParseAcceptanceID(e.AttemptID)
-		if delays = append(delays, e.Delay); (u.resolve(int(number)-1) == ident.Committed) != e.Real || !e.Real && !e.LostReply {
+		delays = append(delays, e.Delay)
+		if (u.resolve(int(number)-1) == ident.Committed) != e.Real || !e.Real && !e.LostReply {
 			t.Errorf("the resolver disagrees with %+v", e)
 		}
 		if e.LostReply {
@@ -165,8 +172,10 @@ func TestSlowCallsAndLostReplies(t *testing.T) {
 	}
 	slices.Sort(delays)
 	near := func(got, want float64) bool { return got > 0.8*want && got < 1.2*want }
-	if !near(float64(delays[calls/2]), float64(median)) || !near(float64(delays[calls*99/100]), float64(p99)) || delays[calls-1] > 2*p99 {
-		t.Errorf("the median is %v, the p99 %v and the longest %v", delays[calls/2], delays[calls*99/100], delays[calls-1])
+	if !near(float64(delays[calls/2]), float64(median)) || !near(float64(delays[calls*99/100]), float64(p99)) ||
+		delays[calls-1] > 2*p99 {
+		t.Errorf("the median is %v, the p99 %v and the longest %v",
+			delays[calls/2], delays[calls*99/100], delays[calls-1])
 	}
 	if !near(float64(lost), calls/4) || !near(float64(lostReal), calls/8) || int(answered.Load()) != calls-lost {
 		t.Errorf("%d were lost, %d of those real, and %d answered", lost, lostReal, answered.Load())

@@ -225,7 +225,8 @@ func (s *Settings) check() error {
 		problems = append(problems, s.checkClientAddress("operatorListen", s.OperatorListen))
 	}
 	if s.ClientConnections != 0 {
-		problems = append(problems, checkRange("clientConnections", s.ClientConnections, minConnections, maxConnections))
+		problems = append(problems,
+			checkRange("clientConnections", s.ClientConnections, minConnections, maxConnections))
 	}
 	if s.ClientMemoryMiB != 0 {
 		problems = append(problems, checkRange("clientMemoryMiB", s.ClientMemoryMiB, minClientMiB, maxMiB))

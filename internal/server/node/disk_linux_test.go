@@ -15,7 +15,8 @@ import (
 func TestANodeWhoseWritesFailExitsAndTheOthersGoOn(t *testing.T) {
 	// Not through localtest, to which a node's exit is a failure.
 	cluster, err := local.Start(t.Context(), local.Spec{
-		Dir: t.TempDir(), Binary: localtest.Binary(t), Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("tickets")},
+		Dir: t.TempDir(), Binary: localtest.Binary(t), Colocate: true, Shards: 1,
+		Services: []local.Service{local.StandIn("tickets")},
 	})
 	check(t, err)
 	defer func() { check(t, cluster.Stop()) }()
@@ -26,11 +27,14 @@ func TestANodeWhoseWritesFailExitsAndTheOthersGoOn(t *testing.T) {
 	const victim, sizeLimit = "authority-1", 1 << 20
 	check(t, unix.Prlimit(cluster.PID(victim), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: sizeLimit, Max: sizeLimit}, nil))
 	for key := range 16 {
-		_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{Token: token, Key: fmt.Sprint(key), Payload: make([]byte, sizeLimit/8)})
+		_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{
+			Token: token, Key: fmt.Sprint(key), Payload: make([]byte, sizeLimit/8),
+		})
 		check(t, err)
 	}
 	localtest.Eventually(t, func() error {
-		if crash := fmt.Sprint(cluster.Crashes()); !strings.Contains(crash, victim+" has ended (exit status 1)") || !strings.Contains(crash, "cannot go on") {
+		crash := fmt.Sprint(cluster.Crashes())
+		if !strings.Contains(crash, victim+" has ended (exit status 1)") || !strings.Contains(crash, "cannot go on") {
 			return fmt.Errorf("the crashes are: %s", crash)
 		}
 		return nil

@@ -47,7 +47,8 @@ func (n *node) holderLock(services Services) *guard.Lock {
 	}
 	lock, err := TakeHolderLock(filepath.Join(n.config.DataDir, holderLockFile))
 	if err != nil {
-		n.log.Warn("permits that this process or the last one leaves open will need a resolver or a person", "error", err)
+		n.log.Warn(
+			"permits that this process or the last one leaves open will need a resolver or a person", "error", err)
 	}
 	return lock
 }

@@ -19,7 +19,8 @@ const (
 // so it allocates blocks, marks them untouched, and lets them go: the heap then grows into those addresses.
 func useHugePages() error {
 	// With strict accounting the blocks would count as memory in use, and might not be had at all.
-	if mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory"); err != nil || strings.TrimSpace(string(mode)) == "2" {
+	mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	if err != nil || strings.TrimSpace(string(mode)) == "2" {
 		return err
 	}
 	var system unix.Sysinfo_t

@@ -73,11 +73,13 @@ func (c collector) collectReplicas(out chan<- prometheus.Metric) (led []*topolog
 		s.flag("replica_leader", "Whether this replica leads its group.", leads)
 		s.flag("replica_has_leader", "Whether this replica knows a leader.", status.Leader != 0)
 		s.flag("replica_ready", "Whether this replica has caught up.", status.Ready)
-		s.gauge("replica_waiting_for_nodes", "Nodes that this replica must hear from before it takes part.", uint64(len(status.WaitingFor)))
+		s.gauge("replica_waiting_for_nodes",
+			"Nodes that this replica must hear from before it takes part.", uint64(len(status.WaitingFor)))
 		s.gauge("replica_term", "The Raft term, which rises with each election.", status.Term)
 		s.gauge("replica_commit_index", "The last entry known to be committed.", status.Commit)
 		s.gauge("replica_applied_index", "The last entry applied.", status.Applied)
-		s.flag("replica_low_on_disk", "Whether this replica's node is so short of space that its group refuses new work.", status.LowOnDisk)
+		s.flag("replica_low_on_disk",
+			"Whether this replica's node is so short of space that its group refuses new work.", status.LowOnDisk)
 		if leads {
 			led = append(led, g)
 		}
@@ -110,12 +112,14 @@ func (c collector) collectNode(s series) {
 	peers := c.peers.Stats()
 	s.counter("peer_sent_bytes_total", "Bytes of frames sent to other nodes.", peers.SentBytes)
 	s.counter("peer_received_bytes_total", "Bytes of frames received from other nodes.", peers.ReceivedBytes)
-	s.counter("peer_dropped_frames_total", "Frames dropped because a node was unreachable or too slow.", peers.DroppedFrames)
+	s.counter("peer_dropped_frames_total",
+		"Frames dropped because a node was unreachable or too slow.", peers.DroppedFrames)
 	s.counter("peer_dials_total", "Connections to other nodes that were tried.", peers.Dials)
 	s.gauge("disk_reserve_bytes", "The free space under which new work is refused.", uint64(c.host.ReserveBytes()))
 	var disk syscall.Statfs_t
 	if syscall.Statfs(c.config.DataDir, &disk) == nil {
-		s.gauge("disk_available_bytes", "Space left on the data directory's file system.", disk.Bavail*uint64(disk.Bsize))
+		s.gauge("disk_available_bytes",
+			"Space left on the data directory's file system.", disk.Bavail*uint64(disk.Bsize))
 		s.gauge("disk_size_bytes", "The size of the data directory's file system.", disk.Blocks*uint64(disk.Bsize))
 	}
 }

@@ -124,7 +124,8 @@ func (n *node) startHost(services Services) (err error) {
 			topology.KindControl:   control.Open(c.State),
 			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner}),
 			topology.KindSink: sink.Open(sink.Config{
-				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic, LedgerMemory: int64(c.LedgerMemoryMiB) << 20,
+				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic,
+				LedgerMemory: int64(c.LedgerMemoryMiB) << 20,
 			}),
 		},
 	})
@@ -153,7 +154,9 @@ func (n *node) startFront(services Services) error {
 	n.admin = admin.New(admin.Config{
 		Self: c.ID, DataDir: c.DataDir, Cache: n.cache, Host: n.host, Network: n.peers,
 		Authority: c.Authority, Services: c.ServiceNames(), Log: n.log,
-		Secrets:        admin.Secrets{Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer},
+		Secrets: admin.Secrets{
+			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
+		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
@@ -277,7 +280,9 @@ func Bootstrap(c *config.Node, onlyService string) (names []string, err error) {
 		}
 	}
 	if len(groups) == 0 && onlyService != "" {
-		return nil, fmt.Errorf("the configuration of %s gives it no partition of %q; check the name, and that the node's directory is current", c.Name, onlyService)
+		return nil, fmt.Errorf(
+			"the configuration of %s gives it no partition of %q; "+
+				"check the name, and that the node's directory is current", c.Name, onlyService)
 	}
 	return names, host.Bootstrap(c.DataDir, c.ID, c.Map, groups)
 }

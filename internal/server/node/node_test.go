@@ -24,7 +24,9 @@ func check(t *testing.T, errs ...error) {
 }
 
 func startTickets(t *testing.T) *local.Cluster {
-	return localtest.Start(t, local.Spec{Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("tickets")}})
+	return localtest.Start(t, local.Spec{
+		Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("tickets")},
+	})
 }
 
 // expect returns an error unless a GET has the status and each of the texts.
@@ -53,7 +55,8 @@ func TestReadinessSaysWhatTheNodeWaitsFor(t *testing.T) {
 	readyz := cluster.File.Nodes[0].URL + "/readyz"
 	check(t, expect(readyz, "", http.StatusOK, "ready"), cluster.Kill("authority-2"), cluster.Restart("authority-0"))
 	localtest.Eventually(t, func() error {
-		return expect(readyz, "", http.StatusServiceUnavailable, "tickets.0: waiting to hear from authority-2\n", "API keys: not confirmed")
+		return expect(readyz, "", http.StatusServiceUnavailable,
+			"tickets.0: waiting to hear from authority-2\n", "API keys: not confirmed")
 	})
 	check(t, cluster.Restart("authority-2"))
 	localtest.Eventually(t, func() error { return expect(readyz, "", http.StatusOK) })
@@ -69,7 +72,8 @@ func TestServeNeverBootstraps(t *testing.T) {
 	}
 	for _, node := range cluster.File.Nodes {
 		localtest.Eventually(t, func() error {
-			return expect(node.URL+"/readyz", "", http.StatusServiceUnavailable, "tickets.0: no leader is known, and the replica is empty")
+			return expect(node.URL+"/readyz", "", http.StatusServiceUnavailable,
+				"tickets.0: no leader is known, and the replica is empty")
 		})
 	}
 }
@@ -77,7 +81,9 @@ func TestServeNeverBootstraps(t *testing.T) {
 func TestMetrics(t *testing.T) {
 	cluster := startTickets(t)
 	operator := localtest.Connect(t, cluster.File)
-	_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{Token: localtest.Carrier(t, operator, "r", "tickets"), Key: "k"})
+	_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{
+		Token: localtest.Carrier(t, operator, "r", "tickets"), Key: "k",
+	})
 	check(t, err)
 	for _, sample := range []string{
 		`rootfence_ledger_rows{group="tickets.0",service="tickets"} 1`,
@@ -96,14 +102,16 @@ func TestMetrics(t *testing.T) {
 		})
 	}
 	check(t, expect(cluster.File.Nodes[0].URL+"/metrics", "", http.StatusOK,
-		"\nrootfence_disk_available_bytes ", "\nrootfence_peer_sent_bytes_total ", "\nprocess_cpu_seconds_total ", "\ngo_goroutines "))
+		"\nrootfence_disk_available_bytes ",
+		"\nrootfence_peer_sent_bytes_total ", "\nprocess_cpu_seconds_total ", "\ngo_goroutines "))
 }
 
 func TestProfilesNeedTheOperatorsKey(t *testing.T) {
 	cluster := startTickets(t)
-	auditor, err := localtest.Connect(t, cluster.File).Cluster(client.Options{}).CreateKey(t.Context(), &apiv1.CreateKeyRequest{
-		Name: "auditor", Roles: []string{string(access.Auditor)},
-	})
+	auditor, err := localtest.Connect(t, cluster.File).Cluster(client.Options{}).CreateKey(t.Context(),
+		&apiv1.CreateKeyRequest{
+			Name: "auditor", Roles: []string{string(access.Auditor)},
+		})
 	check(t, err)
 	base := cluster.File.Nodes[0].URL + "/debug/pprof/"
 	for _, profile := range []string{"", "heap", "profile?seconds=1", "trace?seconds=0.01"} {
@@ -122,13 +130,16 @@ func TestARollingRestartFailsNoEffect(t *testing.T) {
 	go func() {
 		var err error
 		for _, node := range cluster.File.Nodes {
-			err = errors.Join(err, cluster.Terminate(node.Name), cluster.Restart(node.Name), cluster.WaitReady(t.Context()))
+			err = errors.Join(err, cluster.Terminate(node.Name), cluster.Restart(node.Name),
+				cluster.WaitReady(t.Context()))
 		}
 		rolled <- err
 	}()
 	confirmed := 0
 	for ; len(rolled) == 0; confirmed++ {
-		_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{Token: token, Key: fmt.Sprint(confirmed)})
+		_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{
+			Token: token, Key: fmt.Sprint(confirmed),
+		})
 		check(t, err)
 	}
 	check(t, <-rolled)

@@ -27,11 +27,15 @@ import (
 func testTLS() (server, client *tls.Config) {
 	donor := httptest.NewTLSServer(nil)
 	defer donor.Close()
-	return &tls.Config{Certificates: donor.TLS.Certificates}, &tls.Config{RootCAs: donor.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}
+	return &tls.Config{Certificates: donor.TLS.Certificates}, &tls.Config{
+		RootCAs: donor.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs,
+	}
 }
 
 // servePort serves the handler and gRPC's health service, until stop or the end of the test.
-func servePort(t *testing.T, security *tls.Config, patience time.Duration, handler http.HandlerFunc) (address string, stop func()) {
+func servePort(
+	t *testing.T, security *tls.Config, patience time.Duration, handler http.HandlerFunc,
+) (address string, stop func()) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 16 << 20, AnonymousBytes: 16 << 20})
 	p, rpc := newPort(listener, security, pool), grpc.NewServer()
@@ -68,7 +72,11 @@ func TestOnePortServesHTTPAndGRPC(t *testing.T) {
 		t.Run(scheme, func(t *testing.T) {
 			address, _ := servePort(t, c.security, time.Minute, echoProtocol)
 			// Like curl or a browser, this client offers HTTP/2 as well.
-			web := &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS.Clone(), ForceAttemptHTTP2: true, DisableKeepAlives: true}}
+			web := &http.Client{
+				Transport: &http.Transport{
+					TLSClientConfig: clientTLS.Clone(), ForceAttemptHTTP2: true, DisableKeepAlives: true,
+				},
+			}
 			for _, method := range []string{http.MethodGet, http.MethodPost, "PRINT"} {
 				if got := fetch(t, web, method, scheme+"://"+address); got != method+" HTTP/1.1" {
 					t.Errorf("%s got %q", method, got)
@@ -76,7 +84,8 @@ func TestOnePortServesHTTPAndGRPC(t *testing.T) {
 			}
 			conn := must.Get(grpc.NewClient(address, grpc.WithTransportCredentials(c.credentials)))
 			defer conn.Close()
-			if _, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{}); err != nil {
+			_, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+			if err != nil {
 				t.Errorf("gRPC: %v", err)
 			}
 		})
@@ -86,14 +95,19 @@ func TestOnePortServesHTTPAndGRPC(t *testing.T) {
 func TestPlainHTTPToATLSPortIsToldWhy(t *testing.T) {
 	serverTLS, _ := testTLS()
 	address, _ := servePort(t, serverTLS, time.Minute, echoProtocol)
-	if got := fetch(t, &http.Client{Transport: &http.Transport{}}, http.MethodGet, "http://"+address); !strings.Contains(got, "use https") {
+	got := fetch(t, &http.Client{Transport: &http.Transport{}}, http.MethodGet, "http://"+address)
+	if !strings.Contains(got, "use https") {
 		t.Errorf("got %q", got)
 	}
 }
 
 func TestSlowClientsAreDropped(t *testing.T) {
-	address, _ := servePort(t, nil, 50*time.Millisecond, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
-	for _, sent := range []string{"", "PR", "GET / HTTP/1.1\r\nHost: a", "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nhalf"} {
+	address, _ := servePort(t, nil, 50*time.Millisecond, func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+	})
+	for _, sent := range []string{
+		"", "PR", "GET / HTTP/1.1\r\nHost: a", "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nhalf",
+	} {
 		conn := must.Get(net.Dial("tcp", address))
 		_ = conn.SetDeadline(time.Now().Add(time.Minute))
 		_, _ = io.WriteString(conn, sent)

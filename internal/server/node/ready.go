@@ -106,7 +106,8 @@ func (n *node) readGauges(ctx context.Context, groups []*topology.Group) []*read
 		r := &reading{group: g}
 		readings = append(readings, r)
 		asking.Go(func() {
-			r.Gauges, r.err = control.Ask(ctx, n.host, g.ID, &pb.GetGauges{}, replica.CallOptions{Timeout: gaugeTimeout})
+			r.Gauges, r.err = control.Ask(ctx, n.host, g.ID, &pb.GetGauges{},
+				replica.CallOptions{Timeout: gaugeTimeout})
 		})
 	}
 	return readings

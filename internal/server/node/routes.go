@@ -41,7 +41,8 @@ func (n *node) routes(api http.Handler, metrics *prometheus.Registry) http.Handl
 // forOperators goes by the last keys known, since a profile is needed most when the node is cut off.
 func (n *node) forOperators(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if _, err := n.cache.AuthorizeLastKnown(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)), access.Operator); err != nil {
+		_, err := n.cache.AuthorizeLastKnown(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)), access.Operator)
+		if err != nil {
 			w.Header().Set(reason.Header, string(reason.Of(err)))
 			http.Error(w, err.Error(), rpc.HTTPStatus(reason.Of(err)))
 			return

@@ -18,7 +18,8 @@ func TestTheRuntimeSettingsComeFromTheConfigurationAlone(t *testing.T) {
 	check(t, config.ReadJSON(node.Config, &settings))
 	settings.Runtime = config.Runtime{MaxProcs: 3, GCPercent: 170, TimerSlackMicros: 321}
 	check(t, config.WriteJSON(node.Config, settings), cluster.Restart(node.Name), cluster.WaitReady(t.Context()))
-	check(t, expect(node.URL+"/metrics", "", http.StatusOK, "\ngo_sched_gomaxprocs_threads 3\n", "\ngo_gc_gogc_percent 170\n"))
+	check(t, expect(node.URL+"/metrics", "", http.StatusOK,
+		"\ngo_sched_gomaxprocs_threads 3\n", "\ngo_gc_gogc_percent 170\n"))
 
 	// Only a privileged process may read another's slack.
 	slack, err := os.ReadFile(fmt.Sprintf("/proc/%d/timerslack_ns", cluster.PID(node.Name)))

@@ -25,7 +25,8 @@ func Name(field, name string) error {
 	}
 	const alphanumeric = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
 	if !strings.Contains(alphanumeric, name[:1]) || strings.Trim(name, alphanumeric+"-_.@") != "" {
-		return reason.Invalid.Errorf("%s %q is not allowed; start with a letter or digit, and use only those and - _ . @", field, name)
+		return reason.Invalid.Errorf(
+			"%s %q is not allowed; start with a letter or digit, and use only those and - _ . @", field, name)
 	}
 	return nil
 }

@@ -46,7 +46,8 @@ func Parse(text, cluster string) (ID, error) {
 		}
 	}
 	if p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
-		return ID{}, reason.Invalid.Errorf("%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
+		return ID{}, reason.Invalid.Errorf(
+			"%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
 	}
 	return p, nil
 }

@@ -16,7 +16,9 @@ func TestDescribe(t *testing.T) {
 		"fenced at mail, but effects may still land at crm, with 1 call that may still land": {
 			State: "cut", WaitingOn: unfenced, FencedServices: []string{"mail"}, OpenPermits: 1,
 		},
-		"forced, with 2 rebound carriers and 1 indeterminate carrier":   {State: "forced", Rebound: 2, Indeterminate: 1},
+		"forced, with 2 rebound carriers and 1 indeterminate carrier": {
+			State: "forced", Rebound: 2, Indeterminate: 1,
+		},
 		"live, with 1 shared carrier that may go on under another root": {State: "live", Shared: 1},
 	} {
 		if got := revocation.Describe(state); got != want {

@@ -78,10 +78,12 @@ func FromGRPC(err error) error {
 		return reason.Unavailable.Errorf("the node cannot be reached (%s); try again, or try another node", s.Message())
 	case s.Code() == codes.ResourceExhausted && strings.Contains(s.Message(), "trying to send message larger than max"):
 		return reason.TooLarge.Errorf("the request was not sent (%s); split it", s.Message())
-	case s.Code() == codes.Internal && strings.Contains(s.Message(), "error while marshaling: string field contains invalid UTF-8"):
+	case s.Code() == codes.Internal &&
+		strings.Contains(s.Message(), "error while marshaling: string field contains invalid UTF-8"):
 		return reason.Invalid.Errorf("the request was not sent, because a text field is not UTF-8; send plain text")
 	case s.Code() == codes.Unimplemented:
-		return reason.NotFound.Errorf("the server does not know this call (%s); check the node's URL and version", s.Message())
+		return reason.NotFound.Errorf("the server does not know this call (%s); check the node's URL and version",
+			s.Message())
 	case s.Code() == codes.Canceled || errors.Is(err, context.Canceled):
 		return reason.OutcomeUnknown.Errorf("the call was canceled before its answer came; try again with the same key")
 	}

@@ -36,7 +36,9 @@ func decodeCommits(encoded []byte, into *apiv1.SinkBatch) bool {
 		if request == nil || len(call) > 0 {
 			return false
 		}
-		token, key, payload := request.bytes(rpc.FieldToken), request.bytes(rpc.FieldKey), request.bytes(rpc.FieldPayload)
+		token := request.bytes(rpc.FieldToken)
+		key := request.bytes(rpc.FieldKey)
+		payload := request.bytes(rpc.FieldPayload)
 		if len(request) > 0 || !utf8.Valid(token) || !utf8.Valid(key) {
 			return false
 		}

@@ -19,7 +19,9 @@ func encodeBatch(t testing.TB, service string, calls ...*apiv1.SinkCall) []byte 
 }
 
 var (
-	usualCommit = &apiv1.SinkCall{Id: 1 << 40, Commit: &apiv1.CommitRequest{Token: "rft1_token", Key: "clé", Payload: []byte{0xff, 0}}}
+	usualCommit = &apiv1.SinkCall{
+		Id: 1 << 40, Commit: &apiv1.CommitRequest{Token: "rft1_token", Key: "clé", Payload: []byte{0xff, 0}},
+	}
 	emptyCommit = &apiv1.SinkCall{Commit: &apiv1.CommitRequest{}}
 )
 
@@ -46,7 +48,8 @@ func FuzzDecodeCommits(f *testing.F) {
 	}
 	f.Add(slices.Concat(usual, encodeBatch(f, "mail")))
 	f.Add(encodeBatch(f, "mail", usualCommit, &apiv1.SinkCall{Id: 2, Check: &apiv1.CheckPermitRequest{Permit: "p"}}))
-	f.Add(encodeBatch(f, "mail", &apiv1.SinkCall{Commit: usualCommit.Commit, Admit: &apiv1.AdmitRequest{}}, &apiv1.SinkCall{}))
+	f.Add(encodeBatch(f, "mail", &apiv1.SinkCall{Commit: usualCommit.Commit, Admit: &apiv1.AdmitRequest{}},
+		&apiv1.SinkCall{}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var got, want apiv1.SinkBatch
 		if decodeCommits(encoded, &got) {

@@ -127,11 +127,15 @@ func (s *ConnectServer) route(r *http.Request) (http.Handler, error) {
 	case r.Method != http.MethodPost:
 		return nil, reason.Invalid.Errorf("the method %.20q is not served; use POST", r.Method)
 	case !isOneOf(contentType, "application/json", "application/proto"):
-		return nil, reason.Invalid.Errorf("the Content-Type %.60q is not served; send \"Content-Type: application/json\"", r.Header.Get("Content-Type"))
+		return nil, reason.Invalid.Errorf(
+			"the Content-Type %.60q is not served; send \"Content-Type: application/json\"",
+			r.Header.Get("Content-Type"))
 	case !isOneOf(compression, "", "identity", "gzip"):
 		return nil, reason.Invalid.Errorf("the Content-Encoding %.60q is not served; use gzip or none", compression)
 	case !isOneOf(r.Header.Get("Connect-Protocol-Version"), "", "1") || !isTimeout(r.Header.Get("Connect-Timeout-Ms")):
-		return nil, reason.Invalid.Errorf("Connect-Protocol-Version is not 1, or Connect-Timeout-Ms is not a number of up to 10 digits; leave them out")
+		return nil, reason.Invalid.Errorf(
+			"Connect-Protocol-Version is not 1, or Connect-Timeout-Ms is not a number of up to 10 digits; " +
+				"leave them out")
 	case r.ContentLength > limits.Message:
 		return nil, errTooLarge
 	}

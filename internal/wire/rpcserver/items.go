@@ -105,7 +105,8 @@ func binaryItems(encoded []byte, of protoreflect.MessageDescriptor) (items int) 
 		if size < 0 {
 			break
 		}
-		if field := of.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
+		field := of.Fields().ByNumber(number)
+		if field != nil && field.Message() != nil && kind == protowire.BytesType {
 			nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
 			items += itemsPerObject + binaryItems(nested, field.Message())
 		} else {

@@ -24,11 +24,18 @@ func TestSmallItemsCannotFillMemory(t *testing.T) {
 		request proto.Message
 		want    error
 	}{
-		"empty carriers":     {&apiv1.SpawnRequest{Carriers: empty}, errTooManyItems},
-		"nested in a batch":  {&apiv1.SpawnBatch{Calls: []*apiv1.SpawnCall{{Request: &apiv1.SpawnRequest{Carriers: empty}}}}, errTooManyItems},
-		"empty services":     {&apiv1.CreateRootRequest{Services: make([]string, maxItems+2)}, errTooManyItems},
-		"the largest revoke": {&apiv1.RevokeRequest{Roots: slices.Repeat([]*apiv1.RootEpoch{{Root: `"{,` + strings.Repeat("{", 60), Epoch: 1}}, 50_000)}, nil},
-		"a large payload":    {&apiv1.CommitRequest{Payload: bytes.Repeat([]byte{0x12, 0}, limits.Payload/2)}, nil},
+		"empty carriers": {&apiv1.SpawnRequest{Carriers: empty}, errTooManyItems},
+		"nested in a batch": {
+			&apiv1.SpawnBatch{Calls: []*apiv1.SpawnCall{{Request: &apiv1.SpawnRequest{Carriers: empty}}}},
+			errTooManyItems,
+		},
+		"empty services": {&apiv1.CreateRootRequest{Services: make([]string, maxItems+2)}, errTooManyItems},
+		"the largest revoke": {
+			&apiv1.RevokeRequest{
+				Roots: slices.Repeat([]*apiv1.RootEpoch{{Root: `"{,` + strings.Repeat("{", 60), Epoch: 1}}, 50_000),
+			}, nil,
+		},
+		"a large payload": {&apiv1.CommitRequest{Payload: bytes.Repeat([]byte{0x12, 0}, limits.Payload/2)}, nil},
 	} {
 		for format, decoder := range map[string]bodyCodec{"binary": binaryCodec{}, "JSON": jsonCodec{}} {
 			into := c.request.ProtoReflect().New().Interface()

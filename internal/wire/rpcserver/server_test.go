@@ -31,7 +31,9 @@ type echo struct{ apiv1.UnimplementedSinkServer }
 func (echo) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
 	switch r.Key {
 	case "":
-		return &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Key: rpc.Key(ctx), Service: rpc.Header(ctx, rpc.ServiceHeader)}}, nil
+		return &apiv1.CommitResponse{
+			Receipt: &apiv1.Receipt{Key: rpc.Key(ctx), Service: rpc.Header(ctx, rpc.ServiceHeader)},
+		}, nil
 	case "plain":
 		return nil, errors.New("not UTF-8: \xff")
 	}
@@ -76,18 +78,25 @@ func TestGRPCFailuresCarryTheirReason(t *testing.T) {
 		request any
 		want    reason.Reason
 	}{
-		"a refusal":      {apiv1.Sink_Commit_FullMethodName, &apiv1.CommitRequest{Key: "REVOKED"}, reason.Revoked},
-		"a plain error":  {apiv1.Sink_Commit_FullMethodName, &apiv1.CommitRequest{Key: "plain"}, reason.OutcomeUnknown},
-		"too large":      {apiv1.Sink_Commit_FullMethodName, &apiv1.CommitRequest{Payload: make([]byte, limits.Message)}, reason.TooLarge},
-		"malformed":      {apiv1.Sink_Commit_FullMethodName, wrapperspb.Bytes([]byte{0xff}), reason.Invalid},
-		"too many items": {apiv1.Sink_Stream_FullMethodName, &apiv1.SinkBatch{Calls: make([]*apiv1.SinkCall, 1<<19)}, reason.TooLarge},
+		"a refusal":     {apiv1.Sink_Commit_FullMethodName, &apiv1.CommitRequest{Key: "REVOKED"}, reason.Revoked},
+		"a plain error": {apiv1.Sink_Commit_FullMethodName, &apiv1.CommitRequest{Key: "plain"}, reason.OutcomeUnknown},
+		"too large": {
+			apiv1.Sink_Commit_FullMethodName, &apiv1.CommitRequest{Payload: make([]byte, limits.Message)},
+			reason.TooLarge,
+		},
+		"malformed": {apiv1.Sink_Commit_FullMethodName, wrapperspb.Bytes([]byte{0xff}), reason.Invalid},
+		"too many items": {
+			apiv1.Sink_Stream_FullMethodName, &apiv1.SinkBatch{Calls: make([]*apiv1.SinkCall, 1<<19)}, reason.TooLarge,
+		},
 		"in a stream":    {apiv1.Sink_Stream_FullMethodName, wrapperspb.Bytes([]byte{0xff}), reason.Invalid},
 		"no such method": {"/rootfence.v1.Sink/Comit", &apiv1.CommitRequest{}, reason.NotFound},
 	} {
 		var header, trailer metadata.MD
-		err := rpc.FromGRPC(conn.Invoke(t.Context(), c.method, c.request, &apiv1.CommitResponse{}, grpc.Header(&header), grpc.Trailer(&trailer)))
+		err := rpc.FromGRPC(conn.Invoke(t.Context(), c.method, c.request, &apiv1.CommitResponse{}, grpc.Header(&header),
+			grpc.Trailer(&trailer)))
 		for where, got := range map[string]string{
-			"details": string(reason.Of(err)), "header": strings.Join(header.Get(reason.Header), ","), "trailer": strings.Join(trailer.Get(reason.Header), ","),
+			"details": string(reason.Of(err)), "header": strings.Join(header.Get(reason.Header), ","),
+			"trailer": strings.Join(trailer.Get(reason.Header), ","),
 		} {
 			if got != string(c.want) {
 				t.Errorf("%s: the %s says %q, want %s (%v)", name, where, got, c.want, err)
@@ -100,11 +109,13 @@ func TestGRPCHeadersAndDetails(t *testing.T) {
 	_, address := serveGRPC(t, echo{})
 	sink := apiv1.NewSinkClient(dial(t, address))
 	ctx := metadata.AppendToOutgoingContext(t.Context(), rpc.KeyHeader, "bearer  secret", rpc.ServiceHeader, "mail")
-	if reply, err := sink.Commit(ctx, &apiv1.CommitRequest{}); reply.GetReceipt().GetKey() != "secret" || reply.Receipt.Service != "mail" {
+	if reply, err := sink.Commit(ctx, &apiv1.CommitRequest{}); reply.GetReceipt().GetKey() != "secret" ||
+		reply.Receipt.Service != "mail" {
 		t.Errorf("the server saw %v (%v)", reply, err)
 	}
 	_, err := sink.Commit(ctx, &apiv1.CommitRequest{Key: "IN_PROGRESS"})
-	if e, ok := errors.AsType[*reason.Error](rpc.FromGRPC(err)); !ok || e.Message != "cause; next step" || len(e.Rebound) != 1 {
+	e, ok := errors.AsType[*reason.Error](rpc.FromGRPC(err))
+	if !ok || e.Message != "cause; next step" || len(e.Rebound) != 1 {
 		t.Errorf("the details were lost: %#v", e)
 	}
 }
@@ -128,7 +139,9 @@ func TestOnlyACallThatWasNeverSentDidNothing(t *testing.T) {
 		_, err := apiv1.NewSinkClient(dial(t, address, append(rpc.DialOptions(), options...)...)).Commit(t.Context(), r)
 		return rpc.FromGRPC(err)
 	}
-	refuse := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") })
+	refuse := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+		return nil, errors.New("refused")
+	})
 	if err := commit(&apiv1.CommitRequest{}, refuse); reason.Of(err) != reason.Unavailable {
 		t.Errorf("with no connection: %v", err)
 	}
@@ -172,12 +185,16 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 		_, err := sink.Commit(t.Context(), request)
 		return reason.Of(rpc.FromGRPC(err))
 	}
-	overConnect := func(contentType string, marshal func(proto.Message) ([]byte, error), request *apiv1.CommitRequest) reason.Reason {
+	overConnect := func(contentType string, marshal func(
+		proto.Message,
+	) ([]byte, error), request *apiv1.CommitRequest) reason.Reason {
 		body, err := marshal(request)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return reason.Reason(serveConnect(post(apiv1.Sink_Commit_FullMethodName, string(body)), "Content-Type", contentType).Header().Get(reason.Header))
+		return reason.Reason(
+			serveConnect(post(apiv1.Sink_Commit_FullMethodName, string(body)), "Content-Type",
+				contentType).Header().Get(reason.Header))
 	}
 	streamed := func(call *apiv1.SinkCall) reason.Reason {
 		stream, err := sink.Stream(t.Context())
@@ -199,7 +216,9 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 		"small, as JSON":     {overConnect("application/json", protojson.Marshal, small), ""},
 		"large, binary":      {overConnect("application/proto", proto.Marshal, large), reason.Overloaded},
 		"a batch of commits": {streamed(&apiv1.SinkCall{Id: 1, Commit: large}), ""},
-		"another batch":      {streamed(&apiv1.SinkCall{Id: 1, Settle: &apiv1.SettleRequest{Result: large.Payload}}), reason.Overloaded},
+		"another batch": {
+			streamed(&apiv1.SinkCall{Id: 1, Settle: &apiv1.SettleRequest{Result: large.Payload}}), reason.Overloaded,
+		},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, c.got, c.want)
@@ -228,8 +247,12 @@ func TestConnectFailuresCarryTheirReason(t *testing.T) {
 		"too large":         {serveConnect(post(commit, huge)), reason.TooLarge, 400},
 		"too large, unsaid": {serveConnect(chunked), reason.TooLarge, 400},
 		"too many items":    {serveConnect(post(commit, "["+strings.Repeat("{},", 1<<19))), reason.TooLarge, 400},
-		"binary, malformed": {serveConnect(post(commit, "\xff"), "Content-Type", "application/proto"), reason.Invalid, 400},
-		"a form":            {serveConnect(post(commit, `{}`), "Content-Type", "application/x-www-form-urlencoded"), reason.Invalid, 400},
+		"binary, malformed": {
+			serveConnect(post(commit, "\xff"), "Content-Type", "application/proto"), reason.Invalid, 400,
+		},
+		"a form": {
+			serveConnect(post(commit, `{}`), "Content-Type", "application/x-www-form-urlencoded"), reason.Invalid, 400,
+		},
 		"brotli":            {serveConnect(post(commit, `{}`), "Content-Encoding", "br"), reason.Invalid, 400},
 		"broken gzip":       {serveConnect(post(commit, `{}`), "Content-Encoding", "gzip"), reason.Invalid, 400},
 		"a bad timeout":     {serveConnect(post(commit, `{}`), "Connect-Timeout-Ms", "soon"), reason.Invalid, 400},
@@ -244,7 +267,8 @@ func TestConnectFailuresCarryTheirReason(t *testing.T) {
 		err := json.Unmarshal(c.got.Body.Bytes(), &body)
 		if header := c.got.Header().Get(reason.Header); header != string(c.want) || c.got.Code != c.status ||
 			err != nil || len(body.Details) != 1 || body.Details[0].Debug.Reason != header {
-			t.Errorf("%s: status %d, header %q, body %.300s; want %d and %s", name, c.got.Code, header, c.got.Body, c.status, c.want)
+			t.Errorf("%s: status %d, header %q, body %.300s; want %d and %s",
+				name, c.got.Code, header, c.got.Body, c.status, c.want)
 		}
 	}
 }
@@ -252,7 +276,8 @@ func TestConnectFailuresCarryTheirReason(t *testing.T) {
 func TestConnectReadsJSONAsPeopleSendIt(t *testing.T) {
 	for _, body := range []string{"{}", "", "\uFEFF{\r\n}\r\n", "\xff\xfe{\x00}\x00"} {
 		got := serveConnect(post(apiv1.Sink_Commit_FullMethodName, body),
-			"Content-Type", "application/json; charset=UTF-8", rpc.KeyHeader, "Bearer secret", rpc.ServiceHeader, "mail")
+			"Content-Type",
+			"application/json; charset=UTF-8", rpc.KeyHeader, "Bearer secret", rpc.ServiceHeader, "mail")
 		var reply struct {
 			Receipt  struct{ Key, Service string }
 			Replayed *bool

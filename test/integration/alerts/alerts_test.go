@@ -1,6 +1,7 @@
 //go:build integration
 
-// Package alerts tests deploy/alerts.yml: with promtool, and in a Prometheus that scrapes real nodes. setup.sh installs both.
+// Package alerts tests deploy/alerts.yml: with promtool, and in a Prometheus that scrapes real nodes.
+// setup.sh installs both.
 package alerts
 
 import (
@@ -63,7 +64,9 @@ func TestRulesOnRealNodes(t *testing.T) {
 	p.awaitValue(quiet)
 
 	carrier, crm, digest := f.Root("r", 1, "crm")[0], f.Client.Sink("crm", client.Options{}), sha256.Sum256(nil)
-	admitted, err := crm.Admit(f.Ctx, &apiv1.AdmitRequest{Token: carrier.Token, Key: "k", Holder: "h", PayloadDigest: digest[:]})
+	admitted, err := crm.Admit(f.Ctx, &apiv1.AdmitRequest{
+		Token: carrier.Token, Key: "k", Holder: "h", PayloadDigest: digest[:],
+	})
 	f.Must(err)
 	f.Pending(fleet.Revocation("r"))
 	p.awaitAlert("RootfencePermitOverdue", `group="crm.0"`)

@@ -44,13 +44,16 @@ func startPrometheus(t *testing.T, cluster *client.ClusterFile) *prometheus {
 	for _, node := range cluster.Nodes {
 		targets = append(targets, strings.TrimPrefix(node.URL, "https://"))
 	}
-	server := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0")
+	server := exec.CommandContext(t.Context(), "prometheus",
+		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0")
 	server.Dir = t.TempDir()
 	rules, pathErr := filepath.Abs(rulesFile)
 	log, logErr := os.Create(filepath.Join(server.Dir, "log"))
 	settings := fmt.Appendf(nil, configuration, rules, cluster.CAFile, strings.Join(targets, ", "))
 	server.Stderr = log
-	if err := errors.Join(pathErr, logErr, os.WriteFile(filepath.Join(server.Dir, "prometheus.yml"), settings, 0o600), server.Start(), log.Close()); err != nil {
+	err := errors.Join(pathErr, logErr, os.WriteFile(filepath.Join(server.Dir, "prometheus.yml"), settings, 0o600),
+		server.Start(), log.Close())
+	if err != nil {
 		t.Fatal(err)
 	}
 	// The test's context has killed it by then.

@@ -22,7 +22,8 @@ import (
 
 func TestLintAndTypes(t *testing.T) {
 	sdksuite.Shell(t, ".", `
-		node_modules/.bin/biome ci --error-on-warnings --config-path=biome.json . ../../../internal/server/console/static
+		node_modules/.bin/biome ci --error-on-warnings --config-path=biome.json \
+			. ../../../internal/server/console/static
 		node_modules/.bin/tsc`)
 }
 
@@ -34,7 +35,9 @@ func browse(t *testing.T, cluster *local.Cluster, file string) {
 	if ca := cluster.File.CAFile; ca != "" {
 		// Chromium trusts what is in its user's certificate store, so it gets a home of its own.
 		home := t.TempDir()
-		sdksuite.Shell(t, home, `mkdir -p .pki/nssdb; certutil -d sql:.pki/nssdb -N --empty-password; certutil -d sql:.pki/nssdb -A -t C,, -n cluster -i "$1"`, ca)
+		sdksuite.Shell(t, home,
+			`mkdir -p .pki/nssdb; certutil -d sql:.pki/nssdb -N --empty-password; `+
+				`certutil -d sql:.pki/nssdb -A -t C,, -n cluster -i "$1"`, ca)
 		node.Env = append(node.Env, "HOME="+home, "NODE_EXTRA_CA_CERTS="+ca)
 	}
 	output, err := node.CombinedOutput()
@@ -67,7 +70,9 @@ func TestALargeFleet(t *testing.T) {
 	for i := range roots {
 		creating.Go(func() error {
 			labels := map[string]string{"team": fmt.Sprint("team-", i%teams), "env": "prod"}
-			_, err := f.TryRoot(&apiv1.CreateRootRequest{Root: fmt.Sprintf("run-%05d", i), Services: []string{"payments", "tickets"}, Labels: labels}, 1)
+			_, err := f.TryRoot(&apiv1.CreateRootRequest{
+				Root: fmt.Sprintf("run-%05d", i), Services: []string{"payments", "tickets"}, Labels: labels,
+			}, 1)
 			return err
 		})
 	}

@@ -62,7 +62,8 @@ func TestGoInstall(t *testing.T) {
 		module=github.com/rootfence/rootfence
 		go -C "$1" mod download
 		export GOPROXY=file://$(go env GOMODCACHE)/cache/download GOSUMDB=off GOPRIVATE=$module
-		export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=url.file://$1.insteadOf GIT_CONFIG_VALUE_0=https://$module GIT_ALLOW_PROTOCOL=file
+		export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=url.file://$1.insteadOf
+		export GIT_CONFIG_VALUE_0=https://$module GIT_ALLOW_PROTOCOL=file
 		GOMODCACHE=$PWD/modules GOBIN=$PWD CGO_ENABLED=0 go install -modcacherw -trimpath "$module/cmd/rootfence@$2"
 		rm -rf modules "$1"`, taggedClone(t), version)
 	runsAlone(t, filepath.Join(dir, "rootfence"))
@@ -74,5 +75,6 @@ func TestSystemdUnit(t *testing.T) {
 		sed "s|/usr/local/bin/rootfence|$2|" "$1/deploy/rootfence.service" >rootfence.service
 		systemd-analyze verify ./rootfence.service 2>&1 | tee output
 		test ! -s output
-		systemd-analyze security --offline=true --threshold=20 ./rootfence.service`, guides.Root(t), localtest.Binary(t))
+		systemd-analyze security --offline=true --threshold=20 ./rootfence.service`, guides.Root(t),
+		localtest.Binary(t))
 }

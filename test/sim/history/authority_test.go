@@ -29,7 +29,8 @@ func newScene() *scene {
 }
 
 func (s *scene) spawn(parent *Carrier, under *Root) *Carrier {
-	return s.Spawn(parent, []*apiv1.CarrierSpec{{Name: "child"}})([]ident.Carrier{{Birth: under.ID, Ordinal: 1}}, nil)[0]
+	return s.Spawn(parent, []*apiv1.CarrierSpec{{Name: "child"}})([]ident.Carrier{{Birth: under.ID, Ordinal: 1}},
+		nil)[0]
 }
 
 func (s *scene) rebind() func(error) { return s.Rebind(s.carrier, s.to) }
@@ -87,7 +88,8 @@ func TestRepeatedRebindsAreJudged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			defer func() {
 				cause := recover()
-				if v, _ := cause.(*Violation); v == nil && (cause != nil || planted.breaks != "") || v != nil && v.Promise != planted.breaks {
+				v, _ := cause.(*Violation)
+				if v == nil && (cause != nil || planted.breaks != "") || v != nil && v.Promise != planted.breaks {
 					t.Fatalf("got %v, want a violation of %q", cause, planted.breaks)
 				}
 			}()

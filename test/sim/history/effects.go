@@ -83,7 +83,8 @@ func (e *Effect) Payload() string {
 
 // wonBy reports that the key is known to belong to the payload for good.
 func (e *Effect) wonBy(payload string) bool {
-	return e.Receipt != nil && e.Receipt.PayloadDigest == sha256.Sum256([]byte(payload)) || e.deed != nil && e.deed.payload == payload
+	return e.Receipt != nil && e.Receipt.PayloadDigest == sha256.Sum256([]byte(payload)) ||
+		e.deed != nil && e.deed.payload == payload
 }
 
 // Effect names a new effect, which the caller is about to try.
@@ -163,17 +164,22 @@ func (h *History) NoRoot(e *Effect, sent time.Duration) {
 // RenewedAt is when the shard of the effect's root last heard the partition ask about its view.
 func (h *History) Applied(name string, effect service.Effect, result []byte, renewedAt time.Duration) {
 	e := h.effects[effectID{effect.Carrier.String(), name, string(effect.Key)}]
-	d := &deed{at: h.now(), payload: string(effect.Payload), root: ident.Root(strings.Clone(string(effect.Root))), sequence: effect.Sequence, result: result}
+	d := &deed{
+		at: h.now(), payload: string(effect.Payload), root: ident.Root(strings.Clone(string(effect.Root))),
+		sequence: effect.Sequence, result: result,
+	}
 	switch {
 	case e == nil || e.deed == nil && e.possible == 0:
-		Violate(Truthful, "%s of %s happened, and every request for it was told that it did nothing", effect.Key, effect.Carrier)
+		Violate(Truthful,
+			"%s of %s happened, and every request for it was told that it did nothing", effect.Key, effect.Carrier)
 	case e.deed != nil && e.deed.sequence != d.sequence:
 		Violate(P7, "%s happened as row %d and as row %d", e, e.deed.sequence, d.sequence)
 	case e.deed != nil && (e.deed.root != d.root || e.deed.payload != d.payload || !bytes.Equal(e.deed.result, result)):
 		Violate(OneLog, "%s ran as %+v on one replica and as %+v on another", e, e.deed, d)
 	case e.deed != nil:
 	case renewedAt+h.lease < e.firstSent.at:
-		Violate(P2, "%s was sent at %v and accepted, and its sink last reached the authority at %v", e, e.firstSent.at, renewedAt)
+		Violate(P2, "%s was sent at %v and accepted, and its sink last reached the authority at %v",
+			e, e.firstSent.at, renewedAt)
 	case e.Carrier.revokedAt[name].seen:
 		Violate(Final, "%s happened after its carrier was answered REVOKED there", e)
 	default:
@@ -202,6 +208,7 @@ func (h *History) checkAuthority(e *Effect, id ident.Root, sent time.Duration, d
 	case d != nil && root.ended.before(d.at) && (!abandoned || !root.forced):
 		Violate(P1, "%s happened at %v under %s, whose revoke ended at %v", e, d.at, root, root.ended.at)
 	case root.cut.before(sent - h.lease):
-		Violate(P2, "%s was sent at %v and accepted under %s, more than a lease after its cut at %v", e, sent, root, root.cut.at)
+		Violate(P2, "%s was sent at %v and accepted under %s, more than a lease after its cut at %v",
+			e, sent, root, root.cut.at)
 	}
 }

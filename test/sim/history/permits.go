@@ -108,7 +108,8 @@ func (h *History) Settle(holder *Holder, outcome ident.Outcome) func(Answer) {
 		switch r := a.Receipt; {
 		case r == nil, r.Outcome == ident.Open && outcome == ident.Open:
 		case r.Attempt != holder.permit || !holder.claimed[r.Outcome] || a.First && r.Outcome != outcome:
-			Violate(Truthful, "%s: attempt %d got the receipt %+v, which nobody asked for", holder.Effect, holder.permit, r)
+			Violate(Truthful,
+				"%s: attempt %d got the receipt %+v, which nobody asked for", holder.Effect, holder.permit, r)
 		case holder.settlement != nil && *holder.settlement != *r:
 			Violate(P7, "%s: attempt %d settled as %+v and as %+v", holder.Effect, holder.permit, holder.settlement, r)
 		default:

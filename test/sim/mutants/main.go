@@ -44,7 +44,8 @@ func run(names []string) error {
 		}
 	}
 	if caught, err := (mutant{}).try(); caught != "" || err != nil {
-		return errors.Join(fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first:%s", caught), err)
+		return errors.Join(fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first:%s", caught),
+			err)
 	}
 	var errs []error
 	for _, m := range mutants {
@@ -75,7 +76,8 @@ func (m mutant) try() (caught string, err error) {
 		return "", err
 	}
 	for _, suite := range suites {
-		output, err := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-run", suite, "./test/sim").CombinedOutput()
+		output, err := exec.Command(
+			"go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-run", suite, "./test/sim").CombinedOutput()
 		for _, found := range violation.FindAllSubmatch(output, -1) {
 			caught += fmt.Sprintf("\n    %s by %s", found[2], found[1])
 		}
@@ -101,10 +103,12 @@ func (m mutant) writeOverlay(dir string) (path string, err error) {
 			return "", err
 		}
 		if n := strings.Count(string(text), e.old); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times; update the mutant in test/sim/mutants/rules.go", e.file, e.old, n)
+			return "", fmt.Errorf("%s has %q %d times; update the mutant in test/sim/mutants/rules.go",
+				e.file, e.old, n)
 		}
 		replace[e.file] = filepath.Join(dir, fmt.Sprintf("%d.go", i))
-		if err := os.WriteFile(replace[e.file], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600); err != nil {
+		if err := os.WriteFile(replace[e.file], []byte(strings.Replace(string(text), e.old, e.new, 1)),
+			0o600); err != nil {
 			return "", err
 		}
 	}

@@ -38,7 +38,9 @@ func Build(t testing.TB, importPath string, flags ...string) string {
 	path := filepath.Join(t.TempDir(), filepath.Base(importPath))
 	args := slices.Concat(flags, []string{importPath})
 	build, _ := builds.LoadOrStore(strings.Join(args, " "), sync.OnceValues(func() ([]byte, error) {
-		if output, err := exec.Command("go", append([]string{"build", "-buildvcs=false", "-o", path}, args...)...).CombinedOutput(); err != nil {
+		output, err := exec.Command(
+			"go", append([]string{"build", "-buildvcs=false", "-o", path}, args...)...).CombinedOutput()
+		if err != nil {
 			return nil, fmt.Errorf("building %s: %w: %s", importPath, err, output)
 		}
 		return os.ReadFile(path)
