@@ -91,7 +91,8 @@ func Parse(text string) (Token, error) {
 	t := Token{head: body[:dot], macs: body[dot:]}
 	t.Cluster = [8]byte(buf[:8])
 	t.Generation, t.KeyID = binary.BigEndian.Uint16(buf[8:]), binary.BigEndian.Uint16(buf[10:])
-	if t.Carrier = ident.CarrierFromKey(buf[headerBytes:n]); t.Carrier.Birth == "" {
+	t.Carrier = ident.CarrierFromKey(buf[headerBytes:n])
+	if t.Carrier.Birth == "" {
 		return Token{}, errDamaged
 	}
 	return t, nil

@@ -248,7 +248,8 @@ func (b *bench) checkAccount(ctx context.Context, root int32, r *report) error {
 }
 
 func (b *bench) compare(root int32, counts []uint32, r *report) error {
-	if r.AccountsChecked++; !slices.Equal(counts, b.confirmed[root]) {
+	r.AccountsChecked++
+	if !slices.Equal(counts, b.confirmed[root]) {
 		return fmt.Errorf("the account of root %d differs from what was confirmed", root)
 	}
 	return nil

@@ -106,7 +106,8 @@ func (x *experiment) revokeAll(
 	var group errgroup.Group
 	for i, r := range victims {
 		due := start.Add(time.Duration(i) * time.Second / revokesPerSecond)
-		if time.Sleep(time.Until(due)); ctx.Err() != nil {
+		time.Sleep(time.Until(due))
+		if ctx.Err() != nil {
 			break
 		}
 		group.Go(func() error {

@@ -169,7 +169,8 @@ func (x *experiment) cpuSeconds() (all, authority measure.Value) {
 				used = measure.Value(stat.CPUTime())
 			}
 		}
-		if all += used; node.Role == topology.KindAuthority {
+		all += used
+		if node.Role == topology.KindAuthority {
 			authority += used
 		}
 	}

@@ -99,7 +99,8 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, p phase) (err error)
 	}()
 	defer func() {
 		conn.Close()
-		if <-broken; errors.Is(readErr, errWrong) {
+		<-broken
+		if errors.Is(readErr, errWrong) {
 			err = readErr
 		}
 	}()
@@ -115,7 +116,8 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, p phase) (err error)
 			return ctx.Err()
 		}
 		var finished bool
-		if frame, finished = s.gather(frame[:0], p); finished {
+		frame, finished = s.gather(frame[:0], p)
+		if finished {
 			return nil
 		}
 		if len(frame) > 0 {
@@ -215,7 +217,8 @@ func (s *sender) take(frame []byte, p phase) error {
 			result.Row.PayloadDigest == sha256.Sum256(s.payloadOf(number)):
 			atomic.AddUint32(&root.confirmed[e.carrier], 1)
 			s.waits.Add(now - e.due)
-			if s.accepted++; now <= p.length {
+			s.accepted++
+			if now <= p.length {
 				s.onTime++
 			}
 		case errors.Is(refusal, reason.Revoked) && root.doomed.Load():

@@ -60,7 +60,8 @@ func (t *traffic) next() []effect {
 		rank, _ := slices.BinarySearch(t.weights, t.random.Float64()*t.weights[len(t.weights)-1])
 		e.root = t.roots[rank]
 		t.ages[rank]++
-		if e.last = t.ages[rank] == *lifetime; e.last {
+		e.last = t.ages[rank] == *lifetime
+		if e.last {
 			t.roots[rank], t.ages[rank] = t.newRoot(), 0
 		}
 		random := key[:(*keyBytes+1)/2]

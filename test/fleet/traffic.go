@@ -75,7 +75,8 @@ func (a *agent) run(f *Fleet, rest time.Duration) {
 		reply, err := f.Client.Commit(f.Ctx, a.service, request)
 		if err != nil {
 			testEnded := errors.Is(f.Ctx.Err(), context.Canceled)
-			if a.refused = request; !errors.Is(err, reason.Revoked) && !testEnded {
+			a.refused = request
+			if !errors.Is(err, reason.Revoked) && !testEnded {
 				f.Errorf("%s at %s: %v", a.carrier.Id, a.service, err)
 			}
 			return

@@ -49,7 +49,8 @@ func (p *Program) Printed(pattern string) (match string) {
 	wanted := regexp.MustCompile(pattern)
 	localtest.Eventually(p.d.t, func() error {
 		output, err := os.ReadFile(p.log)
-		if match = wanted.FindString(string(output)); err == nil && match == "" {
+		match = wanted.FindString(string(output))
+		if err == nil && match == "" {
 			return fmt.Errorf("the program has not printed %q", pattern)
 		}
 		return err

@@ -118,7 +118,8 @@ func (w *world) admit(holder *history.Holder, h habits) history.Answer {
 		return answer
 	}
 	if !h.givesUp {
-		if answer = w.askAs(holder, sink.Admit, w.history.Admit(holder)); answer.Err == nil {
+		answer = w.askAs(holder, sink.Admit, w.history.Admit(holder))
+		if answer.Err == nil {
 			return answer
 		}
 	}

@@ -149,7 +149,8 @@ type mix []weighted
 // vary returns the kinds with their weights scaled at random, by one of the factors each.
 func (m mix) vary(random *rand.Rand, factors ...int) (varied mix) {
 	for _, kind := range m {
-		if kind.weight *= oneOf(random, factors...); kind.weight > 0 {
+		kind.weight *= oneOf(random, factors...)
+		if kind.weight > 0 {
 			varied = append(varied, kind)
 		}
 	}

@@ -142,7 +142,8 @@ func (a *actor) round() {
 	events := append(a.prompt, a.normal...)
 	a.due, a.prompt, a.normal = false, nil, nil
 	for _, event := range events {
-		if event(); p.dead {
+		event()
+		if p.dead {
 			return
 		}
 	}

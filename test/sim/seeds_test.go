@@ -37,13 +37,15 @@ func TestSeeds(t *testing.T) {
 	for first, step := 0, runtime.GOMAXPROCS(0); first < step; first++ {
 		workers.Go(func() {
 			for i := first; i < len(reports) && !t.Failed(); i += step {
-				if reports[i] = Run(uint64(i+1), nil); reports[i].Failure != nil {
+				reports[i] = Run(uint64(i+1), nil)
+				if reports[i].Failure != nil {
 					t.Error(reports[i].Failure)
 				}
 			}
 		})
 	}
-	if workers.Wait(); t.Failed() {
+	workers.Wait()
+	if t.Failed() {
 		return
 	}
 	for what, least := range coverage {

@@ -109,7 +109,8 @@ func play(p plan, random *rand.Rand, log io.Writer, story func(*world)) (report 
 		over = true
 	})
 	for !over {
-		if w.runNext(); w.events > maxEvents {
+		w.runNext()
+		if w.events > maxEvents {
 			history.Violate(history.Progress, "the cluster is in a busy loop")
 		}
 	}

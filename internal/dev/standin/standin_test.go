@@ -75,7 +75,8 @@ func FuzzPayments(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload string) {
 		s := state{}
-		if s.apply("payments", "a", payload); len(s) > 0 && !json.Valid([]byte(strings.TrimPrefix(payload, "\uFEFF"))) {
+		s.apply("payments", "a", payload)
+		if len(s) > 0 && !json.Valid([]byte(strings.TrimPrefix(payload, "\uFEFF"))) {
 			t.Errorf("%q is not JSON, and moved money", payload)
 		}
 	})

@@ -165,7 +165,8 @@ func TestSlowCallsAndLostReplies(t *testing.T) {
 			t.Errorf("the resolver disagrees with %+v", e)
 		}
 		if e.LostReply {
-			if lost++; e.Real {
+			lost++
+			if e.Real {
 				lostReal++
 			}
 		}

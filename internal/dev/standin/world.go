@@ -147,7 +147,8 @@ func (w *world) endLater(in incoming, entry Entry) {
 	time.AfterFunc(entry.Delay, func() {
 		w.step(func(now int64) {
 			w.end(in, entry, now)
-			if r.calls--; r.calls == 0 {
+			r.calls--
+			if r.calls == 0 {
 				delete(w.running, in.Attempt)
 				for _, resolver := range r.resolvers {
 					w.take(resolver, now)

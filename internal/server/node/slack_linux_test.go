@@ -37,7 +37,8 @@ func TestAThreadCapFromTheFirstGeneratorIsIgnored(t *testing.T) {
 	settings.WrittenBy, settings.Runtime.MaxProcs = 0, 2
 	check(t, config.WriteJSON(node.Config, settings))
 	loaded, err := config.Load(node.Config)
-	if check(t, err); loaded.Runtime.MaxProcs != 0 {
+	check(t, err)
+	if loaded.Runtime.MaxProcs != 0 {
 		t.Errorf("the node would run on %d threads", loaded.Runtime.MaxProcs)
 	}
 }

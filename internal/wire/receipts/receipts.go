@@ -49,7 +49,8 @@ func decodeUsual(encoded []byte) *apiv1.ListAcceptancesResponse {
 	in.Rest, page.Acceptances = encoded, make([]*apiv1.Receipt, count)
 	for i := range slab {
 		in.Byte()
-		if page.Acceptances[i] = &slab[i]; !decodeReceipt(in.Bytes(), &slab[i]) {
+		page.Acceptances[i] = &slab[i]
+		if !decodeReceipt(in.Bytes(), &slab[i]) {
 			return nil
 		}
 	}

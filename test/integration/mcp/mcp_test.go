@@ -142,7 +142,8 @@ func TestFaultsInMidEffect(t *testing.T) {
 			t.Errorf("the caller got %+v", got)
 		}
 		r.expect(t, r.write(g, r.root(t), "next"), "")
-		if root.Force(); g.sent(t, root.Name+".held") != 1 {
+		root.Force()
+		if g.sent(t, root.Name+".held") != 1 {
 			t.Error("the call was sent again to the new server")
 		}
 	})
@@ -162,7 +163,8 @@ func TestRevokesRaceTrafficWhileSinksFail(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 				continue
 			}
-			if answers.Store(root.Name+"."+key, got); got.IsError {
+			answers.Store(root.Name+"."+key, got)
+			if got.IsError {
 				return
 			}
 			key = fmt.Sprint(next.Add(1))
@@ -189,7 +191,8 @@ func TestRevokesRaceTrafficWhileSinksFail(t *testing.T) {
 	}
 	agents.Wait()
 	for root, n := range writtenAtAck {
-		if root.CheckCertified(n); r.written(t, root) != n {
+		root.CheckCertified(n)
+		if r.written(t, root) != n {
 			t.Errorf("%s wrote %d files after its revoke was acknowledged", root.Name, r.written(t, root)-n)
 		}
 	}

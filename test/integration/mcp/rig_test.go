@@ -178,7 +178,8 @@ func (a *agent) start(c call) <-chan reply {
 func (a *agent) expect(t *testing.T, c call, want reason.Reason) (got reply) {
 	t.Helper()
 	localtest.Eventually(t, func() error {
-		if got = <-a.start(c); got.Error == "" && got.Meta.Reason == want && got.IsError == (want != "") {
+		got = <-a.start(c)
+		if got.Error == "" && got.Meta.Reason == want && got.IsError == (want != "") {
 			return nil
 		}
 		err := fmt.Errorf("got %+v, want %q", got, string(want))

@@ -135,7 +135,8 @@ func TestResolversThatRaceAHolderAgreeWithIt(t *testing.T) {
 					for {
 						// An error decides nothing, and a slow disk can cause one.
 						found, err := db.Resolve(r.Ctx, guard.Attempt{ID: id})
-						if answers[n] = found.Outcome; err == nil || r.Ctx.Err() != nil {
+						answers[n] = found.Outcome
+						if err == nil || r.Ctx.Err() != nil {
 							return err
 						}
 					}

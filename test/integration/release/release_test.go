@@ -48,6 +48,7 @@ func TestArchives(t *testing.T) {
 			go version -m "$name/rootfence" >build
 			for setting in "GOOS=${target%_*}" "GOARCH=${target#*_}" CGO_ENABLED=0; do grep -qF "$setting" build; done
 			grep -q 'Apache License' "$name/LICENSE"
+			test -s "$name/README.md"
 			test -s "$name/deploy/rootfence.service" -a -s "$name/deploy/alerts.yml"
 			for module in $(awk '$1 == "dep" { print $2 }' build); do test -n "$(ls "$name/licenses/$module")"; done
 		done`, taggedClone(t), version)

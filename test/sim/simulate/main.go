@@ -60,7 +60,8 @@ func (s *summary) runAll(first, count uint64) {
 func (s *summary) add(report sim.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.seeds++; s.counts == nil {
+	s.seeds++
+	if s.counts == nil {
 		s.counts = map[string]int{}
 	}
 	s.simulated += report.Simulated
