@@ -13,8 +13,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // mutant replaces pieces of text, each of which must occur exactly once.
@@ -47,21 +50,31 @@ func run(names []string) error {
 		return errors.Join(fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first:%s", caught),
 			err)
 	}
-	var errs []error
-	for _, m := range mutants {
-		if len(names) > 0 && !slices.Contains(names, m.name) {
-			continue
-		}
-		switch caught, err := m.try(); {
-		case err != nil:
-			errs = append(errs, fmt.Errorf("%s: %w", m.name, err))
-		case caught == "":
-			errs = append(errs, fmt.Errorf("%s survives; add a script or a check that catches it", m.name))
-		default:
-			fmt.Printf("%s is caught:%s\n", m.name, caught)
+	errs := make([]error, len(mutants))
+	var tries errgroup.Group
+	// One try keeps about four cores busy.
+	tries.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
+	for i, m := range mutants {
+		if len(names) == 0 || slices.Contains(names, m.name) {
+			tries.Go(func() error {
+				errs[i] = m.report()
+				return nil
+			})
 		}
 	}
-	return errors.Join(errs...)
+	return errors.Join(tries.Wait(), errors.Join(errs...))
+}
+
+func (m mutant) report() error {
+	switch caught, err := m.try(); {
+	case err != nil:
+		return fmt.Errorf("%s: %w", m.name, err)
+	case caught == "":
+		return fmt.Errorf("%s survives; add a script or a check that catches it", m.name)
+	default:
+		fmt.Printf("%s is caught:%s\n", m.name, caught)
+		return nil
+	}
 }
 
 // try returns how the mutant was caught, or "" if it was not.
@@ -78,7 +91,7 @@ func (m mutant) try() (caught string, err error) {
 	for _, suite := range suites {
 		output, err := exec.Command(
 			"go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-run", suite, "./test/sim").CombinedOutput()
-		for _, found := range violation.FindAllSubmatch(output, -1) {
+		for _, found := range violation.FindAllSubmatch(output, 3) {
 			caught += fmt.Sprintf("\n    %s by %s", found[2], found[1])
 		}
 		if caught != "" {
