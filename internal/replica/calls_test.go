@@ -170,11 +170,25 @@ func TestADeposedLeaderAnswersNoRead(t *testing.T) {
 	}
 }
 
-func TestAnAnswerWaitsForTheLeadersOwnSync(t *testing.T) {
+func TestAnAnswerWaitsForTwoSyncs(t *testing.T) {
+	for _, stalled := range [][]nodeID{{A, B}, {A, C}, {B, C}} {
+		w := newWorld(t, 1, 3, A, B, C)
+		for _, id := range stalled {
+			w.node(id).stalled = true
+		}
+		if w.write(A, A, B, C) {
+			t.Fatalf("the append was confirmed with the disks of %v stalled", stalled)
+		}
+		w.heal(A, B, C)
+	}
+}
+
+func TestAnAnswerThatOnlyTheFollowersSyncedOutlivesALossOfPower(t *testing.T) {
 	w := newWorld(t, 1, 3, A, B, C)
 	w.node(A).stalled = true
-	if w.write(A, A, B, C) {
-		t.Fatal("the append was confirmed")
+	w.mustWrite(3, A, A, B, C)
+	for _, id := range w.everyone() {
+		w.crash(id)
 	}
 	w.heal(A, B, C)
 }

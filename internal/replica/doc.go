@@ -21,8 +21,8 @@
 // after any Post that is not Quiet, and when the time that step last returned has
 // come. It may take as long as it likes over any of that, and over a Background
 // job, which is how a simulator pauses a node or slows its disk: the step of "log"
-// is the only place where the log is written and synced, and jobs are the only
-// place where stores are changed.
+// is the only place where batches are written and synced, and jobs are the only
+// place where stores are changed and the log's next file is prepared.
 //
 // Frames go out through Shell.Send and come in through Node.Receive. To crash a
 // node, forget it with its mailboxes and jobs, and Start another on the same Disk

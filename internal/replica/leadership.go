@@ -36,6 +36,8 @@ type leadership struct {
 	inBackground bool
 
 	unsent []*raftpb.Entry
+	// hurried says that a revoke waits for one of them.
+	hurried bool
 	// callbacks has one place for each proposal that is not yet applied.
 	callbacks      []func(any)
 	unappliedBytes int
@@ -177,7 +179,7 @@ func (l *leadership) flush() {
 	if len(l.unsent) > 0 && l.r.applied.index >= l.changeIndex {
 		l.r.raft.propose(l.unsent...)
 		l.lastIndex += uint64(len(l.unsent))
-		l.unsent = nil
+		l.unsent, l.hurried, l.r.spare.hurried = nil, false, l.hurried || l.r.spare.hurried
 	}
 	if len(l.gathering) > 0 && len(l.confirming) == 0 {
 		l.r.reads++
@@ -232,6 +234,8 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 	l.callbacks = append(l.callbacks, applied)
 	l.unappliedBytes += len(data)
 }
+
+func (l *leadership) Hurry() { l.hurried = len(l.unsent) > 0 }
 
 func (l *leadership) Read(ready func()) {
 	if !l.inBackground {

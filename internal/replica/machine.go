@@ -82,8 +82,11 @@ type Leader interface {
 
 	// Propose appends data, which is not empty, and takes ownership of it.
 	// Proposals are applied in order. The callback, which may be nil, gets Apply's
-	// result once a majority, this replica among it, has synced the entry.
+	// result once a majority has synced the entry.
 	Propose(data []byte, applied func(result any))
+	// Hurry has the proposals just made commit on whichever majority is first, at the price of a sync on
+	// every member. It is for those that a revoke waits for.
+	Hurry()
 	// Read calls back once a majority has confirmed this leadership after the
 	// call, and all that was committed at the call is applied.
 	Read(ready func())

@@ -8,6 +8,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
+// maxWritesBehind bounds how far a leader may run ahead of its own disk.
+const maxWritesBehind = 64
+
 // startRaft makes the library's node from the log, the term and the vote.
 func (r *replica) startRaft() {
 	must(r.log.SetHardState(&raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}))
@@ -49,11 +52,12 @@ func (r *replica) advance() (progressed bool) {
 		case raftpb.MsgSnap:
 			r.sender.begin(topology.NodeID(m.GetTo()))
 		default:
-			if !r.onlyCarriesCommit(m) {
+			if !r.onlyCarriesCommit(m) && !r.needlessHeartbeat(m) {
 				r.sendMessage(m)
 			}
 		}
 	}
+	r.spare.hurried = false
 	if r.leadership != nil {
 		progressed = r.leadership.finishReads(ready.ReadStates) || progressed
 	}
@@ -96,6 +100,15 @@ func (r *replica) onlyCarriesCommit(m *raftpb.Message) bool {
 	return true
 }
 
+// needlessHeartbeat picks out the heartbeats to a follower that appends are reaching anyway. One that
+// confirms a read has a context, and must pass.
+func (r *replica) needlessHeartbeat(m *raftpb.Message) bool {
+	p := r.peer(topology.NodeID(m.GetTo()))
+	const recently = tickInterval / 2
+	return m.GetType() == raftpb.MsgHeartbeat && len(m.Context) == 0 &&
+		r.now-p.appendedAt < recently && r.now-p.heard < recently
+}
+
 // outgoing is a frame of Raft's that is ready to leave, or nothing.
 type outgoing struct {
 	to    topology.NodeID
@@ -125,7 +138,7 @@ func (r *replica) persist(entries []*raftpb.Entry, newTerm bool, responses []*ra
 	if len(entries) > 0 || newTerm {
 		rec = r.record(entries)
 	}
-	var local []*raftpb.Message
+	var local, stable []*raftpb.Message
 	var remote []outgoing
 	for _, m := range responses {
 		switch {
@@ -133,12 +146,17 @@ func (r *replica) persist(entries []*raftpb.Entry, newTerm bool, responses []*ra
 			remote = append(remote, r.frameMessage(m))
 		case rec == nil && m.GetType() == raftpb.MsgStorageAppendResp:
 			// It repeats the one that waits for the last record.
+		case m.GetType() == raftpb.MsgStorageAppendResp && r.leadership != nil && r.writes < maxWritesBehind:
+			// Raft applies only what it takes to be stable here. The leader's own vote for the entries
+			// is another message, which waits for the sync, so they commit on any majority and no sooner.
+			stable = append(stable, m)
 		default:
 			local = append(local, m)
 		}
 	}
 	if rec != nil || r.writes > 0 && len(local)+len(remote) > 0 {
 		r.write(rec, local, remote)
+		r.raft.feed(stable...)
 		return
 	}
 	for _, o := range remote {

@@ -65,7 +65,7 @@ type replica struct {
 	checkpointing
 	sender     snapshotSender
 	receiver   snapshotReceiver
-	thrift     thrift
+	spare      spareFollower
 	leadership *leadership
 	reads      uint64
 
@@ -184,7 +184,7 @@ func (r *replica) step() (wake Instant) {
 	if progressed || r.raft.HasReady() {
 		return r.now
 	}
-	return min(wake, r.stepThrift())
+	return min(wake, r.stepSpare())
 }
 
 func (r *replica) tick() {

@@ -32,6 +32,8 @@ type peer struct {
 	heardAt   uint64
 	health    health
 	nextProbe uint64
+	// appendedAt is when this leader last made an append for it.
+	appendedAt Instant
 	// fitSince is when it began to keep up with this leader, or 0.
 	fitSince Instant
 }

@@ -141,11 +141,25 @@ func (w *writer) step() Instant {
 		err = w.tidy()
 	}
 	if err != nil {
-		// The kernel may have dropped the pages, so a second try could succeed and still lose them.
-		w.broken = true
-		w.node.shell.Fail(fmt.Errorf("writing the log: %w", err))
+		w.fail(err)
+	} else if chore := w.log.Chore(); chore != nil {
+		w.node.shell.Background(func() { w.runChore(chore) })
 	}
 	return w.nextSpaceCheck
+}
+
+// fail is for good: the kernel may have dropped the pages, so a second try could succeed and still lose them.
+func (w *writer) fail(err error) {
+	w.broken = true
+	w.node.shell.Fail(fmt.Errorf("writing the log: %w", err))
+}
+
+func (w *writer) runChore(chore func() error) {
+	if err := chore(); err != nil {
+		w.mailbox.Post(Internal, func() { w.fail(err) })
+	} else {
+		w.mailbox.Post(Quiet, w.log.ChoreDone)
+	}
 }
 
 func (w *writer) flush() error {
@@ -206,15 +220,16 @@ func (w *writer) tidy() error {
 			needed = min(needed, f.spans[0].segment)
 		}
 	}
-	if err := w.log.Trim(needed); err != nil {
-		return err
-	}
+	w.log.Trim(needed)
 	free, err := w.node.config.Disk.Free()
 	if err != nil {
 		return err
 	}
-	if low := free < w.node.ReserveBytes(); w.lowOnDisk.Swap(low) != low {
-		w.node.config.Log.Warn("the disk's free space crossed the reserve; new work is refused while it is low", "low", low, "free_bytes", free)
+	low := free < w.node.ReserveBytes()
+	wasLow := w.lowOnDisk.Swap(low)
+	if low != wasLow {
+		w.node.config.Log.Warn("the disk's free space crossed the reserve; new work is refused while it is low",
+			"low", low, "free_bytes", free)
 	}
 	return nil
 }

@@ -112,6 +112,7 @@ func (r *spyRole) Request(request proto.Message, reply replica.Reply) {
 type reader struct{ *process }
 
 func (reader) Version() topology.Version                                                { return topology.HighestVersion }
+func (reader) Hurry()                                                                   {}
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}
 func (reader) Read(ready func())                                                        { ready() }

@@ -247,6 +247,7 @@ func (g *Group) WallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(g.
 func (g *Group) Map() *topology.Map { return g.w.Layout }
 
 // LowOnDisk implements replica.Leader.
+func (g *Group) Hurry()          {}
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
 
 // Read implements replica.Leader.

@@ -47,6 +47,9 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
 	r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, items), applied)
 	r.scheduler.Hurry()
+	if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
+		r.leader.Hurry()
+	}
 }
 
 // checkFeed refuses items of a kind that applyFeed does not know. Confirming one would tell

@@ -4,7 +4,7 @@
 // Sync: until then a crash may keep any of its bytes, but harms no other block.
 package disk
 
-// FS is a flat directory. One goroutine uses it at a time.
+// FS is a flat directory. One goroutine uses each of its files at a time.
 type FS interface {
 	// List returns the names of the files, sorted.
 	List() ([]string, error)

@@ -7,14 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/rootfence/rootfence/internal/replica"
 )
 
 // shell is the real replica.Shell.
 type shell struct {
 	replica.Network
+	clock
 	failed chan error
 
 	// starting orders new goroutines against stop.
@@ -28,14 +27,6 @@ func newShell(network replica.Network) *shell {
 	s := &shell{Network: network, failed: make(chan error, 1)}
 	s.stopped, s.halt = context.WithCancel(context.Background())
 	return s
-}
-
-func (*shell) Now() replica.Instant {
-	var t unix.Timespec
-	if err := unix.ClockGettime(clockID, &t); err != nil {
-		panic("host: the clock cannot be read: " + err.Error())
-	}
-	return replica.Instant(t.Nano())
 }
 
 func (*shell) WallTime() time.Time { return time.Now() }

@@ -79,6 +79,10 @@ type Log struct {
 	file         disk.File
 	offset, size int64
 	buffer       []byte
+
+	// next belongs to the chore while the log is busy with one.
+	next *nextSegment
+	busy bool
 }
 
 // Open visits every intact batch in order. The visitor may keep the payload.
@@ -88,17 +92,22 @@ func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch)
 	if err != nil {
 		return nil, err
 	}
+	var tail segmentFile
 	for _, name := range names {
 		s, ok := parseName(name)
 		if !ok {
 			continue
 		}
 		l.segments = append(l.segments, s)
+		before := l.sequence
 		if err := l.replay(s, visit); err != nil {
 			return nil, fmt.Errorf("log segment %s: %w", name, err)
 		}
+		if l.sequence != before {
+			tail = s
+		}
 	}
-	return l, l.syncTail()
+	return l, l.syncTail(tail)
 }
 
 func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
@@ -115,19 +124,19 @@ func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
 
 // syncTail makes durable a batch that a killed process wrote and never synced,
 // since the reader has now seen it and will vouch for it.
-func (l *Log) syncTail() error {
-	if len(l.segments) == 0 {
+func (l *Log) syncTail(tail segmentFile) error {
+	if tail.number == 0 {
 		return nil
 	}
-	file, _, err := l.fs.Open(l.segments[len(l.segments)-1].name())
+	file, _, err := l.fs.Open(tail.name())
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// AtBoundary reports that the next Append begins a segment.
-func (l *Log) AtBoundary() bool { return l.file == nil || l.offset >= l.segmentSize }
+// AtBoundary reports that the next Append begins a segment. A full one grows on while a chore is under way.
+func (l *Log) AtBoundary() bool { return l.file == nil || l.offset >= l.segmentSize && !l.busy }
 
 // Append writes and syncs one batch of less than 4 GiB, and returns the segment that holds it.
 func (l *Log) Append(payload []byte) (Segment, error) {
@@ -155,45 +164,16 @@ func pad(b []byte, block int) []byte {
 	return append(b, make([]byte, (block-len(b)%block)%block)...)
 }
 
-func (l *Log) beginSegment() error {
-	if err := l.Close(); err != nil {
-		return err
-	}
-	next := segmentFile{1, l.random()}
-	if len(l.segments) > 0 {
-		next.number += l.segments[len(l.segments)-1].number
-		if oldest := l.segments[0]; oldest.number < l.needed {
-			if err := l.fs.Rename(oldest.name(), next.name()); err != nil {
-				return err
-			}
-			l.segments = l.segments[1:]
-		}
-	}
-	l.segments = append(l.segments, next)
-	var err error
-	l.file, l.size, err = l.fs.Open(next.name())
-	l.offset, l.buffer = 0, nil
-	return err
-}
-
 // Trim gives up the segments before needed, which is at most the last one
 // appended to. A later Open may still visit their batches.
-func (l *Log) Trim(needed Segment) error {
-	l.needed = needed
-	// One at a time, because appends wait meanwhile.
-	if len(l.segments) <= spareSegments || l.segments[spareSegments].number >= needed {
-		return nil
-	}
-	oldest := l.segments[0]
-	l.segments = l.segments[1:]
-	return l.fs.Remove(oldest.name())
-}
+func (l *Log) Trim(needed Segment) { l.needed = needed }
 
-// Close closes the log.
+// Close closes the log. No chore may be running.
 func (l *Log) Close() error {
-	file := l.file
-	if l.file = nil; file == nil {
-		return nil
+	err := closeFile(l.file)
+	if l.next != nil {
+		err = errors.Join(err, closeFile(l.next.file))
 	}
-	return file.Close()
+	l.file, l.next = nil, nil
+	return err
 }

@@ -45,9 +45,61 @@ func write(t *testing.T, log *Log, payloads ...string) (last Segment) {
 // churn leaves a log that writes over old segments.
 func churn(t *testing.T, log *Log) {
 	for i := range 200 {
-		if err := log.Trim(write(t, log, fmt.Sprint("old-", i))); err != nil {
+		log.Trim(write(t, log, fmt.Sprint("old-", i)))
+		doChores(t, log)
+	}
+}
+
+func doChores(t *testing.T, log *Log) {
+	for chore := log.Chore(); chore != nil; chore = log.Chore() {
+		if err := chore(); err != nil {
 			t.Fatal(err)
 		}
+		log.ChoreDone()
+	}
+}
+
+func TestAnAppendGrowsOnlyTheFirstSegment(t *testing.T) {
+	log, _ := open(t, disk.NewMemory())
+	for range 100 {
+		boundary, before := log.AtBoundary(), log.size
+		if boundary && log.next != nil {
+			before = log.next.size
+		}
+		if segment := write(t, log, "1234567"); segment > 1 && log.size != before {
+			t.Fatalf("segment %d grew from %d to %d bytes", segment, before, log.size)
+		}
+		doChores(t, log)
+	}
+}
+
+func TestAnUnsyncedBatchIsMadeDurableBehindAPreparedSegment(t *testing.T) {
+	fs := disk.NewMemory()
+	log, _ := open(t, fs)
+	write(t, log, strings.Repeat("x", segmentSize/2))
+	doChores(t, log)
+	tears(t, fs, log, "unsynced")
+	fs.FailSyncs = false
+	_, before := open(t, fs)
+	fs.Tear(func(int) (int, int) { return 0, 0 })
+	if _, after := open(t, fs); log.next == nil || len(before) != 2 || !slices.Equal(before, after) {
+		t.Fatalf("read %.20q, and then %.20q", before, after)
+	}
+}
+
+func TestAppendsGoOnWhileAChoreIsUnderWay(t *testing.T) {
+	fs := disk.NewMemory()
+	log, _ := open(t, fs)
+	long := strings.Repeat("x", segmentSize)
+	write(t, log, long)
+	chore := log.Chore()
+	if segment := write(t, log, "during"); segment != 1 || chore() != nil {
+		t.Fatalf("it went to segment %d", segment)
+	}
+	log.ChoreDone()
+	segment := write(t, log, "after")
+	if _, read := open(t, fs); segment != 2 || !slices.Equal(read, []string{long, "during", "after"}) {
+		t.Fatalf("segment %d, and read %.20q", segment, read)
 	}
 }
 
@@ -166,7 +218,7 @@ func BenchmarkAppend(b *testing.B) {
 			payload := make([]byte, 4000)
 			for segment := Segment(0); b.Loop() && err == nil; {
 				if segment, err = log.Append(payload); err == nil && reuse {
-					err = log.Trim(segment)
+					log.Trim(segment)
 				}
 			}
 			if err != nil || log.Close() != nil {

@@ -125,6 +125,9 @@ var mutants = []mutant{
 	{"no-sync", []edit{
 		{"internal/replica/wal/wal.go", "return current.number, l.file.Sync()", "return current.number, nil"},
 	}},
+	{"leader-counts-itself-early", []edit{
+		{"internal/replica/ready.go", "case m.GetType() == raftpb.MsgStorageAppendResp && r.leadership", "case r.leadership"},
+	}},
 	{"no-fence", []edit{
 		{sink + "decide.go", "case !s.birthFenced && view.contain(s.carrier.Home()):", "case view.contain(s.carrier.Home()):"},
 	}},

@@ -17,17 +17,19 @@ const (
 	hedgeAfter = 3 * time.Millisecond
 )
 
-// thrift holds back a busy leader's appends to one of its two followers.
+// spareFollower holds back a busy leader's appends to one of its two followers.
 //
 // A commit needs only one of them. The other, the spare, gets several appends at a
 // time, and so wakes and syncs a fraction as often. This only delays frames and
 // keeps their order, so it can cost time and nothing else.
-type thrift struct {
-	spare topology.NodeID
+type spareFollower struct {
+	id    topology.NodeID
 	held  []heldAppend
 	bytes int
 	// lastAppend is when the spare's last append was made.
 	lastAppend Instant
+	// hurried is set while entries that a revoke waits for are being sent, and then nothing is held.
+	hurried bool
 }
 
 type heldAppend struct {
@@ -38,12 +40,15 @@ type heldAppend struct {
 
 // sendMessage sends one of raft's messages, now or with the spare's next.
 func (r *replica) sendMessage(m *raftpb.Message) {
-	o, t := r.frameMessage(m), &r.thrift
+	o, t := r.frameMessage(m), &r.spare
 	entries := m.GetType() == raftpb.MsgApp && len(m.Entries) > 0
-	if entries && len(t.held) == 0 {
-		t.spare = r.chooseSpare()
+	if entries {
+		r.peer(o.to).appendedAt = r.now
 	}
-	if o.to != t.spare {
+	if entries && len(t.held) == 0 {
+		t.id = r.chooseSpare()
+	}
+	if o.to != t.id {
 		o.send(r.node)
 		return
 	}
@@ -51,7 +56,8 @@ func (r *replica) sendMessage(m *raftpb.Message) {
 	if entries {
 		t.lastAppend = r.now
 	}
-	if t.bytes += len(o.frame); entries && busy && t.bytes < maxHeldBytes {
+	t.bytes += len(o.frame)
+	if entries && busy && !t.hurried && t.bytes < maxHeldBytes {
 		t.held = append(t.held, heldAppend{o, m.Entries[len(m.Entries)-1].GetIndex(), r.now})
 		return
 	}
@@ -66,7 +72,8 @@ func (r *replica) chooseSpare() (spare topology.NodeID) {
 		if progress.IsLearner || progress.State != tracker.StateReplicate {
 			return
 		}
-		if followers++; spare == 0 || progress.Match < least || progress.Match == least && p.id == r.thrift.spare {
+		followers++
+		if spare == 0 || progress.Match < least || progress.Match == least && p.id == r.spare.id {
 			spare, least = p.id, progress.Match
 		}
 	})
@@ -77,7 +84,7 @@ func (r *replica) chooseSpare() (spare topology.NodeID) {
 }
 
 func (r *replica) releaseHeld() {
-	t := &r.thrift
+	t := &r.spare
 	for _, h := range t.held {
 		h.send(r.node)
 	}
@@ -85,9 +92,9 @@ func (r *replica) releaseHeld() {
 	t.held, t.bytes = t.held[:0], 0
 }
 
-// stepThrift releases the held appends if they are due, or says when they will be.
-func (r *replica) stepThrift() (wake Instant) {
-	held := r.thrift.held
+// stepSpare releases the held appends if they are due, or says when they will be.
+func (r *replica) stepSpare() (wake Instant) {
+	held := r.spare.held
 	if len(held) == 0 {
 		return Never
 	}
