@@ -39,6 +39,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Runtime settings for nodes that share a machine](runtime-settings.md)
 - [Where the storm's time goes](storm-latency.md)
 - [Stalls and wake-ups](stalls-and-wake-ups.md)
+- [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)
