@@ -177,7 +177,10 @@ type Revocation struct {
 	FencedServices []string `protobuf:"bytes,16,rep,name=fenced_services,json=fencedServices,proto3" json:"fenced_services,omitempty"`
 	// While it is pending: how many calls are known to have begun before a fence, and may still land.
 	// waiting_on names about 64 of them, and ListPermits all.
-	OpenPermits   uint32 `protobuf:"varint,17,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
+	OpenPermits uint32 `protobuf:"varint,17,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
+	// It is cut, and its shard's new leader cannot tell yet whether the last one acknowledged it. If that one did,
+	// the acknowledgement stands. Only Revoke and ListRoots say so. The calls about one epoch fail as UNAVAILABLE.
+	Unconfirmed   bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +332,13 @@ func (x *Revocation) GetOpenPermits() uint32 {
 		return x.OpenPermits
 	}
 	return 0
+}
+
+func (x *Revocation) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // A carrier that a revoke has not stopped, or not provably.
@@ -1154,7 +1164,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xa3\x04\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xc5\x04\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1177,7 +1187,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\tsurvivors\x18\x0e \x03(\v2\x16.rootfence.v1.SurvivorR\tsurvivors\x12\x16\n" +
 	"\x06shared\x18\x0f \x01(\rR\x06shared\x12'\n" +
 	"\x0ffenced_services\x18\x10 \x03(\tR\x0efencedServices\x12!\n" +
-	"\fopen_permits\x18\x11 \x01(\rR\vopenPermits\"\xab\x01\n" +
+	"\fopen_permits\x18\x11 \x01(\rR\vopenPermits\x12 \n" +
+	"\vunconfirmed\x18\x12 \x01(\bR\vunconfirmed\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

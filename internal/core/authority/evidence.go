@@ -71,29 +71,45 @@ func (e evidence) addRelease(release *pb.Release) {
 	}
 }
 
-// drained reports that the carrier can no longer act under this root at any of its partitions.
-func (e evidence) drained(carrier ident.Carrier, partitions []uint32) (drained, abandoned bool) {
+// drainedAt reports that the partition has a leaf in which the carrier has no open permit.
+func (e evidence) drainedAt(carrier ident.Carrier, partition uint32) (drained, abandoned bool) {
+	leaf := e.leaf(partition)
+	if leaf == nil || len(leaf.Open)+len(leaf.Abandoned) == 0 {
+		return leaf != nil, false
+	}
 	id := carrier.String()
+	open := slices.ContainsFunc(leaf.Open, func(p *leafv1.OpenPermit) bool { return p.Carrier == id })
+	return !open, slices.Contains(leaf.Abandoned, id)
+}
+
+// drained reports that the carrier can no longer act under this root at any of the partitions.
+func (e evidence) drained(carrier ident.Carrier, partitions []uint32) (drained, abandoned bool) {
 	for _, partition := range partitions {
-		leaf := e.leaf(partition)
-		if leaf == nil || slices.ContainsFunc(leaf.Open, func(p *leafv1.OpenPermit) bool { return p.Carrier == id }) {
+		drainedHere, abandonedHere := e.drainedAt(carrier, partition)
+		if !drainedHere {
 			return false, false
 		}
-		abandoned = abandoned || slices.Contains(leaf.Abandoned, id)
+		abandoned = abandoned || abandonedHere
 	}
 	return true, abandoned
 }
 
-// complete reports that no leaf and no release is missing.
-func (e evidence) complete(record *pb.RootRecord) bool {
-	return !slices.ContainsFunc(record.Partitions, func(p uint32) bool { return !e.closed(p) }) &&
-		len(e.Releases) == len(sharedOrdinals(record))+len(record.Adopted)
+func (e evidence) allClosed(partitions []uint32) bool {
+	return len(e.Leaves) == len(partitions) && all(e.Leaves, func(l *pb.PartitionLeaf) bool { return len(l.Open) == 0 })
 }
 
-// progress commits what the leader has gathered, and returns the roots that became final.
-func (m *machine) progress(p *pb.Progress, timeMs int64) []ident.Root {
+func (e evidence) hasAbandoned() bool {
+	return slices.ContainsFunc(e.Leaves, func(leaf *pb.PartitionLeaf) bool { return len(leaf.Abandoned) > 0 })
+}
+
+func (e evidence) allReleased(record *pb.RootRecord) bool {
+	return len(e.Releases) == len(sharedOrdinals(record))+len(record.Adopted)
+}
+
+// progress commits what the leader has gathered.
+func (m *machine) progress(p *pb.Progress, timeMs int64) {
 	for partition, applied := range p.Applied {
-		m.dequeue(partition, applied)
+		m.feeds.dequeue(partition, applied)
 	}
 	gathered := make(map[ident.Root]evidence, len(p.Roots))
 	for _, key := range p.Roots {
@@ -105,7 +121,6 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) []ident.Root {
 	for _, r := range p.Releases {
 		gathered[ident.Root(r.Root)].addRelease(r.Release)
 	}
-	var final []ident.Root
 	for _, key := range p.Roots {
 		root := ident.Root(key)
 		record, e := m.root(root), gathered[root]
@@ -114,19 +129,48 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) []ident.Root {
 		}
 		if m.version == topology.FirstVersion {
 			m.releaseBorn(root, record, e)
+		} else {
+			e.addAnsweredReleases(root, record)
 		}
-		if e.complete(record) {
+		if e.allClosed(record.Partitions) && e.allReleased(record) {
 			e.TimeMs, e.KeyId, e.CertificateFormat = timeMs, p.KeyId, p.CertificateFormat
 			m.finish(root, record, e)
-			final = append(final, root)
 		}
 		m.evidence.Put(string(root), e.Evidence)
 	}
-	return final
+	for _, key := range p.Drained {
+		m.acknowledge(ident.Root(key), gathered[ident.Root(key)])
+	}
+	for _, key := range p.Slow {
+		record := m.root(ident.Root(key))
+		record.Slow = true
+		m.save(ident.Root(key), record)
+	}
+}
+
+// addAnsweredReleases adds those of the carriers that were born under the root. So their
+// releases and the evidence that needs them can share one entry.
+func (e evidence) addAnsweredReleases(root ident.Root, record *pb.RootRecord) {
+	for _, h := range record.Holdings {
+		if answer := releaseBy(h, root).GetRelease(); answer != nil && h.Grants > 0 {
+			e.addRelease(answer)
+		}
+	}
+}
+
+// acknowledge records the acknowledgement of a drained root, ahead of the leaves of the partitions that confirmed
+// their fences. Those have no survivor to add.
+func (m *machine) acknowledge(root ident.Root, e evidence) {
+	record := m.root(root)
+	if record.Final || e.hasAbandoned() || !e.allReleased(record) {
+		return
+	}
+	record.Acknowledged, record.Survivors = true, m.findSurvivors(root, record, e)
+	m.save(root, record)
 }
 
 // releaseBorn releases the shared carriers that have drained and whose home is this shard.
-// Only version 1 does so here. Since then the leader asks for them, as for adopted carriers.
+// Only version 1 does so here. Since then a release is a command of its own.
 func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence) {
 	for _, ordinal := range sharedOrdinals(record) {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
@@ -136,7 +180,7 @@ func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence
 	}
 }
 
-// finish acknowledges the revoke, unless a permit was abandoned.
+// finish makes the evidence final. That acknowledges the revoke, unless a permit was abandoned.
 func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	want := len(sharedOrdinals(record)) + len(record.Adopted)
 	if len(e.Releases) != want || len(e.Leaves) != len(record.Partitions) {
@@ -153,6 +197,9 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 		}
 	}
 	e.Final, record.Final, record.Forced = true, true, e.Forced
+	if record.Acknowledged && e.Forced {
+		panic(fmt.Sprintf("authority: %s was acknowledged, and has an abandoned permit", root))
+	}
 	m.recordSurvivors(root, record, e)
 	m.save(root, record)
 	m.pending.remove(root)

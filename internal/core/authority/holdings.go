@@ -198,7 +198,7 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		h.Holders = append(h.Holders, command.Root)
 		h.Grants++
 		grant := &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}
-		m.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
+		m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
 	}
 	return errs

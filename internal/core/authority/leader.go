@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"container/heap"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -9,7 +8,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -23,25 +21,33 @@ const (
 // role is a shard's leader.
 type role struct {
 	*machine
-	leader replica.Leader
-	timers timers
+	leader    replica.Leader
+	timers    timers
+	scheduler *schedule.Scheduler[command]
+	// stormUntil is a short while after the last cut. Until then, more entries and fences are expected soon.
+	stormUntil replica.Instant
 
 	// revokes has every root that is cut and not final.
 	revokes map[ident.Root]*revoke
 	// changed has the revokes with news that Step has yet to act on.
 	changed []*revoke
-	waiters map[ident.Root][]*waiter
+	// complete has the revokes whose evidence waits for room. evidenceBytes is how much is on its way into the log.
+	complete      []*revoke
+	evidenceBytes int
+	// unmarked has, oldest first, the revokes that may have to be marked as slow.
+	unmarked []*revoke
+	waiters  map[ident.Root][]*waiter
 
 	links     map[uint32]*link
 	linkOrder []*link
-	homes     []*home
+	neighbors []*neighbor
+	// rebinding counts the carriers of the rebinds under way.
+	rebinding int
 	// lowUntil has the partitions that have said that they are low on disk.
 	lowUntil map[uint32]replica.Instant
 	// trimAt is when the feeds are next cut down to what is undelivered.
 	trimAt    replica.Instant
 	watchlist watchlist
-
-	births *schedule.Scheduler[waitingBirth]
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -50,7 +56,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		links: map[uint32]*link{}, lowUntil: map[uint32]replica.Instant{},
 	}
 	m.version = leader.Version()
-	r.births = schedule.New(r.proposeBirths, shedBirths)
+	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
 	r.resume()
 	return r
 }
@@ -70,8 +76,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeEnroll(request, reply)
 	case *pb.Rebind:
 		r.takeRebind(request, reply)
-	case *pb.Adopt:
-		r.takeAdopt(request, reply)
+	case *pb.Adopts:
+		r.takeAdopts(request, reply)
 	case *pb.Releases:
 		r.takeReleases(request, reply)
 	case *pb.Cut:
@@ -89,10 +95,13 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		reply(r.gauges(), nil)
 	case *pb.Pin:
 		if len(request.Roots) > 0 {
-			r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: request}}, reply)
+			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: request}}
+			r.submitNow(entry, len(request.Roots)/16, func(result any) { answer(reply, result) })
 			return
 		}
 		r.leader.Read(func() { answer(reply, r.pin(request)) })
+	case *pb.Inspect:
+		r.takeInspect(request, reply)
 	default:
 		r.leader.Read(func() { r.read(request, reply) })
 	}
@@ -114,8 +123,8 @@ func (r *role) owns(request proto.Message) bool {
 		return root(request.Root)
 	case *pb.Rebind:
 		return all(request.Carriers, carrier) && len(request.To) > 0 && ident.RootLen(request.To) == len(request.To)
-	case *pb.Adopt:
-		return root(request.Root)
+	case *pb.Adopts:
+		return all(request.Adopts, func(a *pb.Adopt) bool { return root(a.Root) })
 	case *pb.Releases:
 		return all(request.Releases, func(r *pb.RootRelease) bool { return carrier(r.GetRelease().GetCarrier()) })
 	case *pb.GetEnded:
@@ -140,20 +149,8 @@ func (r *role) Step() replica.Instant {
 	now := r.leader.Now()
 	r.timers.fire(now)
 	r.advance(now)
-	wake := min(r.deliver(now), r.askHomes(now), r.births.Step(now), r.trimAt)
-	if len(r.timers) > 0 {
-		wake = min(wake, r.timers[0].at)
-	}
-	return wake
-}
-
-func (r *role) encode(entry *pb.ShardEntry) []byte {
-	entry.TimeMs, entry.ManifestLimit = r.leader.WallTime().UnixMilli(), r.leader.Map().Proto.ManifestLimit
-	return store.AppendEncoded([]byte{entryFormat}, entry)
-}
-
-func (r *role) propose(entry *pb.ShardEntry, applied func(result any)) {
-	r.leader.Propose(r.encode(entry), applied)
+	wake := min(r.deliver(now), r.callNeighbors(now), r.scheduler.Step(now), r.trimAt)
+	return min(wake, r.timers.next())
 }
 
 // decide keeps a request that changes nothing out of the log. Plan returns its result, and whether it
@@ -175,11 +172,6 @@ func decide[T any](r *role, plan func() (result T, writes bool), done func(T), w
 			done(result)
 		}
 	})
-}
-
-// commit proposes a command whose result is the reply.
-func (r *role) commit(entry *pb.ShardEntry, reply replica.Reply) {
-	r.propose(entry, func(result any) { answer(reply, result) })
 }
 
 func answer(reply replica.Reply, result any) {
@@ -230,9 +222,10 @@ func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Reply) {
 		}
 		entry.Routes = append(entry.Routes, route)
 	}
-	r.commit(entry, reply)
+	c := command{entry: entry, applied: func(result any) { answer(reply, result) }}
+	r.submitLive(ident.NewRoot(a.Root, a.AfterEpoch+1), schedule.Cost(2, proto.Size(a)), c)
 }
 
-func (r *role) after(delay time.Duration, run func()) {
-	heap.Push(&r.timers, timer{at: r.leader.Now() + delay, run: run})
+func (r *role) after(delay time.Duration, run func()) *timer {
+	return r.timers.add(r.leader.Now()+delay, run)
 }

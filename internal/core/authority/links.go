@@ -13,15 +13,17 @@ import (
 )
 
 const (
-	// A partition serves one delivery between entries of effects, so a storm must come in small pieces.
-	itemsPerDelivery  = 1024
-	leavesPerDelivery = 32
-	// A revoke need not wait for a call that only carries grants, nor for one other revoke's.
-	maxAsking = 2
-	// For stormMemory after a revoke, grants wait up to rideWait to travel with the next fence.
-	// That saves a call to each partition. It delays the rebind's answer, and not its decision.
-	stormMemory = 500 * time.Millisecond
-	rideWait    = 40 * time.Millisecond
+	// A partition applies one delivery between entries of effects, so a storm must come in small pieces.
+	itemsPerDelivery = 1024
+	// A fence need not wait for the calls before it, unless there are this many.
+	maxDeliveries = 3
+	// While at most fewLeaves are wanted, they come back with the confirmations of their fences.
+	// More are fetched by calls of their own, which no acknowledgement waits for.
+	fewLeaves      = 8
+	leavesPerFetch = 64
+	maxFetches     = 2
+	// While fences pile up, leaves are fetched only this often.
+	yieldingFetchEvery = 250 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
@@ -29,34 +31,43 @@ const (
 // link delivers one partition's feed and fetches its leaves.
 type link struct {
 	partition uint32
-	// applied is how much of the feed the partition is known to have applied.
-	applied uint64
-	// wanted has the roots to ask for, and open those to ask for again at recheckAt.
-	wanted, open []ident.Root
+	feed      *feed
+	// applied is how much of the feed the partition is known to have applied, and sent how much is on its way too.
+	applied, sent uint64
+	// wanted has the leaves to ask for, and open those to ask for again at recheckAt.
+	wanted, open []wantedLeaf
 	recheckAt    replica.Instant
 	watchers     []watcher
 
-	// calls counts those under way, and asking those of them that want leaves.
-	calls, asking int
-	retryAt       replica.Instant
-	// Grants alone are held until ridesUntil, which each call before stormUntil moves.
-	ridesUntil, stormUntil replica.Instant
+	// deliveries and fetches count the calls under way, with items and without.
+	deliveries, fetches    int
+	deliveredAt, fetchedAt replica.Instant
+	retryAt                replica.Instant
 }
 
+type wantedLeaf struct {
+	revoke *revoke
+	// fenced is a length of the feed that includes the root's fence.
+	fenced uint64
+}
+
+// watcher is a rebind that waits for the feed to be applied up to a length.
 type watcher struct {
-	length  uint64
-	expires replica.Instant
-	run     func()
+	length uint64
+	rebind *rebind
 }
 
 func (r *role) link(partition uint32) *link {
 	l := r.links[partition]
 	if l == nil {
-		l = &link{partition: partition, applied: r.feed(partition).GetOffset()}
+		f := r.feeds.of(partition)
+		l = &link{partition: partition, feed: f, applied: f.offset, sent: f.offset}
 		r.links[partition], r.linkOrder = l, append(r.linkOrder, l)
 	}
 	return l
 }
+
+func (l *link) want(v *revoke) { l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length()}) }
 
 // groupOf names a group, also one that this node's map does not have yet.
 func (r *role) groupOf(id uint32) *topology.Group {
@@ -76,37 +87,24 @@ func (r *role) renew(request *pb.Renew, reply replica.Reply) {
 	}
 	r.leader.Read(func() {
 		reserve := uint64(copies * r.reserve.FenceBytes[partition])
-		reply(&pb.Renewed{Length: r.feedLength(partition), ReserveBytes: reserve}, nil)
+		reply(&pb.Renewed{Length: r.feeds.of(partition).length(), ReserveBytes: reserve}, nil)
 	})
-}
-
-// whenDelivered calls run once the partition has applied its feed as it stands
-// now. After the timeout it may never be called.
-func (r *role) whenDelivered(partition uint32, timeout time.Duration, run func()) {
-	if l, length := r.link(partition), r.feedLength(partition); l.applied < length {
-		l.watchers = append(l.watchers, watcher{length, r.leader.Now() + timeout, run})
-	} else {
-		run()
-	}
 }
 
 // deliver makes the calls that are due, and returns when the next one is.
 func (r *role) deliver(now replica.Instant) replica.Instant {
-	wake := now + time.Second
+	wake := replica.Never
 	for _, l := range r.linkOrder {
 		if len(l.open) > 0 && now >= l.recheckAt {
 			l.wanted, l.open = append(l.wanted, l.open...), nil
 		}
-		switch {
-		case l.calls > 0 && (len(l.wanted) == 0 || l.asking >= maxAsking):
-		case now < l.retryAt:
-			wake = min(wake, l.retryAt)
-		case len(l.wanted) == 0 && l.applied >= r.feedLength(l.partition):
-		case len(l.wanted) == 0 && now < l.ridesUntil && all(r.undelivered(l), isGrant):
-			wake = min(wake, l.ridesUntil)
-		default:
-			r.call(l, now)
+		for r.deliveryDue(l) <= now {
+			r.sendItems(l, now)
 		}
+		for l.fetchDue() <= now {
+			r.fetchLeaves(l, now)
+		}
+		wake = min(wake, r.deliveryDue(l), l.fetchDue())
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -114,81 +112,120 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 	return wake
 }
 
-func isGrant(item *pb.FeedItem) bool { return item.Grant != nil }
-
-func (r *role) lacksLeaf(root ident.Root, partition uint32) bool {
-	v := r.revokes[root]
-	return v != nil && !v.closed(partition)
+func (r *role) deliveryDue(l *link) replica.Instant {
+	switch unsent := l.feed.length() - l.sent; {
+	case unsent == 0 || l.deliveries >= maxDeliveries:
+		return replica.Never
+	case l.feed.urgent > l.sent || unsent >= itemsPerDelivery:
+		return l.retryAt
+	case l.deliveries > 0:
+		return replica.Never
+	}
+	return max(l.retryAt, min(l.deliveredAt+grantPatience, r.stormUntil))
 }
 
-// undelivered returns the items of the link's next call.
-func (r *role) undelivered(l *link) []*pb.FeedItem {
-	feed := r.feed(l.partition)
-	items := feed.Items[l.applied-feed.Offset:]
-	return items[:min(len(items), itemsPerDelivery)]
+func (l *link) fetchDue() replica.Instant {
+	switch {
+	case len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches:
+		return replica.Never
+	case l.feed.urgent > l.applied+itemsPerDelivery/4:
+		return max(l.retryAt, l.fetchedAt+yieldingFetchEvery)
+	}
+	return l.retryAt
 }
 
-func (r *role) call(l *link, now replica.Instant) {
-	items := r.undelivered(l)
-	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied, Items: slices.Clone(items)}
-	var asked []ident.Root
-	for ; len(l.wanted) > 0 && len(asked) < leavesPerDelivery; l.wanted = l.wanted[1:] {
-		if root := l.wanted[0]; r.lacksLeaf(root, l.partition) {
-			asked, request.Wanted = append(asked, root), append(request.Wanted, []byte(root))
+// takeWanted removes the next leaves whose fences are in the feed up to that length, and returns those still missing.
+func (r *role) takeWanted(l *link, length uint64) (taken []wantedLeaf) {
+	for len(l.wanted) > 0 && l.wanted[0].fenced <= length && len(taken) < leavesPerFetch {
+		if r.lacksLeaf(l.wanted[0].revoke, l.partition) {
+			taken = append(taken, l.wanted[0])
 		}
+		l.wanted[0], l.wanted = wantedLeaf{}, l.wanted[1:]
 	}
-	if len(asked) == 0 && len(items) == 0 {
-		return
+	return taken
+}
+
+func (r *role) lacksLeaf(v *revoke, partition uint32) bool {
+	return r.revokes[v.root] == v && !v.closed(partition)
+}
+
+func (r *role) sendItems(l *link, now replica.Instant) {
+	items := l.feed.items[l.sent-l.feed.offset:]
+	items = slices.Clip(items[:min(len(items), itemsPerDelivery)])
+	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.sent, Items: items}
+	end := l.sent + uint64(len(items))
+	var wanted []wantedLeaf
+	if len(l.wanted) <= fewLeaves {
+		wanted = r.takeWanted(l, end)
 	}
-	if len(asked) > 0 {
-		l.stormUntil = now + stormMemory
-	}
-	l.ridesUntil = min(now+rideWait, l.stormUntil)
-	asking := min(len(asked), 1)
-	l.calls, l.asking = l.calls+1, l.asking+asking
-	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	r.leader.Call(topology.GroupID(l.partition), request, options, func(reply proto.Message, err error) {
-		l.calls, l.asking = l.calls-1, l.asking-asking
-		delivered, _ := reply.(*pb.Delivered)
-		// A deposed leader of the partition may answer with less than is known, and a
-		// partition may have had more from this shard's successor.
-		applied := min(delivered.GetApplied(), r.feedLength(l.partition))
-		if err != nil || applied <= request.Offset && len(delivered.Leaves) == 0 {
+	l.sent, l.deliveries, l.deliveredAt = end, l.deliveries+1, now
+	r.call(l, request, wanted, replica.CallOptions{Urgent: true}, func(delivered *pb.Delivered) {
+		l.deliveries--
+		for _, place := range delivered.GetConfirmed() {
+			if int(place) < len(items) {
+				r.confirm(ident.Root(items[place].Fence.GetRoot()), l.partition)
+			}
+		}
+		if l.applied >= end {
+			return
+		}
+		// Either this call failed, or one before it, in which case the items go again at once.
+		l.sent = l.applied
+		if delivered == nil || request.Offset <= l.applied {
 			l.retryAt = now + retryDelay
 		}
-		l.applied = max(l.applied, applied)
-		r.gather(delivered.GetLeaves())
-		r.requeue(l, asked)
-		l.notify(r.leader.Now())
 	})
 }
 
-// requeue puts back the roots that still lack a closed leaf: at the front if they have none at all.
-func (r *role) requeue(l *link, asked []ident.Root) {
-	var unanswered []ident.Root
-	for _, root := range asked {
-		switch {
-		case !r.lacksLeaf(root, l.partition):
-		case r.revokes[root].leaf(l.partition) == nil:
-			unanswered = append(unanswered, root)
-		case len(l.open) == 0:
-			l.recheckAt = r.leader.Now() + recheckEvery
-			fallthrough
-		default:
-			l.open = append(l.open, root)
+func (r *role) fetchLeaves(l *link, now replica.Instant) {
+	options := replica.CallOptions{Urgent: len(l.wanted) <= fewLeaves}
+	wanted := r.takeWanted(l, l.applied)
+	if len(wanted) == 0 {
+		return
+	}
+	l.fetches, l.fetchedAt = l.fetches+1, now
+	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied}
+	r.call(l, request, wanted, options, func(delivered *pb.Delivered) {
+		l.fetches--
+		if len(delivered.GetLeaves()) == 0 {
+			l.retryAt = now + retryDelay
 		}
-	}
-	if len(unanswered) > 0 {
-		l.wanted = append(unanswered, l.wanted...)
-	}
+	})
 }
 
-func (l *link) notify(now replica.Instant) {
-	for len(l.watchers) > 0 && (l.watchers[0].length <= l.applied || l.watchers[0].expires < now) {
-		w := l.watchers[0]
-		l.watchers = l.watchers[1:]
-		if w.length <= l.applied {
-			w.run()
+// call takes in what any reply says, and then passes it to done, or nil if there was none.
+func (r *role) call(
+	l *link, request *pb.Deliver, wanted []wantedLeaf, options replica.CallOptions, done func(*pb.Delivered),
+) {
+	for _, w := range wanted {
+		request.Wanted = append(request.Wanted, []byte(w.revoke.root))
+	}
+	options.Timeout = callTimeout
+	r.leader.Call(topology.GroupID(l.partition), request, options, func(reply proto.Message, _ error) {
+		delivered, _ := reply.(*pb.Delivered)
+		// A deposed leader of the partition may answer with less than is known, and a
+		// partition may have had more from this shard's successor.
+		l.applied = max(l.applied, min(delivered.GetApplied(), l.feed.length()))
+		l.sent = max(l.sent, l.applied)
+		r.gather(delivered.GetLeaves())
+		r.requeue(l, wanted)
+		r.notifyRebinds(l)
+		done(delivered)
+	})
+}
+
+// requeue puts back the roots that still lack a closed leaf.
+func (r *role) requeue(l *link, asked []wantedLeaf) {
+	for _, w := range asked {
+		switch {
+		case !r.lacksLeaf(w.revoke, l.partition):
+		case w.revoke.leaf(l.partition) == nil:
+			l.wanted = append(l.wanted, w)
+		default:
+			if len(l.open) == 0 {
+				l.recheckAt = r.leader.Now() + recheckEvery
+			}
+			l.open = append(l.open, w)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // liveness is what a carrier's home shard says of it. A root counts as its own carrier 0, which ends at the cut.
@@ -48,43 +47,54 @@ func (m *machine) getEnded(request *pb.GetEnded) *pb.Ended {
 	return out
 }
 
+// stateQuestion is one carrier that waits for the next call to its home shard.
+type stateQuestion struct {
+	carrier  ident.Carrier
+	answered func(liveness)
+}
+
 // askStates asks each carrier's home shard about it, and calls done once with the answers in order.
 // For its own carriers this shard answers from what it has applied.
 func (r *role) askStates(carriers []ident.Carrier, done func([]liveness)) {
-	states := make([]liveness, len(carriers))
-	var shards []topology.GroupID
-	places := map[topology.GroupID][]int{}
+	states, left := make([]liveness, len(carriers)), 0
 	for i, carrier := range carriers {
 		if r.group.Owns(carrier.Home()) {
 			states[i] = livenessOf(r.carrierEnded(carrier))
 			continue
 		}
-		shard := r.leader.Map().Shard(carrier.Home()).ID
-		if !slices.Contains(shards, shard) {
-			shards = append(shards, shard)
-		}
-		places[shard] = append(places[shard], i)
-	}
-	left := len(shards)
-	if left == 0 {
-		done(states)
-	}
-	// Another shard may be waiting for the result, for callTimeout.
-	options := replica.CallOptions{Timeout: callTimeout * 3 / 4, Urgent: true}
-	for _, shard := range shards {
-		request := &pb.GetEnded{}
-		for _, i := range places[shard] {
-			request.Carriers = append(request.Carriers, carriers[i].Key())
-		}
-		r.leader.Call(shard, request, options, func(reply proto.Message, _ error) {
-			answer, _ := reply.(*pb.Ended)
-			for n, ended := range answer.GetEnded() {
-				states[places[shard][n]] = livenessOf(ended)
-			}
+		left++
+		n := r.neighbor(carrier.Home())
+		n.questions = append(n.questions, stateQuestion{carrier, func(state liveness) {
+			states[i] = state
 			left--
 			if left == 0 {
 				done(states)
 			}
+		}})
+	}
+	if left == 0 {
+		done(states)
+	}
+}
+
+func (r *role) sendQuestions(n *neighbor) {
+	// Another shard may be waiting for the result, for callTimeout.
+	options := replica.CallOptions{Timeout: callTimeout * 3 / 4, Urgent: true}
+	for questions := range slices.Chunk(n.questions, itemsPerCall) {
+		request := &pb.GetEnded{}
+		for _, q := range questions {
+			request.Carriers = append(request.Carriers, q.carrier.Key())
+		}
+		r.leader.Call(n.shard, request, options, func(reply proto.Message, _ error) {
+			answer, _ := reply.(*pb.Ended)
+			for i, q := range questions {
+				if i < len(answer.GetEnded()) {
+					q.answered(livenessOf(answer.Ended[i]))
+				} else {
+					q.answered(notKnown)
+				}
+			}
 		})
 	}
+	n.questions = nil
 }

@@ -12,6 +12,8 @@
 //     drained. It never changes.
 //   - A parent that no live root holds gets no token that may still act.
 //   - A request that is refused, or that changes nothing, writes nothing.
+//   - A revoke is acknowledged only on facts that never change, with its releases committed. A leader that
+//     cannot tell whether an earlier one acknowledged a revoke says so, and never that it is pending.
 //   - Evidence only grows, and is final only with every leaf closed and every
 //     shared carrier released.
 //
@@ -64,7 +66,7 @@ type machine struct {
 	evidence *store.Table[*pb.Evidence]
 	pins     *store.Table[*pb.Pin]
 	routes   *store.Table[*pb.Route]
-	feeds    *store.Table[*pb.Feed]
+	feeds    *feeds
 	audit    *audit.Log
 	// reserve goes into reserves at each checkpoint.
 	reserve  *pb.Reserve
@@ -91,7 +93,7 @@ func Open(config Config) replica.Open {
 			evidence:       openRecords[pb.Evidence](state, 'e'),
 			pins:           openRecords[pb.Pin](state, 'p'),
 			routes:         store.NewTable[pb.Route](state, 's', cachedKeys).Immutable(),
-			feeds:          store.NewTable[pb.Feed](state, 'f', cachedKeys),
+			feeds:          openFeeds(state, 'f'),
 			reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 			audit:          audit.Open(state),
 			signatures:     openSignatures(state),
@@ -128,35 +130,49 @@ func (m *machine) Checkpoint() store.Checkpoint {
 	return all
 }
 
-// Apply returns an error with a reason if the command was refused, and changed nothing.
+// Apply returns a command's result or, for a batch, those of its commands. A result is an error
+// with a reason if the command was refused, and changed nothing.
 func (m *machine) Apply(entry replica.Entry) any {
 	var e pb.ShardEntry
 	if err := store.Decode(entry.Data[1:], &e); err != nil || entry.Data[0] != entryFormat {
 		panic(fmt.Sprintf("authority: entry %d, of format %d, is unreadable: %v", entry.Index, entry.Data[0], err))
 	}
-	m.trim()
 	m.version, m.manifestLimit = entry.Version, int(e.ManifestLimit)
+	batch := e.GetBatch()
+	if batch == nil {
+		return m.run(&e, entry, e.TimeMs)
+	}
+	results := make([]any, len(batch.Entries))
+	for i, command := range batch.Entries {
+		results[i] = m.run(command, entry, e.TimeMs)
+	}
+	return results
+}
+
+func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) any {
+	m.trim()
 	for _, route := range e.Routes {
 		m.routes.Put(route.Service, route)
 	}
 	switch c := e.Command.(type) {
 	case *pb.ShardEntry_Authorize:
-		return m.authorize(c.Authorize, e.TimeMs)
+		return m.authorize(c.Authorize, timeMs)
 	case *pb.ShardEntry_Births:
 		return m.births(c.Births)
 	case *pb.ShardEntry_Naming:
 		return m.name(c.Naming)
 	case *pb.ShardEntry_Adopt:
-		return m.adopt(c.Adopt, e.TimeMs)
+		return m.adopt(c.Adopt, timeMs)
 	case *pb.ShardEntry_Hold:
-		return m.hold(c.Hold, e.TimeMs)
+		return m.hold(c.Hold, timeMs)
 	case *pb.ShardEntry_Cut:
-		return m.cut(c.Cut, entry, e.TimeMs)
+		return m.cut(c.Cut, entry, timeMs)
 	case *pb.ShardEntry_Releases:
 		m.releases(c.Releases)
 		return nil
 	case *pb.ShardEntry_Progress:
-		return m.progress(c.Progress, e.TimeMs)
+		m.progress(c.Progress, timeMs)
+		return nil
 	case *pb.ShardEntry_StoreRevisions:
 		return m.storeRevisions(c.StoreRevisions)
 	case *pb.ShardEntry_Pin:

@@ -66,6 +66,18 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 	return f
 }
 
+// data returns a manifest's entries, which must not be changed. It builds no index for those of a final root.
+func (ms *manifests) data(root ident.Root, record *pb.RootRecord) (data []byte) {
+	if !record.Final || ms.open[root] != nil || ms.final[root] != nil {
+		return slices.Clip(ms.get(root, record).data)
+	}
+	ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, piece []byte) bool {
+		data = append(data, piece...)
+		return true
+	})
+	return data
+}
+
 func (ms *manifests) add(root ident.Root, f *manifest, e entry) uint32 {
 	if f.frozen == len(f.data) {
 		ms.grown = append(ms.grown, piece{root: root, of: f, offset: f.frozen})

@@ -39,8 +39,6 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 			}
 		}
 		r.await(roots, request.WaitMs, reply)
-	case *pb.Inspect:
-		r.inspect(request, reply)
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
@@ -118,41 +116,4 @@ func (r *role) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 		Root: root.Name(), Epoch: root.Epoch(), Services: record.Services, Labels: record.Labels,
 		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
 	}
-}
-
-// inspect shows only evidence that is committed. Otherwise a carrier that one
-// provisional certificate settles could be indeterminate in the next leader's.
-func (r *role) inspect(request *pb.Inspect, reply replica.Reply) {
-	root, _, err := r.resolve(request.Root)
-	if err != nil {
-		reply(nil, err)
-		return
-	}
-	answer := func() { reply(r.dossier(root, request), nil) }
-	switch v := r.revokes[root]; {
-	case v == nil || !request.Evidence:
-		answer()
-	case v.uncommitted:
-		progress := r.newProgress()
-		progress.add(v)
-		progress.propose(answer)
-	case v.finishing: // An empty entry is applied after the one that makes it final.
-		r.newProgress().propose(answer)
-	default:
-		answer()
-	}
-}
-
-func (r *role) dossier(root ident.Root, request *pb.Inspect) *pb.Dossier {
-	record := r.root(root)
-	d := &pb.Dossier{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
-	_, d.Partitions = r.extent(root, record)
-	if request.Manifest {
-		d.Manifest = slices.Clip(r.manifests.get(root, record).data)
-		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)
-	}
-	if request.Evidence {
-		d.Evidence, d.Revisions = r.evidence.Get(string(root)), r.revisions.Get(string(root)).GetRevisions()
-	}
-	return d
 }

@@ -9,20 +9,33 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// grantWait is how long a rebind waits for its partitions before it answers that it is undecided.
-const grantWait = 2 * time.Second
+const (
+	// grantWait is how long a rebind waits for its partitions before it answers that it is undecided.
+	grantWait = 2 * time.Second
+	// maxRebinding bounds the carriers of a shard's rebinds under way.
+	maxRebinding = 1 << 16
+
+	// In a storm of revokes, each step of a rebind waits for an entry or a fence that is made anyway. An adoption
+	// waits little, since a cut may overtake it. The later steps stay ahead of every cut that comes after them.
+	adoptionPatience = 10 * time.Millisecond
+	holdPatience     = 50 * time.Millisecond
+	grantPatience    = 80 * time.Millisecond
+)
 
 // rebind is one request, for carriers whose home is here, on its way through the three steps.
 type rebind struct {
 	*pb.Rebind
 	shard uint32
+	adopt *pb.Adopt
 	// errs has each carrier's refusal so far.
 	errs  []error
 	reply replica.Reply
+	// undelivered has the partitions that have yet to apply its grants.
+	undelivered []uint32
+	timeout     *timer
 }
 
 // remaining returns the positions of the carriers that no step has refused.
@@ -36,14 +49,18 @@ func (b *rebind) remaining() []int {
 	return positions
 }
 
-func (b *rebind) finish() {
-	if b.reply != nil {
-		b.reply(carrierResults(b.errs), nil)
-		b.reply = nil
-	}
+func (r *role) finishRebind(b *rebind) {
+	r.rebinding -= len(b.Carriers)
+	b.reply(carrierResults(b.errs), nil)
+	b.reply = nil
 }
 
 func (r *role) takeRebind(request *pb.Rebind, reply replica.Reply) {
+	if r.rebinding >= maxRebinding {
+		reply(nil, reason.Overloaded.Errorf("shard %s has too many rebinds under way; try again", r.group.Name))
+		return
+	}
+	r.rebinding += len(request.Carriers)
 	shard := r.leader.Map().Shard(ident.Root(request.To).Slot())
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
 	// Every refusal rests on a fact that never changes, except that a carrier is unknown: a newer leader may have it.
@@ -60,28 +77,48 @@ func (r *role) knows(carrier ident.Carrier) bool {
 }
 
 func (r *role) askAdoption(b *rebind) {
-	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
+	b.adopt = &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
 	for i, key := range b.Carriers {
 		var adoption *pb.Adoption
 		adoption, b.errs[i] = r.adoption(ident.CarrierFromKey(key), b.Rebind)
 		if adoption != nil {
-			adopt.Carriers = append(adopt.Carriers, adoption)
+			b.adopt.Carriers = append(b.adopt.Carriers, adoption)
 		}
 	}
-	if len(adopt.Carriers) == 0 {
-		b.finish()
+	if len(b.adopt.Carriers) == 0 {
+		r.finishRebind(b)
 		return
 	}
-	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	r.leader.Call(topology.GroupID(b.shard), adopt, options, func(adopted proto.Message, err error) {
-		for n, i := range b.remaining() {
-			b.errs[i] = err
-			if err == nil {
-				b.errs[i] = reason.FromProto(adopted.(*pb.CarrierResults).Errors[n])
+	n := r.neighbor(ident.Root(b.To).Slot())
+	n.rebinds = append(n.rebinds, b)
+}
+
+// sendAdoptions makes one call of the rebinds that have come in since the last step.
+func (r *role) sendAdoptions(n *neighbor) {
+	for len(n.rebinds) > 0 {
+		request, carriers := &pb.Adopts{}, 0
+		for _, b := range n.rebinds {
+			request.Adopts, carriers = append(request.Adopts, b.adopt), carriers+len(b.adopt.Carriers)
+			if carriers >= itemsPerCall {
+				break
 			}
 		}
-		r.proposeHold(b)
-	})
+		sent := n.rebinds[:len(request.Adopts)]
+		n.rebinds = n.rebinds[len(sent):]
+		options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
+		r.leader.Call(n.shard, request, options, func(reply proto.Message, err error) {
+			for at, b := range sent {
+				for n, i := range b.remaining() {
+					b.errs[i] = err
+					if err == nil {
+						b.errs[i] = reason.FromProto(reply.(*pb.AdoptResults).Results[at].Errors[n])
+					}
+				}
+				r.proposeHold(b)
+			}
+		})
+	}
+	n.rebinds = nil
 }
 
 // adoption describes a carrier to the root that is to adopt it. It refuses one
@@ -105,10 +142,26 @@ func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption
 	}, nil
 }
 
-func (r *role) takeAdopt(a *pb.Adopt, reply replica.Reply) {
-	decide(r, func() (any, bool) { return r.planAdopt(a) }, func(result any) { answer(reply, result) }, func() {
-		r.commit(&pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}, reply)
-	})
+func (r *role) takeAdopts(request *pb.Adopts, reply replica.Reply) {
+	out, left := &pb.AdoptResults{Results: make([]*pb.CarrierResults, len(request.Adopts))}, len(request.Adopts)
+	if left == 0 {
+		reply(out, nil)
+	}
+	for i, a := range request.Adopts {
+		done := func(result any) {
+			if err, refused := result.(error); refused {
+				result = carrierResults(slices.Repeat([]error{err}, len(a.Carriers)))
+			}
+			out.Results[i] = result.(*pb.CarrierResults)
+			left--
+			if left == 0 {
+				reply(out, nil)
+			}
+		}
+		decide(r, func() (any, bool) { return r.planAdopt(a) }, done, func() {
+			r.submit(&pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}, len(a.Carriers), adoptionPatience, done)
+		})
+	}
 }
 
 func (r *role) proposeHold(b *rebind) {
@@ -118,7 +171,7 @@ func (r *role) proposeHold(b *rebind) {
 		hold.Carriers = append(hold.Carriers, b.Carriers[i])
 	}
 	if len(positions) == 0 {
-		b.finish()
+		r.finishRebind(b)
 		return
 	}
 	done := func(errs []error) {
@@ -128,43 +181,57 @@ func (r *role) proposeHold(b *rebind) {
 		r.awaitGrants(b)
 	}
 	decide(r, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
-		r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}, func(result any) { done(result.([]error)) })
+		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}
+		r.submit(entry, len(hold.Carriers), holdPatience, func(result any) { done(result.([]error)) })
 	})
 }
 
 // awaitGrants answers once the carriers' partitions have applied their feeds as
 // they stand now. That covers the grants of an earlier try too.
 func (r *role) awaitGrants(b *rebind) {
-	reached := map[int][]uint32{}
-	var waiting []uint32
 	for _, i := range b.remaining() {
-		carrier := ident.CarrierFromKey(b.Carriers[i])
-		reached[i] = r.bornPartitions(carrier, r.root(carrier.Birth))
-		waiting = append(waiting, reached[i]...)
-	}
-	slices.Sort(waiting)
-	waiting = slices.Compact(waiting)
-	if len(waiting) == 0 {
-		b.finish()
-		return
-	}
-	for _, partition := range slices.Clone(waiting) {
-		r.whenDelivered(partition, grantWait, func() {
-			waiting = slices.DeleteFunc(waiting, func(p uint32) bool { return p == partition })
-			if len(waiting) == 0 {
-				b.finish()
-			}
-		})
-	}
-	r.after(grantWait, func() {
-		for i, partitions := range reached {
-			if at := slices.IndexFunc(partitions, func(p uint32) bool { return slices.Contains(waiting, p) }); at >= 0 {
-				b.errs[i] = reason.InProgress.Errorf(
-					"the rebind of carrier %s is decided, but partition %s has not confirmed its grant; "+
-						"try again",
-					ident.CarrierFromKey(b.Carriers[i]), r.groupOf(partitions[at]).Name)
+		for _, partition := range r.partitionsOf(b.Carriers[i]) {
+			l := r.link(partition)
+			if l.applied < l.feed.length() && !slices.Contains(b.undelivered, partition) {
+				b.undelivered = append(b.undelivered, partition)
+				l.watchers = append(l.watchers, watcher{l.feed.length(), b})
 			}
 		}
-		b.finish()
-	})
+	}
+	if len(b.undelivered) == 0 {
+		r.finishRebind(b)
+		return
+	}
+	b.timeout = r.after(grantWait, func() { r.stopAwaitingGrants(b) })
+}
+
+func (r *role) partitionsOf(key []byte) []uint32 {
+	carrier := ident.CarrierFromKey(key)
+	return r.bornPartitions(carrier, r.root(carrier.Birth))
+}
+
+// notifyRebinds answers the rebinds for which the link's partition was the last, and forgets those that have given up.
+func (r *role) notifyRebinds(l *link) {
+	for len(l.watchers) > 0 && (l.watchers[0].length <= l.applied || l.watchers[0].rebind.reply == nil) {
+		b := l.watchers[0].rebind
+		l.watchers[0], l.watchers = watcher{}, l.watchers[1:]
+		b.undelivered = slices.DeleteFunc(b.undelivered, func(p uint32) bool { return p == l.partition })
+		if len(b.undelivered) == 0 && b.reply != nil {
+			r.timers.cancel(b.timeout)
+			r.finishRebind(b)
+		}
+	}
+}
+
+func (r *role) stopAwaitingGrants(b *rebind) {
+	for _, i := range b.remaining() {
+		partitions := r.partitionsOf(b.Carriers[i])
+		at := slices.IndexFunc(partitions, func(p uint32) bool { return slices.Contains(b.undelivered, p) })
+		if at >= 0 {
+			b.errs[i] = reason.InProgress.Errorf(
+				"the rebind of carrier %s is decided, but partition %s has not confirmed its grant; try again",
+				ident.CarrierFromKey(b.Carriers[i]), r.groupOf(partitions[at]).Name)
+		}
+	}
+	r.finishRebind(b)
 }

@@ -86,7 +86,7 @@ func TestARepeatedRebindSucceedsAndRevivesNothing(t *testing.T) {
 
 func TestARebindThatLosesToTheCutDoesNothing(t *testing.T) {
 	w, r, q, c := rebindWorld(t)
-	coretest.HoldAll[*pb.Adopt](w, "")
+	coretest.HoldAll[*pb.Adopts](w, "")
 	rebind := w.StartRebind(c, q)
 	w.Run(coretest.Tick)
 	w.Acknowledge(r)
@@ -100,7 +100,7 @@ func TestARebindThatLosesToTheCutDoesNothing(t *testing.T) {
 
 func TestARootThatHasReleasedACarrierNeverGetsIt(t *testing.T) {
 	w, _, q, c := rebindWorld(t)
-	coretest.HoldAll[*pb.Adopt](w, "")
+	coretest.HoldAll[*pb.Adopts](w, "")
 	w.Want(w.Rebind(c, q), reason.OutcomeUnknown)
 	w.Hold = nil
 	w.Run(coretest.Tick) // Step 1 lands after all.

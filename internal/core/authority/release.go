@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -86,27 +87,22 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root)})
 	hadAuthority := granted || root == carrier.Birth
 	if hadAuthority && h.Grants > 0 && len(m.remainingRoots(carrier)) == 0 {
-		m.enqueue(m.bornPartitions(carrier, m.root(carrier.Birth)), &pb.FeedItem{Ended: carrier.Key()})
+		m.feeds.enqueue(m.bornPartitions(carrier, m.root(carrier.Birth)), &pb.FeedItem{Ended: carrier.Key()})
 	}
 }
 
-// takeReleases first asks other shards which of the carriers' holders are live.
-func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
+// askLiveHolders calls done with the roots of other shards that hold one of the carriers and are live.
+func (r *role) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)) {
 	var holders [][]byte
-	for _, asked := range request.Releases {
-		carrier := ident.CarrierFromKey(asked.Release.Carrier)
-		if !r.knows(carrier) {
-			reply(nil, reason.Unavailable.Errorf(
-				"this node of %s does not know %s yet; try again", r.group.Name, carrier))
-			return
-		}
+	for _, carrier := range carriers {
 		for _, holder := range r.holding(carrier).GetHolders() {
-			elsewhere := !r.group.Owns(ident.Root(holder).Slot())
-			if elsewhere && ident.Root(holder) != ident.Root(asked.Root) && !names(holders, holder) {
+			if !r.group.Owns(ident.Root(holder).Slot()) {
 				holders = append(holders, holder)
 			}
 		}
 	}
+	slices.SortFunc(holders, bytes.Compare)
+	holders = slices.CompactFunc(holders, bytes.Equal)
 	r.askStates(asCarriers(holders), func(states []liveness) {
 		var live [][]byte
 		for i, state := range states {
@@ -114,14 +110,37 @@ func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
 				live = append(live, holders[i])
 			}
 		}
+		done(live)
+	})
+}
+
+// takeReleases first asks other shards which of the carriers' holders are live.
+func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
+	var sharedWithOthers []ident.Carrier
+	for _, asked := range request.Releases {
+		carrier := ident.CarrierFromKey(asked.Release.Carrier)
+		if !r.knows(carrier) {
+			reply(nil, reason.Unavailable.Errorf(
+				"this node of %s does not know %s yet; try again", r.group.Name, carrier))
+			return
+		}
+		if !all(r.holding(carrier).GetHolders(), func(holder []byte) bool { return bytes.Equal(holder, asked.Root) }) {
+			sharedWithOthers = append(sharedWithOthers, carrier)
+		}
+	}
+	r.askLiveHolders(sharedWithOthers, func(live [][]byte) {
 		command := r.planReleases(request, live)
 		done := func(any) { reply(r.answeredReleases(request), nil) }
 		if len(command.Releases) == 0 {
 			done(nil)
 			return
 		}
-		r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: command}}, done)
+		r.submitReleases(command, done)
 	})
+}
+
+func (r *role) submitReleases(command *pb.Releases, applied func(any)) {
+	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: command}}, len(command.Releases), applied)
 }
 
 // planReleases keeps the releases that change something, since a root that waits asks again and again.

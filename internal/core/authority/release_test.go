@@ -81,7 +81,7 @@ func TestAHolderIsNotNamedUntilItsShardSaysThatItIsLive(t *testing.T) {
 func TestTwoRevokesNeverWaitForEachOther(t *testing.T) {
 	w, r, q, c := rebindWorld(t)
 	d := w.Carrier(q, "d", coretest.Both...)
-	coretest.HoldAll[*pb.Adopt](w, "")
+	coretest.HoldAll[*pb.Adopts](w, "")
 	w.Want(w.Rebind(c, q), reason.OutcomeUnknown)
 	w.Want(w.Rebind(d, r), reason.OutcomeUnknown)
 	coretest.HoldAll[*pb.Releases](w, "")

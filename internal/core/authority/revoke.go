@@ -2,11 +2,8 @@ package authority
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -14,54 +11,75 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
+// A revoke is acknowledged in one of two ways.
+//
+// Early, with no commit after the fences: it has no shared carrier, and every partition has confirmed its fence to
+// this leader. A fence is confirmed only once, so one confirmation, or one leaf that shows why there was none, proves
+// to a later leader that no earlier one acknowledged it. Until it has such proof, that leader is in doubt.
+//
+// Otherwise by an entry, which also commits its releases and survivors. That entry has all the evidence, unless
+// many revokes are under way.
+
 const (
-	trimEvery       = time.Second
-	releasesPerCall = 1024
-	// A release without an answer is asked for again after a pause that doubles between these.
-	firstReleasePause = 2 * time.Millisecond
-	lastReleasePause  = 250 * time.Millisecond
+	// stormMemory is how long after a cut more are expected.
+	stormMemory = 500 * time.Millisecond
+	// slowAfter is when a revoke gives up the early way, so that no later leader is in doubt about it.
+	slowAfter = time.Second
+	trimEvery = time.Second
 )
 
 // revoke is what the leader has gathered for one root, committed or not.
 type revoke struct {
-	root ident.Root
+	root  ident.Root
+	began replica.Instant
 	evidence
-	shared []sharedCarrier
-	// queued: it is in role.changed. finishing: its last evidence has been proposed.
-	queued, finishing bool
-	// uncommitted: it holds something that no entry has.
-	uncommitted bool
-}
-
-// sharedCarrier is a carrier that a revoked root must release: one that it adopted, or that was rebound from it.
-type sharedCarrier struct {
-	ident.Carrier
+	// partitions ascends, and confirmed is in the same order. It is nil for a root of
+	// version 1, since a partition does not know which of those have indeterminate rows.
 	partitions []uint32
-	// asked is set once it has drained, and its home shard is being asked.
-	asked bool
+	confirmed  []bool
+	shared     []sharedCarrier
+	holders    liveHolders
+
+	// early: it may be acknowledged early. inDoubt: an earlier leader may have done so.
+	early, inDoubt bool
+	acknowledged   bool
+	// acknowledging: the command that acknowledges it is submitted, or applied.
+	acknowledging bool
+	finishing     finishStep
+	// queued: it is in role.changed. uncommitted: it may hold something that no entry has.
+	queued, uncommitted bool
+	// whenFinal has the requests for its certificate.
+	whenFinal []*finalWaiter
 }
 
-func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier {
-	var shared []sharedCarrier
-	for _, ordinal := range sharedOrdinals(record) {
-		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
-		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.bornPartitions(carrier, record)})
-	}
-	for _, a := range record.Adopted {
-		carrier := ident.CarrierFromKey(a.Carrier)
-		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.adoptedPartitions(a)})
-	}
-	return shared
+type finishStep uint8
+
+const (
+	gathering finishStep = iota
+	// waitingForRoom: it is in role.complete.
+	waitingForRoom
+	evidenceSubmitted
+)
+
+// cutRoots is the result of a cut: the roots that were live.
+type cutRoots []ident.Root
+
+func (v *revoke) confirmedAt(partition uint32) bool {
+	at, found := slices.BinarySearch(v.partitions, partition)
+	return found && v.confirmed != nil && v.confirmed[at]
+}
+
+func (v *revoke) fenced(partition uint32) bool {
+	return v.confirmedAt(partition) || v.leaf(partition) != nil
+}
+
+func (v *revoke) drainedEverywhere() bool {
+	return all(v.partitions, func(p uint32) bool { return v.confirmedAt(p) || v.closed(p) })
 }
 
 // resume takes up the feeds and revokes that earlier leaders left.
 func (r *role) resume() {
-	var partitions []uint32
-	r.feeds.Scan("", func(key string, _ *pb.Feed) bool {
-		partitions = append(partitions, binary.BigEndian.Uint32([]byte(key)))
-		return true
-	})
-	for _, partition := range partitions {
+	for _, partition := range r.feeds.partitions() {
 		r.link(partition)
 	}
 	roots := r.pending.all()
@@ -69,8 +87,14 @@ func (r *role) resume() {
 		return cmp.Compare(r.root(a).Cut.Index, r.root(b).Cut.Index)
 	})
 	for _, root := range roots {
-		r.begin(root)
+		v := r.begin(root)
+		v.inDoubt = v.early && !slices.ContainsFunc(v.Leaves, explainsNoConfirmation)
 	}
+}
+
+// explainsNoConfirmation reports that the leaf's partition has confirmed the fence to nobody.
+func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
+	return len(leaf.Open)+len(leaf.Abandoned)+len(leaf.Unknown.GetCarriers()) > 0
 }
 
 func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
@@ -79,9 +103,6 @@ func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
 			reply(nil, err)
 			return
 		}
-		for _, root := range result.([]ident.Root) {
-			r.begin(root)
-		}
 		roots := make([]ident.Root, len(c.Roots))
 		for i, key := range c.Roots {
 			roots[i] = ident.Root(key)
@@ -89,19 +110,42 @@ func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
 		r.await(roots, c.WaitMs, reply)
 	}
 	decide(r, func() (any, bool) { return r.planCut(c) }, done, func() {
-		r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, done)
+		r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots), done)
 	})
 }
 
-func (r *role) begin(root ident.Root) {
+// cutCost is how many spawns take about as long to apply as one root's cut.
+const cutCost = 4
+
+func (r *role) beginAll(roots cutRoots) {
+	for _, root := range roots {
+		r.begin(root)
+		r.stormUntil = r.leader.Now() + stormMemory
+	}
+}
+
+func (r *role) begin(root ident.Root) *revoke {
 	record := r.root(root)
-	v := &revoke{root: root, evidence: r.evidenceOf(root), shared: r.sharedCarriers(root, record)}
+	v := &revoke{
+		root: root, began: r.leader.Now(), evidence: r.evidenceOf(root), partitions: record.Partitions,
+		shared: r.sharedCarriers(root, record), acknowledged: record.Acknowledged, acknowledging: record.Acknowledged,
+	}
+	if record.Version >= uint32(topology.LowestVersion) {
+		v.confirmed = make([]bool, len(v.partitions))
+		v.early = len(v.shared) == 0 && !record.Slow && !record.Acknowledged
+	}
+	if v.early {
+		r.unmarked = append(r.unmarked, v)
+	}
 	r.revokes[root] = v
-	for _, partition := range record.Partitions {
-		l := r.link(partition)
-		l.wanted = append(l.wanted, root)
+	for _, partition := range v.partitions {
+		r.link(partition).want(v)
+	}
+	if len(v.shared) > len(v.Releases) {
+		r.refreshLiveHolders(v)
 	}
 	r.touch(v)
+	return v
 }
 
 func (r *role) touch(v *revoke) {
@@ -111,126 +155,103 @@ func (r *role) touch(v *revoke) {
 	}
 }
 
+// confirm takes a partition's word that the root had drained at its fence, with no indeterminate row.
+func (r *role) confirm(root ident.Root, partition uint32) {
+	v := r.revokes[root]
+	if v == nil || v.confirmed == nil {
+		return
+	}
+	if at, found := slices.BinarySearch(v.partitions, partition); found {
+		v.confirmed[at], v.inDoubt = true, false
+		r.touch(v)
+	}
+}
+
 func (r *role) gather(leaves []*pb.PartitionLeaf) {
 	for _, leaf := range leaves {
-		if v := r.revokes[ident.Root(leaf.Root)]; v != nil && v.addLeaf(leaf) {
+		v := r.revokes[ident.Root(leaf.Root)]
+		if v == nil || !slices.Contains(v.partitions, leaf.Partition) {
+			continue
+		}
+		v.inDoubt = v.inDoubt && !explainsNoConfirmation(leaf)
+		if news := v.addLeaf(leaf); news {
 			r.touch(v)
 		}
 	}
 }
 
-// advance asks for the releases that have become due, and commits the revokes that are complete.
+// advance acts on the news about revokes, and commits what has become due.
 func (r *role) advance(now replica.Instant) {
+	var drained []*revoke
+	for len(r.changed) > 0 {
+		v := r.changed[0]
+		r.changed[0], r.changed, v.queued = nil, r.changed[1:], false
+		if r.revokes[v.root] != v {
+			continue
+		}
+		released := r.releaseDrained(v, now)
+		if !released || !v.drainedEverywhere() {
+			continue
+		}
+		if v.early && all(v.partitions, v.confirmedAt) {
+			r.announce(v)
+		}
+		if v.finishing == gathering && v.allClosed(v.partitions) {
+			v.finishing, r.complete = waitingForRoom, append(r.complete, v)
+		}
+		drained = append(drained, v)
+	}
 	progress := r.newProgress()
-	for _, v := range r.changed {
-		v.queued = false
-		record := r.root(v.root)
-		r.queueReleases(v)
-		if v.finishing || !v.complete(record) {
-			continue
+	for len(r.complete) > 0 && r.evidenceBytes+progress.size < maxEvidenceBytes {
+		if v := r.complete[0]; r.revokes[v.root] == v {
+			progress.finish(v)
 		}
-		v.finishing = true
-		progress.add(v)
+		r.complete[0], r.complete = nil, r.complete[1:]
 	}
-	r.changed = nil
+	for _, v := range drained {
+		saysLess := slices.Contains(v.confirmed, true)
+		if v.finishing != evidenceSubmitted && !v.acknowledging && saysLess && !v.hasAbandoned() {
+			progress.acknowledge(v)
+		}
+	}
 	if now >= r.trimAt {
-		r.trimAt, progress.Applied = now+trimEvery, map[uint32]uint64{}
-		for _, l := range r.linkOrder {
-			if l.applied > r.feed(l.partition).GetOffset() {
-				progress.Applied[l.partition] = l.applied
-			}
-		}
+		r.trimAt = now + trimEvery
+		progress.trimFeeds()
+		r.markSlow(progress, now)
 	}
-	if len(progress.Roots) > 0 || len(progress.Applied) > 0 {
-		progress.propose(nil)
-	}
+	progress.submit(nil)
 }
 
-// home asks one shard, which may be this one, to release carriers, one call at a time.
-type home struct {
-	shard   topology.GroupID
-	waiting []dueRelease
-	calling bool
-	retryAt replica.Instant
+// announce tells those who wait that the revoke is acknowledged.
+func (r *role) announce(v *revoke) {
+	v.acknowledged, v.inDoubt = true, false
+	r.wake(v.root)
 }
 
-type dueRelease struct {
-	request *pb.RootRelease
-	// pause is how long to wait before asking again, if there is no answer yet.
-	pause time.Duration
-}
-
-// drainedRelease returns the request to release the carrier, or nil until it has drained. Released any
-// sooner, it could be certified as stopped by another root while it still acts under this one.
-func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.RootRelease {
-	drained, abandoned := v.drained(carrier, partitions)
-	if !drained {
-		return nil
-	}
-	return &pb.RootRelease{Root: []byte(v.root), Release: &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}}
-}
-
-func (r *role) queueReleases(v *revoke) {
-	for i, c := range v.shared {
-		if c.asked || v.released(c.Key()) {
-			continue
+func (r *role) markSlow(progress *progress, now replica.Instant) {
+	r.unmarked = slices.DeleteFunc(r.unmarked, func(v *revoke) bool {
+		if !v.early || v.acknowledged || r.revokes[v.root] != v {
+			return true
 		}
-		if request := v.drainedRelease(c.Carrier, c.partitions); request != nil {
-			v.shared[i].asked = true
-			h := r.home(r.leader.Map().Shard(c.Home()).ID)
-			h.waiting = append(h.waiting, dueRelease{request, firstReleasePause})
+		slow := !v.inDoubt && now >= v.began+slowAfter
+		if slow {
+			progress.markSlow(v)
 		}
-	}
-}
-
-func (r *role) home(shard topology.GroupID) *home {
-	if at := slices.IndexFunc(r.homes, func(h *home) bool { return h.shard == shard }); at >= 0 {
-		return r.homes[at]
-	}
-	r.homes = append(r.homes, &home{shard: shard})
-	return r.homes[len(r.homes)-1]
-}
-
-// askHomes makes the calls that are due, and returns when the next one is.
-func (r *role) askHomes(now replica.Instant) replica.Instant {
-	wake := now + time.Second
-	for _, h := range r.homes {
-		switch {
-		case h.calling || len(h.waiting) == 0:
-		case now < h.retryAt:
-			wake = min(wake, h.retryAt)
-		default:
-			r.askHome(h, now)
-		}
-	}
-	return wake
-}
-
-func (r *role) askHome(h *home, now replica.Instant) {
-	asked, request := h.waiting[:min(len(h.waiting), releasesPerCall)], &pb.Releases{}
-	for _, due := range asked {
-		request.Releases = append(request.Releases, due.request)
-	}
-	h.calling = true
-	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	r.leader.Call(h.shard, request, options, func(reply proto.Message, err error) {
-		h.calling = false
-		if err != nil {
-			h.retryAt = now + retryDelay
-			return
-		}
-		h.waiting = h.waiting[len(asked):]
-		for _, answer := range reply.(*pb.Releases).Releases {
-			if v := r.revokes[ident.Root(answer.Root)]; v != nil {
-				v.addRelease(answer.Release)
-				r.touch(v)
-			}
-		}
-		for _, due := range asked {
-			if v := r.revokes[ident.Root(due.request.Root)]; v != nil && !v.released(due.request.Release.Carrier) {
-				again := dueRelease{due.request, min(2*due.pause, lastReleasePause)}
-				r.after(due.pause, func() { h.waiting = append(h.waiting, again) })
-			}
-		}
+		return slow
 	})
+}
+
+// end forgets a revoke that is final.
+func (r *role) end(v *revoke) {
+	if r.revokes[v.root] != v {
+		return
+	}
+	delete(r.revokes, v.root)
+	r.wake(v.root)
+	r.watchlist.add(v.root, r.leader.Now())
+	for _, w := range v.whenFinal {
+		r.timers.cancel(w.timeout)
+		w.run()
+	}
+	v.evidence, v.whenFinal = evidence{&pb.Evidence{}}, nil
 }

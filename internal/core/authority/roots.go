@@ -131,7 +131,7 @@ func (m *machine) planCut(c *pb.Cut) (result any, writes bool) {
 		}
 		writes = writes || record.Cut == nil
 	}
-	return []ident.Root{}, writes
+	return cutRoots{}, writes
 }
 
 // cut retires the epochs, and returns those that were live.
@@ -139,7 +139,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
 	if result, writes := m.planCut(c); !writes {
 		return result
 	}
-	var fresh []ident.Root
+	var fresh cutRoots
 	for _, key := range c.Roots {
 		root := ident.Root(key)
 		record := m.root(root)
@@ -161,7 +161,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
 		m.save(root, record)
 		m.pending.add(root)
 		m.countLive(-1)
-		m.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})
+		m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})
 		m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
 		fresh = append(fresh, root)
 	}

@@ -159,7 +159,8 @@ func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Reply) {
 }
 
 func (r *role) proposeRevisions(command *pb.StoreRevisions, then func()) {
-	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_StoreRevisions{StoreRevisions: command}}, func(result any) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_StoreRevisions{StoreRevisions: command}}
+	r.submit(entry, len(command.Revisions), adoptionPatience, func(result any) {
 		for _, root := range result.([]ident.Root) {
 			r.watchlist.add(root, r.leader.Now())
 		}

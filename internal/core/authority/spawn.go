@@ -14,14 +14,6 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-type waitingBirth struct {
-	birth *pb.Birth
-	done  func(born)
-}
-
-var errTooManySpawns = reason.Overloaded.Errorf(
-	"too many spawns are waiting, for this root or in all; slow down and try again")
-
 func (r *role) takeSpawns(request *pb.Spawns, reply replica.Reply) {
 	out := &pb.SpawnReplies{Replies: make([]*pb.SpawnReply, len(request.Spawns))}
 	left := len(request.Spawns)
@@ -131,7 +123,8 @@ func (r *role) proposeNaming(enroll *pb.Enroll, enrolled, carriers [][]byte, don
 	for i, spec := range enroll.Children {
 		naming.Children = append(naming.Children, &pb.Child{Carrier: enrolled[i], Spec: spec})
 	}
-	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}, func(result any) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}
+	r.submit(entry, len(naming.Children), 0, func(result any) {
 		named := result.(born)
 		if named.err != nil {
 			done(named)
@@ -166,10 +159,7 @@ func (r *role) queueBirth(birth *pb.Birth, children int, done func(born)) {
 		done(born{err: errLowOnDisk})
 		return
 	}
-	cost := birthCost(children, len(birth.Entries))
-	if !r.births.Add(ident.Root(birth.Root), cost, r.leader.Now(), waitingBirth{birth, done}) {
-		done(born{err: errTooManySpawns})
-	}
+	r.submitLive(ident.Root(birth.Root), birthCost(children, len(birth.Entries)), command{birth: birth, born: done})
 }
 
 // birthCost counts a spawn as one operation, and each child as a further quarter of one.
@@ -202,23 +192,4 @@ func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []
 		encoded = appendEntry(encoded, root, parent, child, s)
 	}
 	return encoded, nil
-}
-
-func (r *role) proposeBirths(work []waitingBirth, done func()) {
-	command := &pb.Births{Births: make([]*pb.Birth, len(work))}
-	for i, w := range work {
-		command.Births[i] = w.birth
-	}
-	r.propose(&pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: command}}, func(result any) {
-		done()
-		for i, b := range result.([]born) {
-			work[i].done(b)
-		}
-	})
-}
-
-func shedBirths(work []waitingBirth) {
-	for _, w := range work {
-		w.done(born{err: errTooManySpawns})
-	}
 }

@@ -13,18 +13,19 @@ import (
 // maxWaits bounds the permits and releases that one status names. A provisional certificate names them all.
 const maxWaits = 64
 
-// waiter is a request that waits for its roots to be final.
+// waiter is a request that waits for its roots' revokes to end.
 type waiter struct {
-	roots []ident.Root
-	left  int
-	reply replica.Reply
+	roots   []ident.Root
+	left    int
+	reply   replica.Reply
+	timeout *timer
 }
 
-// await answers once all the roots are final, or after the wait.
+// await answers once all the roots are acknowledged or forced, or after the wait.
 func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Reply) {
 	w := &waiter{roots: roots, reply: reply}
 	for _, root := range roots {
-		if waitMs > 0 && !r.root(root).Final {
+		if record := r.root(root); waitMs > 0 && !record.Final && !r.acknowledged(root, record) {
 			r.waiters[root] = append(r.waiters[root], w)
 			w.left++
 		}
@@ -33,10 +34,7 @@ func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Reply) {
 		r.answerWaiter(w)
 		return
 	}
-	r.after(time.Duration(waitMs)*time.Millisecond, func() {
-		if w.left == 0 {
-			return
-		}
+	w.timeout = r.after(time.Duration(waitMs)*time.Millisecond, func() {
 		for _, root := range roots {
 			r.waiters[root] = slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w })
 			if len(r.waiters[root]) == 0 {
@@ -51,6 +49,7 @@ func (r *role) wake(root ident.Root) {
 	for _, w := range r.waiters[root] {
 		w.left--
 		if w.left == 0 {
+			r.timers.cancel(w.timeout)
 			r.answerWaiter(w)
 		}
 	}
@@ -67,15 +66,22 @@ func (r *role) answerWaiter(w *waiter) {
 
 func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
 
+func (r *role) acknowledged(root ident.Root, record *pb.RootRecord) bool {
+	if record.Cut == nil || record.Final {
+		return record.Final && !record.Forced
+	}
+	return record.Acknowledged || r.revokes[root].acknowledged
+}
+
 func (r *role) state(root ident.Root, record *pb.RootRecord) string {
 	switch {
 	case record.Cut == nil:
 		return "live"
 	case record.Forced:
 		return "forced"
-	case record.Final:
+	case r.acknowledged(root, record):
 		return "acknowledged"
-	case len(r.revokes[root].Leaves) == len(record.Partitions):
+	case all(record.Partitions, r.revokes[root].fenced):
 		return "fenced"
 	}
 	return "cut"
@@ -84,7 +90,7 @@ func (r *role) state(root ident.Root, record *pb.RootRecord) string {
 func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
 	out := &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
-		Acknowledged: record.Final && !record.Forced, Forced: record.Forced,
+		Acknowledged: r.acknowledged(root, record), Forced: record.Forced,
 	}
 	var partitions []uint32
 	out.Carriers, partitions = r.extent(root, record)
@@ -101,7 +107,7 @@ func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocat
 	switch {
 	case record.Cut == nil:
 		out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted))
-	case v != nil && !record.Final:
+	case !record.Final && !out.Acknowledged:
 		survivors = r.findSurvivors(root, record, v.evidence)
 		r.describePending(out, v, record)
 	case mustReadEvidence(record):
@@ -114,7 +120,7 @@ func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocat
 
 // describePending adds what is already fenced, and what may still land.
 func (r *role) describePending(out *apiv1.Revocation, v *revoke, record *pb.RootRecord) {
-	out.WaitingOn = r.waits(v, record)
+	out.WaitingOn, out.Unconfirmed = r.waits(v, record), v.inDoubt
 	out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted) - len(v.Releases))
 	out.FencedServices = slices.DeleteFunc(slices.Clone(out.Services), func(service string) bool {
 		return slices.ContainsFunc(out.WaitingOn, func(w *apiv1.Wait) bool {
@@ -131,7 +137,7 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 	var waits []*apiv1.Wait
 	for _, partition := range record.Partitions {
 		group, leaf := r.groupOf(partition), v.leaf(partition)
-		if leaf == nil {
+		if !v.fenced(partition) {
 			waits = append(waits, &apiv1.Wait{Step: "fence", Service: group.Service, Group: group.Name})
 		}
 		for i, p := range leaf.GetOpen() {
@@ -144,7 +150,7 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 		}
 	}
 	for _, c := range v.shared {
-		if len(waits) < maxWaits && c.asked && !v.released(c.Key()) {
+		if len(waits) < maxWaits && c.releasing != notAsked && !v.released(c.Key()) {
 			home := r.leader.Map().Shard(c.Home()).Name
 			waits = append(waits, &apiv1.Wait{Step: "release", Group: home, Carrier: c.String()})
 		}

@@ -49,6 +49,10 @@ type Scheduler[T any] struct {
 	urgent fifo[T]
 	live   fairQueue[T]
 
+	// patientCost is that of the work which would rather share an entry. The first of it is due at patientUntil.
+	patientCost  int
+	patientUntil time.Duration
+
 	inFlight  int
 	overlapAt time.Duration
 }
@@ -73,6 +77,16 @@ func (s *Scheduler[T]) AddUrgent(cost int, work T) bool {
 	return true
 }
 
+// AddRequired queues urgent work whose amount the caller bounds. It goes in the next
+// entry, and before the time until it is no reason to make one.
+func (s *Scheduler[T]) AddRequired(cost int, until time.Duration, work T) {
+	if s.patientCost == 0 || until < s.patientUntil {
+		s.patientUntil = until
+	}
+	s.patientCost += cost
+	s.urgent.push(item[T]{cost: cost, work: work})
+}
+
 // Hurry lets the next entry go at once. It is for when a revoke waits for it, or a sync is about to happen anyway.
 func (s *Scheduler[T]) Hurry() { s.overlapAt = 0 }
 
@@ -93,20 +107,30 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 }
 
 func (s *Scheduler[T]) due() time.Duration {
+	waiting, due := s.urgent.cost+s.live.cost, time.Duration(0)
 	switch {
 	case s.inFlight >= maxInFlight:
 		return never
-	case s.inFlight > 0 && s.urgent.cost+s.live.cost < entryCost:
-		return s.overlapAt
+	case waiting >= entryCost:
+		return 0
+	case waiting == s.patientCost:
+		due = s.patientUntil
 	}
-	return 0
+	if s.inFlight > 0 {
+		return max(due, s.overlapAt)
+	}
+	return due
 }
 
 // take removes the work of one entry.
 func (s *Scheduler[T]) take() []T {
 	work := make([]T, 0, min(s.urgent.len()+s.live.len, entryCost/operationCost+1))
 	room := entryCost
+	s.patientCost = 0
 	for s.urgent.len() > 0 && room > min(s.live.cost, entryCost/4) {
+		if len(work) > 0 && s.urgent.head().cost > entryCost {
+			break // So large an item shares its entry with no other urgent one.
+		}
 		next := s.urgent.pop()
 		work, room = append(work, next.work), room-next.cost
 	}

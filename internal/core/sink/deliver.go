@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -17,8 +18,9 @@ const (
 	// maxLeafBytes bounds one reply's leaves, so that a renewal never waits long behind it.
 	maxLeafBytes = 256 << 10
 	// leavesPerStep is about a millisecond's work, after which live effects get their turn.
-	leavesPerStep = 12
-	reportTimeout = 500 * time.Millisecond
+	leavesPerStep   = 12
+	leavesPerReport = 32
+	reportTimeout   = 500 * time.Millisecond
 )
 
 // delivery is a request whose items are applied, and whose leaves are being made.
@@ -27,6 +29,8 @@ type delivery struct {
 	out    *pb.Delivered
 	size   int
 	reply  replica.Reply
+	// urgent says that acknowledgements wait for it.
+	urgent bool
 }
 
 // deliver proposes the items at once, ahead of the effects that are waiting, which then share their sync.
@@ -35,21 +39,37 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 		reply(nil, err)
 		return
 	}
-	applied := func(any) {
-		r.view.catchUp()
-		out := &pb.Delivered{Applied: r.record.Applied[d.Shard]}
-		r.deliveries = append(r.deliveries, &delivery{wanted: d.Wanted, out: out, reply: reply})
-	}
-	if d.Offset+uint64(len(d.Items)) <= r.record.Applied[d.Shard] {
-		applied(nil)
+	if len(d.Items) == 0 || d.Offset+uint64(len(d.Items)) <= r.record.Applied[d.Shard] {
+		r.queueDelivery(d, newFences{}, reply)
 		return
 	}
 	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
-	r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, items), applied)
+	r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, items), func(result any) {
+		r.view.catchUp()
+		r.queueDelivery(d, result.(newFences), reply)
+	})
 	r.scheduler.Hurry()
 	if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
 		r.leader.Hurry()
 	}
+}
+
+// queueDelivery adds the leaves that nobody asked for, and without which a root cannot be acknowledged.
+func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replica.Reply) {
+	d := &delivery{
+		wanted: slices.Clip(request.Wanted), reply: reply, urgent: len(request.Items) > 0,
+		out: &pb.Delivered{Applied: r.record.Applied[request.Shard], Confirmed: fences.confirmed},
+	}
+	for _, root := range fences.unconfirmed {
+		if !slices.ContainsFunc(request.Wanted, func(wanted []byte) bool { return bytes.Equal(wanted, root) }) {
+			d.wanted = append(d.wanted, root)
+		}
+	}
+	at := slices.IndexFunc(r.deliveries, func(other *delivery) bool { return d.urgent && !other.urgent })
+	if at < 0 {
+		at = len(r.deliveries)
+	}
+	r.deliveries = slices.Insert(r.deliveries, at, d)
 }
 
 // checkFeed refuses items of a kind that applyFeed does not know. Confirming one would tell
@@ -86,10 +106,20 @@ func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 	return replica.Never
 }
 
-// report tells a root's shard that its leaf has closed. If that is lost, the shard asks again.
-func (r *role) report(root ident.Root) {
-	options := replica.CallOptions{Timeout: reportTimeout, Urgent: true}
-	report := &pb.Delivered{Leaves: []*pb.PartitionLeaf{r.leaf(root)}}
-	r.sign(report.Leaves)
-	r.leader.Call(r.leader.Map().Shard(root.Slot()).ID, report, options, func(proto.Message, error) {})
+// reportDrained tells the roots' shards that their leaves have closed. If that is lost, a shard asks again.
+func (r *role) reportDrained() {
+	for len(r.drained) > 0 {
+		shard := r.leader.Map().Shard(r.drained[0].Slot())
+		report := &pb.Delivered{}
+		r.drained = slices.DeleteFunc(r.drained, func(root ident.Root) bool {
+			taken := shard.Owns(root.Slot()) && len(report.Leaves) < leavesPerReport
+			if taken {
+				report.Leaves = append(report.Leaves, r.leaf(root))
+			}
+			return taken
+		})
+		r.sign(report.Leaves)
+		options := replica.CallOptions{Timeout: reportTimeout, Urgent: true}
+		r.leader.Call(shard.ID, report, options, func(proto.Message, error) {})
+	}
 }

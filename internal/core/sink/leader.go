@@ -23,7 +23,10 @@ type role struct {
 	scheduler *schedule.Scheduler[waitingOp]
 	reserved  reservations
 
+	// deliveries has those that brought fences, and then those that only ask for leaves.
 	deliveries []*delivery
+	// drained has the fenced roots whose last permit has closed since the last step.
+	drained []ident.Root
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -58,6 +61,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
+	r.reportDrained()
 	return min(r.view.step(r.names.Group.ID, now), r.endDeclared(now), r.scheduler.Step(now),
 		r.answerDeliveries(now), r.serveLists(now), r.wakeResolvers(now))
 }

@@ -114,8 +114,7 @@ func (m *machine) Apply(entry replica.Entry) any {
 	case entryOps:
 		return m.applyOps(entry)
 	case entryFeed:
-		m.applyFeed(entry)
-		return nil
+		return m.applyFeed(entry)
 	}
 	panic(fmt.Sprintf("sink: entry %d has the format %d, which is newer than this program", entry.Index, entry.Data[0]))
 }
@@ -161,10 +160,18 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 	return out
 }
 
+// newFences is the outcome of one entry of a feed.
+type newFences struct {
+	// confirmed has the places of the fences whose root can never act here again, and has no indeterminate row.
+	confirmed []uint32
+	// unconfirmed has the roots of the others.
+	unconfirmed [][]byte
+}
+
 // applyFeed applies the items that come next in their shard's order. A grant
 // therefore never follows the fence of its carrier's birth root unless the
 // carrier already has one, which is what makes REVOKED final.
-func (m *machine) applyFeed(entry replica.Entry) {
+func (m *machine) applyFeed(entry replica.Entry) (fences newFences) {
 	var d pb.Deliver
 	if err := cmp.Or(store.Decode(entry.Data[1:], &d), checkFeed(d.Items)); err != nil {
 		panic(fmt.Sprintf("sink: entry %d: %v", entry.Index, err))
@@ -183,6 +190,11 @@ func (m *machine) applyFeed(entry replica.Entry) {
 			root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, item.Fence.ManifestDigest
 			m.ledger.Book(ident.Root(item.Fence.Root)).Retire()
 			m.permits.noteFence(ident.Root(item.Fence.Root))
+			if len(m.permits.byRoot[viewRoot(item.Fence.Root)]) == 0 && !root.Indeterminate {
+				fences.confirmed = append(fences.confirmed, uint32(i))
+			} else {
+				fences.unconfirmed = append(fences.unconfirmed, item.Fence.Root)
+			}
 		case item.Grant != nil:
 			grants := m.editGrants(ident.CarrierFromKey(item.Grant.Carrier))
 			grants.Roots = append(grants.Roots, item.Grant.Root)
@@ -193,6 +205,7 @@ func (m *machine) applyFeed(entry replica.Entry) {
 			m.editGrants(ident.CarrierFromKey(item.Ended)).Ended = true
 		}
 	}
+	return fences
 }
 
 func (m *machine) editRoot(root ident.Root) *pb.SinkRoot {

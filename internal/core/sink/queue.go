@@ -107,9 +107,7 @@ func (r *role) proposeOps(work []waitingOp, done func()) {
 	r.leader.Propose(entry, func(result any) {
 		done()
 		out := result.(*applied)
-		for _, root := range out.drained {
-			r.report(root)
-		}
+		r.drained = append(r.drained, out.drained...)
 		view := r.view.current(r.leader.Now())
 		r.answerOps(work, func(i int) []byte {
 			result := out.results[out.ends[i]:out.ends[i+1]]

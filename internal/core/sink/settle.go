@@ -73,6 +73,9 @@ func (m *machine) auditAttempt(action string, row *ledger.Row, person []byte, de
 }
 
 func (m *machine) close(s standing, open *permit, row *ledger.Row, out *applied) Status {
+	if (row.Outcome == ident.Unknown || row.Outcome == ident.Abandoned) && !m.ledger.FirstVersion {
+		m.editRoot(open.root).Indeterminate = true
+	}
 	if last := m.permits.close(open); last && m.fencedFor(s, open.root) {
 		out.drained = append(out.drained, open.root)
 	}

@@ -23,7 +23,23 @@ func (a *Server) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.
 	if err != nil {
 		return nil, err
 	}
-	return a.explainWaits(ctx, states[0])[0], nil
+	return a.confirmedState(ctx, states[0])
+}
+
+// confirmedState explains what a revoke waits for. It fails rather than call one pending that may be acknowledged.
+func (a *Server) confirmedState(ctx context.Context, state *apiv1.Revocation) (*apiv1.Revocation, error) {
+	if state.GetUnconfirmed() {
+		epoch := &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch}
+		states, err := a.await(ctx, a.shardOf(state.Root), []*apiv1.RootEpoch{epoch}, waitSlice)
+		if err != nil {
+			return nil, err
+		}
+		state = states[0]
+	}
+	if state.GetUnconfirmed() {
+		return nil, reason.Unavailable.Errorf("%s; try again", spellWaits(state))
+	}
+	return a.explainWaits(ctx, state)[0], nil
 }
 
 // ListAcceptances fails when a partition does not answer, since a list with a hole would look complete.

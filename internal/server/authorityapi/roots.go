@@ -87,7 +87,10 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 		return nil, err
 	}
 	root := proto.CloneOf(dossier.Root)
-	root.Revocation = a.explainWaits(ctx, root.Revocation)[0]
+	root.Revocation, err = a.confirmedState(ctx, root.Revocation)
+	if err != nil {
+		return nil, err
+	}
 	return root, nil
 }
 

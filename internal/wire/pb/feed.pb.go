@@ -282,8 +282,11 @@ type Delivered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many items of the feed the partition has applied.
 	Applied uint64 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// Of wanted roots that are fenced, as many as fit.
-	Leaves        []*PartitionLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	// Of wanted roots that are fenced, and of roots whose new fence is not among the confirmed, as many as fit.
+	Leaves []*PartitionLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	// The places in Deliver.items of the confirmed fences: those that this call applied, when their root had no open
+	// permit and no unknown or abandoned outcome. So a fence is confirmed to one call at most.
+	Confirmed     []uint32 `protobuf:"varint,3,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +331,13 @@ func (x *Delivered) GetApplied() uint64 {
 func (x *Delivered) GetLeaves() []*PartitionLeaf {
 	if x != nil {
 		return x.Leaves
+	}
+	return nil
+}
+
+func (x *Delivered) GetConfirmed() []uint32 {
+	if x != nil {
+		return x.Confirmed
 	}
 	return nil
 }
@@ -501,7 +511,96 @@ func (x *Enroll) GetChildren() []*apiv1.CarrierSpec {
 	return nil
 }
 
-// Home shard to the new root's shard: step 1 of a rebind. Reply: CarrierResults.
+// Home shard to the new roots' shard: step 1 of rebinds. Reply: AdoptResults.
+type Adopts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Adopts        []*Adopt               `protobuf:"bytes,1,rep,name=adopts,proto3" json:"adopts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adopts) Reset() {
+	*x = Adopts{}
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adopts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adopts) ProtoMessage() {}
+
+func (x *Adopts) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adopts.ProtoReflect.Descriptor instead.
+func (*Adopts) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Adopts) GetAdopts() []*Adopt {
+	if x != nil {
+		return x.Adopts
+	}
+	return nil
+}
+
+type AdoptResults struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Results       []*CarrierResults `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptResults) Reset() {
+	*x = AdoptResults{}
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptResults) ProtoMessage() {}
+
+func (x *AdoptResults) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptResults.ProtoReflect.Descriptor instead.
+func (*AdoptResults) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AdoptResults) GetResults() []*CarrierResults {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type Adopt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -514,7 +613,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +625,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +638,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Adopt) GetRoot() []byte {
@@ -582,7 +681,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +693,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +706,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Releases) GetReleases() []*RootRelease {
@@ -634,7 +733,7 @@ type RootRelease struct {
 
 func (x *RootRelease) Reset() {
 	*x = RootRelease{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +745,7 @@ func (x *RootRelease) String() string {
 func (*RootRelease) ProtoMessage() {}
 
 func (x *RootRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +758,7 @@ func (x *RootRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRelease.ProtoReflect.Descriptor instead.
 func (*RootRelease) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RootRelease) GetRoot() []byte {
@@ -699,10 +798,11 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06wanted\x18\x04 \x03(\fR\x06wanted\x12(\n" +
 	"\rreserve_bytes\x18\n" +
 	" \x01(\x04H\x00R\freserveBytes\x88\x01\x01B\x10\n" +
-	"\x0e_reserve_bytes\"c\n" +
+	"\x0e_reserve_bytes\"\x81\x01\n" +
 	"\tDelivered\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12<\n" +
-	"\x06leaves\x18\x02 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\"E\n" +
+	"\x06leaves\x18\x02 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x03(\rR\tconfirmed\"E\n" +
 	"\x05Renew\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1e\n" +
 	"\vlow_on_disk\x18\x02 \x01(\bR\tlowOnDisk\"F\n" +
@@ -712,7 +812,11 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06Enroll\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
-	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\"\xa5\x01\n" +
+	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\">\n" +
+	"\x06Adopts\x124\n" +
+	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"O\n" +
+	"\fAdoptResults\x12?\n" +
+	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"\xa5\x01\n" +
 	"\x05Adopt\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12;\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\x12\x14\n" +
@@ -737,7 +841,7 @@ func file_rootfence_internal_v1_feed_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_feed_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rootfence_internal_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*FeedItem)(nil),          // 0: rootfence.internal.v1.FeedItem
 	(*Fence)(nil),             // 1: rootfence.internal.v1.Fence
@@ -747,30 +851,35 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*Renew)(nil),             // 5: rootfence.internal.v1.Renew
 	(*Renewed)(nil),           // 6: rootfence.internal.v1.Renewed
 	(*Enroll)(nil),            // 7: rootfence.internal.v1.Enroll
-	(*Adopt)(nil),             // 8: rootfence.internal.v1.Adopt
-	(*Releases)(nil),          // 9: rootfence.internal.v1.Releases
-	(*RootRelease)(nil),       // 10: rootfence.internal.v1.RootRelease
-	(*PartitionLeaf)(nil),     // 11: rootfence.internal.v1.PartitionLeaf
-	(*apiv1.CarrierSpec)(nil), // 12: rootfence.v1.CarrierSpec
-	(*Adoption)(nil),          // 13: rootfence.internal.v1.Adoption
-	(*Rights)(nil),            // 14: rootfence.internal.v1.Rights
-	(*Release)(nil),           // 15: rootfence.internal.v1.Release
+	(*Adopts)(nil),            // 8: rootfence.internal.v1.Adopts
+	(*AdoptResults)(nil),      // 9: rootfence.internal.v1.AdoptResults
+	(*Adopt)(nil),             // 10: rootfence.internal.v1.Adopt
+	(*Releases)(nil),          // 11: rootfence.internal.v1.Releases
+	(*RootRelease)(nil),       // 12: rootfence.internal.v1.RootRelease
+	(*PartitionLeaf)(nil),     // 13: rootfence.internal.v1.PartitionLeaf
+	(*apiv1.CarrierSpec)(nil), // 14: rootfence.v1.CarrierSpec
+	(*CarrierResults)(nil),    // 15: rootfence.internal.v1.CarrierResults
+	(*Adoption)(nil),          // 16: rootfence.internal.v1.Adoption
+	(*Rights)(nil),            // 17: rootfence.internal.v1.Rights
+	(*Release)(nil),           // 18: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
 	2,  // 1: rootfence.internal.v1.FeedItem.grant:type_name -> rootfence.internal.v1.Grant
 	0,  // 2: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
-	11, // 3: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	12, // 4: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	13, // 5: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	14, // 6: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	10, // 7: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	15, // 8: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 3: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	14, // 4: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	10, // 5: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	15, // 6: rootfence.internal.v1.AdoptResults.results:type_name -> rootfence.internal.v1.CarrierResults
+	16, // 7: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	17, // 8: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	12, // 9: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	18, // 10: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }
@@ -786,7 +895,7 @@ func file_rootfence_internal_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_feed_proto_rawDesc), len(file_rootfence_internal_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

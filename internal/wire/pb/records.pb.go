@@ -43,6 +43,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Progress
 	//	*ShardEntry_Pin
 	//	*ShardEntry_StoreRevisions
+	//	*ShardEntry_Batch
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -196,6 +197,15 @@ func (x *ShardEntry) GetStoreRevisions() *StoreRevisions {
 	return nil
 }
 
+func (x *ShardEntry) GetBatch() *Batch {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -240,6 +250,10 @@ type ShardEntry_StoreRevisions struct {
 	StoreRevisions *StoreRevisions `protobuf:"bytes,25,opt,name=store_revisions,json=storeRevisions,proto3,oneof"`
 }
 
+type ShardEntry_Batch struct {
+	Batch *Batch `protobuf:"bytes,26,opt,name=batch,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -260,6 +274,53 @@ func (*ShardEntry_Pin) isShardEntry_Command() {}
 
 func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
+func (*ShardEntry_Batch) isShardEntry_Command() {}
+
+// Commands that are applied in order. Their time and manifest limit are those of the entry around them.
+type Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*ShardEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Batch) GetEntries() []*ShardEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // A service's partitions, ascending by slot. They never change.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -271,7 +332,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +344,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +357,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Route) GetService() string {
@@ -323,7 +384,7 @@ type RoutePartition struct {
 
 func (x *RoutePartition) Reset() {
 	*x = RoutePartition{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +396,7 @@ func (x *RoutePartition) String() string {
 func (*RoutePartition) ProtoMessage() {}
 
 func (x *RoutePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +409,7 @@ func (x *RoutePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePartition.ProtoReflect.Descriptor instead.
 func (*RoutePartition) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RoutePartition) GetGroup() uint32 {
@@ -374,7 +435,7 @@ type Births struct {
 
 func (x *Births) Reset() {
 	*x = Births{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +447,7 @@ func (x *Births) String() string {
 func (*Births) ProtoMessage() {}
 
 func (x *Births) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +460,7 @@ func (x *Births) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Births.ProtoReflect.Descriptor instead.
 func (*Births) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Births) GetBirths() []*Birth {
@@ -423,7 +484,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +496,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +509,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Birth) GetRoot() []byte {
@@ -484,7 +545,7 @@ type Naming struct {
 
 func (x *Naming) Reset() {
 	*x = Naming{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +557,7 @@ func (x *Naming) String() string {
 func (*Naming) ProtoMessage() {}
 
 func (x *Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +570,7 @@ func (x *Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Naming.ProtoReflect.Descriptor instead.
 func (*Naming) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Naming) GetParent() []byte {
@@ -543,7 +604,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +616,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +629,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Child) GetCarrier() []byte {
@@ -598,7 +659,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +671,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +684,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetCarriers() [][]byte {
@@ -665,14 +726,19 @@ type Progress struct {
 	// That of the certificates that this makes final. Version 1 set none.
 	CertificateFormat uint32 `protobuf:"varint,15,opt,name=certificate_format,json=certificateFormat,proto3" json:"certificate_format,omitempty"`
 	// For each partition, how many items of its feed it has applied.
-	Applied       map[uint32]uint64 `protobuf:"bytes,5,rep,name=applied,proto3" json:"applied,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Applied map[uint32]uint64 `protobuf:"bytes,5,rep,name=applied,proto3" json:"applied,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Of the roots, those to acknowledge if they have all their releases. Each of their partitions
+	// has confirmed its fence, or has a closed leaf in the evidence.
+	Drained [][]byte `protobuf:"bytes,16,rep,name=drained,proto3" json:"drained,omitempty"`
+	// Roots that have not been acknowledged, and that from now on only an entry may acknowledge.
+	Slow          [][]byte `protobuf:"bytes,17,rep,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +750,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +763,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetLeaves() []*PartitionLeaf {
@@ -742,6 +808,20 @@ func (x *Progress) GetApplied() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Progress) GetDrained() [][]byte {
+	if x != nil {
+		return x.Drained
+	}
+	return nil
+}
+
+func (x *Progress) GetSlow() [][]byte {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
 type RootRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted. A manifest entry names its services by their positions here.
@@ -763,15 +843,19 @@ type RootRecord struct {
 	Partitions []uint32   `protobuf:"varint,9,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	Final      bool       `protobuf:"varint,10,opt,name=final,proto3" json:"final,omitempty"`
 	Forced     bool       `protobuf:"varint,11,opt,name=forced,proto3" json:"forced,omitempty"`
-	// Set when it becomes final, unless it has no leaf or one of version 1.
-	Survivors     *Survivors `protobuf:"bytes,15,opt,name=survivors,proto3" json:"survivors,omitempty"`
+	// Set when it becomes acknowledged or final, unless it has no leaf or one of version 1.
+	Survivors *Survivors `protobuf:"bytes,15,opt,name=survivors,proto3" json:"survivors,omitempty"`
+	// It was acknowledged before it became final.
+	Acknowledged bool `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// See Progress.slow.
+	Slow          bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RootRecord) Reset() {
 	*x = RootRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +867,7 @@ func (x *RootRecord) String() string {
 func (*RootRecord) ProtoMessage() {}
 
 func (x *RootRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +880,7 @@ func (x *RootRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRecord.ProtoReflect.Descriptor instead.
 func (*RootRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RootRecord) GetServices() []string {
@@ -897,6 +981,20 @@ func (x *RootRecord) GetSurvivors() *Survivors {
 	return nil
 }
 
+func (x *RootRecord) GetAcknowledged() bool {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return false
+}
+
+func (x *RootRecord) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 // As in Revocation.
 type Survivors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -909,7 +1007,7 @@ type Survivors struct {
 
 func (x *Survivors) Reset() {
 	*x = Survivors{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1019,7 @@ func (x *Survivors) String() string {
 func (*Survivors) ProtoMessage() {}
 
 func (x *Survivors) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1032,7 @@ func (x *Survivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivors.ProtoReflect.Descriptor instead.
 func (*Survivors) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Survivors) GetRebound() uint32 {
@@ -978,7 +1076,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1088,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1101,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holding) GetOrdinal() uint32 {
@@ -1048,7 +1146,7 @@ func (x *Holding) GetReboundTo() [][]byte {
 	return nil
 }
 
-// The items that a partition is not yet known to have applied.
+// A run of the items that a partition is not yet known to have applied.
 type Feed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1059,7 +1157,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1169,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1182,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Feed) GetOffset() uint64 {
@@ -1114,7 +1212,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1224,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1237,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reserve) GetEvidenceBytes() int64 {
@@ -1165,7 +1263,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1275,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1288,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1208,14 +1306,16 @@ type SinkRoot struct {
 	FenceTerm      uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	ManifestDigest []byte `protobuf:"bytes,3,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// Of carriers born under this root, by ordinal.
-	Grants        map[uint32]*Grants `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Grants map[uint32]*Grants `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Since version 1, a permit under this root has ended as unknown or abandoned.
+	Indeterminate bool `protobuf:"varint,5,opt,name=indeterminate,proto3" json:"indeterminate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1327,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1340,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1271,6 +1371,13 @@ func (x *SinkRoot) GetGrants() map[uint32]*Grants {
 	return nil
 }
 
+func (x *SinkRoot) GetIndeterminate() bool {
+	if x != nil {
+		return x.Indeterminate
+	}
+	return false
+}
+
 type Grants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -1282,7 +1389,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1401,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1414,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -1340,7 +1447,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1459,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1472,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -1418,7 +1525,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1537,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1550,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -1485,7 +1592,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xda\x05\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x90\x06\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1501,8 +1608,11 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bprogress\x18\n" +
 	" \x01(\v2\x1f.rootfence.internal.v1.ProgressH\x00R\bprogress\x12.\n" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12P\n" +
-	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisionsB\t\n" +
-	"\acommand\"h\n" +
+	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
+	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batchB\t\n" +
+	"\acommand\"D\n" +
+	"\x05Batch\x12;\n" +
+	"\aentries\x18\x01 \x03(\v2!.rootfence.internal.v1.ShardEntryR\aentries\"h\n" +
 	"\x05Route\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12E\n" +
 	"\n" +
@@ -1529,17 +1639,19 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\tR\x05actor\"\xe8\x02\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x96\x03\n" +
 	"\bProgress\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12>\n" +
 	"\breleases\x18\x02 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x14\n" +
 	"\x05roots\x18\x03 \x03(\fR\x05roots\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\tR\x05keyId\x12-\n" +
 	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12F\n" +
-	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x1a:\n" +
+	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x12\x18\n" +
+	"\adrained\x18\x10 \x03(\fR\adrained\x12\x12\n" +
+	"\x04slow\x18\x11 \x03(\fR\x04slow\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x05\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1559,7 +1671,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05final\x18\n" +
 	" \x01(\bR\x05final\x12\x16\n" +
 	"\x06forced\x18\v \x01(\bR\x06forced\x12>\n" +
-	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x1a9\n" +
+	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x12\"\n" +
+	"\facknowledged\x18\x10 \x01(\bR\facknowledged\x12\x12\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slow\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
@@ -1586,14 +1700,15 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\x92\x02\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xb8\x02\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12'\n" +
 	"\x0fmanifest_digest\x18\x03 \x01(\fR\x0emanifestDigest\x12C\n" +
-	"\x06grants\x18\x04 \x03(\v2+.rootfence.internal.v1.SinkRoot.GrantsEntryR\x06grants\x1aX\n" +
+	"\x06grants\x18\x04 \x03(\v2+.rootfence.internal.v1.SinkRoot.GrantsEntryR\x06grants\x12$\n" +
+	"\rindeterminate\x18\x05 \x01(\bR\rindeterminate\x1aX\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
@@ -1631,85 +1746,88 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
-	(*Route)(nil),             // 1: rootfence.internal.v1.Route
-	(*RoutePartition)(nil),    // 2: rootfence.internal.v1.RoutePartition
-	(*Births)(nil),            // 3: rootfence.internal.v1.Births
-	(*Birth)(nil),             // 4: rootfence.internal.v1.Birth
-	(*Naming)(nil),            // 5: rootfence.internal.v1.Naming
-	(*Child)(nil),             // 6: rootfence.internal.v1.Child
-	(*Hold)(nil),              // 7: rootfence.internal.v1.Hold
-	(*Progress)(nil),          // 8: rootfence.internal.v1.Progress
-	(*RootRecord)(nil),        // 9: rootfence.internal.v1.RootRecord
-	(*Survivors)(nil),         // 10: rootfence.internal.v1.Survivors
-	(*Holding)(nil),           // 11: rootfence.internal.v1.Holding
-	(*Feed)(nil),              // 12: rootfence.internal.v1.Feed
-	(*Reserve)(nil),           // 13: rootfence.internal.v1.Reserve
-	(*Counter)(nil),           // 14: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 15: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 16: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 17: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 18: rootfence.internal.v1.PermitRecord
-	nil,                       // 19: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 20: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 21: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 22: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 23: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 24: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 25: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 26: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 27: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 28: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 29: rootfence.internal.v1.Pin
-	(*StoreRevisions)(nil),    // 30: rootfence.internal.v1.StoreRevisions
-	(*apiv1.CarrierSpec)(nil), // 31: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 32: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 33: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 34: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 35: rootfence.internal.v1.CutRecord
-	(*commonv1.Survivor)(nil), // 36: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 37: rootfence.internal.v1.FeedItem
+	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
+	(*Route)(nil),             // 2: rootfence.internal.v1.Route
+	(*RoutePartition)(nil),    // 3: rootfence.internal.v1.RoutePartition
+	(*Births)(nil),            // 4: rootfence.internal.v1.Births
+	(*Birth)(nil),             // 5: rootfence.internal.v1.Birth
+	(*Naming)(nil),            // 6: rootfence.internal.v1.Naming
+	(*Child)(nil),             // 7: rootfence.internal.v1.Child
+	(*Hold)(nil),              // 8: rootfence.internal.v1.Hold
+	(*Progress)(nil),          // 9: rootfence.internal.v1.Progress
+	(*RootRecord)(nil),        // 10: rootfence.internal.v1.RootRecord
+	(*Survivors)(nil),         // 11: rootfence.internal.v1.Survivors
+	(*Holding)(nil),           // 12: rootfence.internal.v1.Holding
+	(*Feed)(nil),              // 13: rootfence.internal.v1.Feed
+	(*Reserve)(nil),           // 14: rootfence.internal.v1.Reserve
+	(*Counter)(nil),           // 15: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 16: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 17: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 18: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 19: rootfence.internal.v1.PermitRecord
+	nil,                       // 20: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 21: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 22: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 23: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 24: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 25: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 26: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 27: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 28: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 29: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 30: rootfence.internal.v1.Pin
+	(*StoreRevisions)(nil),    // 31: rootfence.internal.v1.StoreRevisions
+	(*apiv1.CarrierSpec)(nil), // 32: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 33: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 34: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 35: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 36: rootfence.internal.v1.CutRecord
+	(*commonv1.Survivor)(nil), // 37: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 38: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
-	1,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	25, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
-	3,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
-	5,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	26, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
-	7,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	27, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	28, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
-	8,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	29, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	30, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	2,  // 11: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	4,  // 12: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	6,  // 13: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	31, // 14: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	32, // 15: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	33, // 16: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	19, // 17: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	20, // 18: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	34, // 19: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	11, // 20: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	35, // 21: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	10, // 22: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	36, // 23: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	33, // 24: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	37, // 25: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	21, // 26: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	22, // 27: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	23, // 28: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	18, // 29: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	24, // 30: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	16, // 31: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
+	26, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
+	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
+	27, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
+	28, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	29, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	9,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
+	30, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	31, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	0,  // 12: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 13: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 14: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 15: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	32, // 16: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	33, // 17: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	34, // 18: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	20, // 19: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	21, // 20: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	35, // 21: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	12, // 22: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	36, // 23: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	11, // 24: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	37, // 25: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	34, // 26: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	38, // 27: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	22, // 28: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	23, // 29: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	24, // 30: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	19, // 31: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	25, // 32: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	17, // 33: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1731,6 +1849,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Progress)(nil),
 		(*ShardEntry_Pin)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
+		(*ShardEntry_Batch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1738,7 +1857,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,9 @@ func Remainder(r *apiv1.Revocation) string {
 }
 
 func stage(r *apiv1.Revocation) string {
+	if r.GetUnconfirmed() {
+		return "cut, and its shard's new leader cannot confirm yet whether it was acknowledged"
+	}
 	var unfenced []string
 	for _, w := range r.GetWaitingOn() {
 		if w.Step == "fence" && !slices.Contains(unfenced, w.Service) {

@@ -244,7 +244,8 @@ func (h *History) Status(root *Root) func(*apiv1.Revocation) {
 		switch {
 		case cut && root.Live():
 			Violate(P5, "%s is %s, and nobody revoked it", root, status.State)
-		case !cut && root.cut.before(sent), !ended && root.ended.before(sent), ended && root.ended.seen && root.forced != status.Forced:
+		case !cut && root.cut.before(sent), ended && root.ended.seen && root.forced != status.Forced,
+			!ended && !status.Unconfirmed && root.ended.before(sent):
 			Violate(P5, "the revoke of %s has gone back to %q", root, status.State)
 		case ended:
 			root.forced = status.Forced

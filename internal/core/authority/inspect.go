@@ -1,0 +1,102 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// evidenceWait is how long a request for a certificate waits for evidence that is about to be final.
+const evidenceWait = 750 * time.Millisecond
+
+// takeInspect needs no confirmed leadership for an epoch about which nothing can change any more.
+// That is one that is final, and has no outcome that a person could amend.
+func (r *role) takeInspect(request *pb.Inspect, reply replica.Reply) {
+	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
+	record := r.root(root)
+	if record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
+		reply(r.dossier(root, request), nil)
+		return
+	}
+	r.leader.Read(func() {
+		root, _, err := r.resolve(request.Root)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		r.inspect(root, request, reply, true)
+	})
+}
+
+// inspect shows only evidence that is committed. Otherwise a carrier that one provisional certificate
+// settles could be indeterminate in the next leader's. No provisional one follows an acknowledgement.
+func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Reply, mayWait bool) {
+	v := r.revokes[root]
+	switch {
+	case v == nil || !request.Evidence:
+		reply(r.dossier(root, request), nil)
+	case mayWait && (v.acknowledged || v.inDoubt || v.finishing != gathering):
+		r.awaitFinal(v, func() { r.inspect(root, request, reply, false) })
+	case v.acknowledged || v.inDoubt:
+		reply(nil, r.lacksEvidence(v))
+	case v.uncommitted || v.finishing != gathering:
+		progress := r.newProgress()
+		progress.addAll(v)
+		if v.early {
+			progress.markSlow(v)
+		}
+		progress.submit(func() {
+			if v.acknowledged {
+				r.inspect(root, request, reply, mayWait)
+			} else {
+				reply(r.dossier(root, request), nil)
+			}
+		})
+	default:
+		reply(r.dossier(root, request), nil)
+	}
+}
+
+// awaitFinal calls run once: when the revoke is final, or after evidenceWait.
+func (r *role) awaitFinal(v *revoke, run func()) {
+	w := &finalWaiter{run: run}
+	w.timeout = r.after(evidenceWait, func() {
+		v.whenFinal = slices.DeleteFunc(v.whenFinal, func(other *finalWaiter) bool { return other == w })
+		run()
+	})
+	v.whenFinal = append(v.whenFinal, w)
+}
+
+type finalWaiter struct {
+	run     func()
+	timeout *timer
+}
+
+func (r *role) lacksEvidence(v *revoke) error {
+	missing := slices.DeleteFunc(slices.Clone(v.partitions), v.closed)
+	if len(missing) == 0 {
+		return reason.Unavailable.Errorf("the evidence for the certificate of %s is being stored; try again", v.root)
+	}
+	names := phrase.SomeOf(missing, func(partition uint32) string { return r.groupOf(partition).Name })
+	return reason.Unavailable.Errorf(
+		"the certificate of %s waits for evidence from %s; try again, and check that their nodes are up", v.root, names)
+}
+
+func (r *role) dossier(root ident.Root, request *pb.Inspect) *pb.Dossier {
+	record := r.root(root)
+	d := &pb.Dossier{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
+	_, d.Partitions = r.extent(root, record)
+	if request.Manifest {
+		d.Manifest = r.manifests.data(root, record)
+		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)
+	}
+	if request.Evidence {
+		d.Evidence, d.Revisions = r.evidence.Get(string(root)), r.revisions.Get(string(root)).GetRevisions()
+	}
+	return d
+}

@@ -1,0 +1,182 @@
+package authority
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// This file is the revoked root's side of a release. Release.go is the home shard's.
+
+const (
+	// A release without an answer is asked for again after a pause that doubles between these.
+	firstReleasePause = 2 * time.Millisecond
+	lastReleasePause  = 250 * time.Millisecond
+	// liveHoldersLife is how long the answer that a holder is live is used, so that a
+	// revoke that has waited does not name a holder that was cut meanwhile.
+	liveHoldersLife = 100 * time.Millisecond
+)
+
+// sharedCarrier is a carrier that a revoked root must release: one that it adopted, or that was rebound from it.
+type sharedCarrier struct {
+	ident.Carrier
+	partitions []uint32
+	releasing  releaseStep
+}
+
+type releaseStep uint8
+
+const (
+	notAsked releaseStep = iota
+	// submitted: it was born under the root, and a release that names a live holder is on its way into this log.
+	submitted
+	// asked: its home shard is being asked, until it has an answer.
+	asked
+)
+
+// liveHolders has the roots of other shards that held a revoked root's own carriers, and were live after its cut.
+type liveHolders struct {
+	roots  [][]byte
+	asking bool
+	// until is when they are too old to use.
+	until replica.Instant
+}
+
+type dueRelease struct {
+	request *pb.RootRelease
+	// pause is how long to wait before asking again, if there is no answer yet.
+	pause time.Duration
+}
+
+func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier {
+	var shared []sharedCarrier
+	for _, ordinal := range sharedOrdinals(record) {
+		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
+		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.bornPartitions(carrier, record)})
+	}
+	for _, a := range record.Adopted {
+		carrier := ident.CarrierFromKey(a.Carrier)
+		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.adoptedPartitions(a)})
+	}
+	return shared
+}
+
+// refreshLiveHolders first runs at the cut, so that the answer comes while the fences are committed.
+func (r *role) refreshLiveHolders(v *revoke) {
+	var born []ident.Carrier
+	for _, c := range v.shared {
+		if c.Birth == v.root && c.releasing == notAsked {
+			born = append(born, c.Carrier)
+		}
+	}
+	v.holders.asking = true
+	r.askLiveHolders(born, func(live [][]byte) {
+		v.holders = liveHolders{roots: live, until: r.leader.Now() + liveHoldersLife}
+		r.touch(v)
+	})
+}
+
+// drainedRelease returns the request to release the carrier, or nil until it has drained. Released any
+// sooner, it could be certified as stopped by another root while it still acts under this one.
+func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.RootRelease {
+	abandoned := false
+	for _, partition := range partitions {
+		drained, abandonedHere := v.drainedAt(carrier, partition)
+		if !drained && !v.confirmedAt(partition) {
+			return nil
+		}
+		abandoned = abandoned || abandonedHere
+	}
+	return &pb.RootRelease{Root: []byte(v.root), Release: &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}}
+}
+
+// releaseDrained starts the releases that have become due, and reports whether every release
+// is answered or will be by the time that a command submitted now is applied.
+func (r *role) releaseDrained(v *revoke, now replica.Instant) (answered bool) {
+	answered = true
+	var own []*pb.RootRelease
+	var ownCarriers []*sharedCarrier
+	for i := range v.shared {
+		c := &v.shared[i]
+		if c.releasing == submitted || v.released(c.Key()) {
+			continue
+		}
+		var request *pb.RootRelease
+		if c.releasing == notAsked {
+			request = v.drainedRelease(c.Carrier, c.partitions)
+		}
+		switch born := c.Birth == v.root; {
+		case request == nil, born && v.holders.asking:
+		case born && now >= v.holders.until:
+			r.refreshLiveHolders(v)
+		case born && r.hasLiveHolder(c.Carrier, v.holders.roots):
+			c.releasing, own, ownCarriers = submitted, append(own, request), append(ownCarriers, c)
+			continue
+		default:
+			r.askHome(c, request)
+		}
+		answered = false
+	}
+	if len(own) > 0 {
+		r.submitOwnReleases(v, own, ownCarriers)
+	}
+	return answered
+}
+
+func (m *machine) hasLiveHolder(carrier ident.Carrier, live [][]byte) bool {
+	holder, _ := m.liveHolder(carrier, live)
+	return holder != nil
+}
+
+// submitOwnReleases asks again for a release whose holder was cut before it was applied.
+func (r *role) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers []*sharedCarrier) {
+	r.submitReleases(&pb.Releases{Releases: requests, Live: v.holders.roots}, func(any) {
+		for i, c := range carriers {
+			if answer := releaseBy(r.holding(c.Carrier), v.root).GetRelease(); answer != nil {
+				v.addRelease(answer)
+			} else {
+				r.askHome(c, requests[i])
+			}
+		}
+		r.touch(v)
+	})
+}
+
+func (r *role) askHome(c *sharedCarrier, request *pb.RootRelease) {
+	c.releasing = asked
+	n := r.neighbor(c.Home())
+	n.releases = append(n.releases, dueRelease{request, firstReleasePause})
+}
+
+func (r *role) sendReleases(n *neighbor, now replica.Instant) {
+	sent, request := n.releases[:min(len(n.releases), itemsPerCall)], &pb.Releases{}
+	for _, due := range sent {
+		request.Releases = append(request.Releases, due.request)
+	}
+	n.releasing = true
+	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
+	r.leader.Call(n.shard, request, options, func(reply proto.Message, err error) {
+		n.releasing = false
+		if err != nil {
+			n.retryAt = now + retryDelay
+			return
+		}
+		n.releases = n.releases[len(sent):]
+		for _, answer := range reply.(*pb.Releases).Releases {
+			if v := r.revokes[ident.Root(answer.Root)]; v != nil {
+				v.addRelease(answer.Release)
+				r.touch(v)
+			}
+		}
+		for _, due := range sent {
+			if v := r.revokes[ident.Root(due.request.Root)]; v != nil && !v.released(due.request.Release.Carrier) {
+				again := dueRelease{due.request, min(2*due.pause, lastReleasePause)}
+				r.after(due.pause, func() { n.releases = append(n.releases, again) })
+			}
+		}
+	})
+}
