@@ -110,6 +110,9 @@ func (w *world) watch(root *history.Root) bool {
 	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}, WaitMs: 300}
 	reply, err := call(w, w.shard(root.ID), request)
 	if expect(err, request); err == nil {
+		if reply.Revocations[0].Unconfirmed {
+			w.note("status: unconfirmed")
+		}
 		answered(reply.Revocations[0])
 	}
 	return root.Ended()

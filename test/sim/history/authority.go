@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ type Root struct {
 	// asked is the first request to revoke it. The others are what clients heard.
 	asked, cut, ended moment
 	forced            bool
+	// ending is the first status that said that its revoke had ended.
+	ending *apiv1.Revocation
 
 	findings  map[string]finding
 	envelope  string
@@ -248,7 +251,7 @@ func (h *History) Status(root *Root) func(*apiv1.Revocation) {
 			!ended && !status.Unconfirmed && root.ended.before(sent):
 			Violate(P5, "the revoke of %s has gone back to %q", root, status.State)
 		case ended:
-			root.forced = status.Forced
+			root.forced, root.ending = status.Forced, cmp.Or(root.ending, status)
 			root.ended.mark(h.now())
 		}
 		if cut {

@@ -85,6 +85,7 @@ func (h *History) Judge(ledger []*apiv1.Receipt) {
 	for _, root := range h.Roots {
 		finals = append(finals, root.final)
 		h.checkFinal(root, tallies, abandoned)
+		CheckSurvivors(root, root.ending, root.final)
 	}
 	for _, c := range h.Carriers {
 		for _, b := range c.bonds {

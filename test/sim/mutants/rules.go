@@ -15,18 +15,58 @@ var mutants = []mutant{
 		{shard + "survivors.go", "return leaf.Unknown.Carriers", "return nil"},
 	}},
 
+	// The rules of model/ack.pml, and the others of an acknowledgement that comes before its evidence.
+	{"CONFIRM_OPEN", []edit{
+		{sink + "machine.go", "len(m.permits.byRoot[viewRoot(item.Fence.Root)]) == 0 && ", ""},
+	}},
+	{"CONFIRM_INDETERMINATE", []edit{
+		{sink + "machine.go", " && !root.Indeterminate", ""},
+	}},
+	{"CONFIRM_TWICE", []edit{
+		{sink + "deliver.go", "r.queueDelivery(d, newFences{}, reply)",
+			"r.queueDelivery(d, newFences{confirmed: []uint32{0}}, reply)"},
+	}},
+	{"NO_DOUBT", []edit{
+		{shard + "revoke.go", "v.inDoubt = v.early && ", "v.inDoubt = false && "},
+	}},
+	{"ANY_LEAF_ENDS_DOUBT", []edit{
+		{shard + "revoke.go", "v.inDoubt = v.inDoubt && !explainsNoConfirmation(leaf)", "v.inDoubt = false"},
+	}},
+	{"EARLY_AFTER_SLOW", []edit{
+		{shard + "progress.go", "	v.early = false\n", ""},
+	}},
+	{"SLOW_IN_DOUBT", []edit{
+		{shard + "revoke.go", "slow := !v.inDoubt && ", "slow := "},
+	}},
+	{"early-with-shared", []edit{
+		{shard + "revoke.go", "v.early = len(v.shared) == 0 && ", "v.early = "},
+	}},
+	{"acknowledge-unreleased", []edit{
+		{shard + "evidence.go", " || !e.allReleased(record) {", " {"},
+	}},
+	{"acknowledge-without-leaves", []edit{
+		{shard + "progress.go", "return !v.confirmedAt(leaf.Partition)", "return false"},
+	}},
+	{"provisional-after-acknowledgement", []edit{
+		{shard + "inspect.go", "case v == nil || !request.Evidence:", "case v == nil || !request.Evidence || v.acknowledged:"},
+	}},
+	{"unconfirmed-read", []edit{
+		{shard + "inspect.go", "record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0",
+			"record != nil && record.Cut == nil"},
+	}},
+
 	// The rules of model/fence.pml, under the names that it gives their removal.
 	{"NO_DRAIN", []edit{
 		{sink + "leaf.go", "range m.permits.ofRoot(root) {", "range m.permits.ofRoot(root)[:0] {"},
 	}},
 	{"RELEASE_AT_CUT", []edit{
-		{shard + "evidence.go", "			return false, false\n", "			continue\n"},
+		{shard + "shared.go", "			return nil\n", "			continue\n"},
 	}},
 	{"NO_TOMBSTONE", []edit{
 		{shard + "holdings.go", "birth.Cut != nil, releaseBy(h, root) != nil:", "birth.Cut != nil:"},
 	}},
 	{"EARLY_REBIND_ACK", []edit{
-		{shard + "rebind.go", "		r.awaitGrants(b)\n", "		b.finish()\n"},
+		{shard + "rebind.go", "		r.awaitGrants(b)\n", "		r.finishRebind(b)\n"},
 	}},
 	{"NO_ADOPT", []edit{
 		{shard + "holdings.go", "record.Adopted = slices.Insert(record.Adopted, at, adoption)", "_ = at"},
