@@ -98,15 +98,11 @@ func (g *Guard) list(
 func (g *Guard) resolve(ctx context.Context, resolver Resolver, permit *apiv1.Permit) error {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	carrier, err := ident.ParseCarrier(permit.Carrier)
+	attempt, err := attemptOf(permit)
 	if err != nil {
 		return err
 	}
-	found, err := resolver.Resolve(ctx, Attempt{
-		ID: permit.AttemptId, Carrier: carrier, Key: permit.Key, Operation: permit.Operation,
-		PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope, ExternalRef: permit.ExternalRef,
-		HolderState: permit.HolderState,
-	})
+	found, err := resolver.Resolve(ctx, attempt)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -167,9 +168,11 @@ func TestRoomForBodiesIsBoundedAndSharedOut(t *testing.T) {
 	_, err := io.CopyN(io.Discard, response.Body, share-100)
 	must.Do(t, err)
 	put(greedy.Token).send(t, proxy, reason.Overloaded)
-	a := request{line: "GET /?size=150000&length=150000", token: greedy.Token}.send(t, proxy, reason.AnswerUnavailable)
-	if a.outcome() != "committed" || a.header.Get("Rootfence-Upstream-Status") != "200" {
-		t.Errorf("an answer without room came as %v", a)
+	for _, line := range []string{"GET /?size=5000000&length=5000000", "GET /?size=5000000"} {
+		a := request{line: line, token: greedy.Token}.send(t, proxy, "")
+		if got := checksum(strings.NewReader(a.body)); got != checksum(noise(5_000_000)) {
+			t.Errorf("without room, the answer to %s came as %s", line, got)
+		}
 	}
 	put(other.Token).send(t, proxy, "")
 	close(<-upstream.arrived)
@@ -187,4 +190,12 @@ func TestRoomForBodiesIsBoundedAndSharedOut(t *testing.T) {
 
 	put(other.Token).send(t, r.embed(t, httpguard.Config{}, httpguard.LimitRoom(4*share), httpguard.FillDisk),
 		reason.Overloaded)
+}
+
+func TestWithNoRoomAnAgentThatDoesNotReadKeepsNoPermitOpen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, files{newHolds(t)}, false)
+	proxy, root := r.embed(t, httpguard.Config{Timeout: 4 * time.Second}, httpguard.LimitRoom(0)), r.root(t)
+	open(t, proxy+"/?size=50000000", root.Token, empty) //nolint:bodyclose // open does.
+	r.checkLedger(t, root, "committed")
 }

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -27,12 +26,6 @@ var (
 	errTimeout = errors.New("the upstream took too long")
 	errEncoded = errors.New("it is compressed although the proxy asked for no encoding, " +
 		"and it holds the service's credential or cannot be searched for it")
-
-	// inProgress and namesKey are how APIs word the 409 for an idempotency key whose first request still runs.
-	inProgress = regexp.MustCompile(`(?i)in[ _-]?(progress|flight)`)
-	namesKey   = regexp.MustCompile(`(?i)idempoten`)
-	// echoesHeaders finds an answer that names the key only because it quotes every header of the request.
-	echoesHeaders = regexp.MustCompile(`(?i)rootfence[_-]attempt`)
 )
 
 // exchange is one attempt's request to the upstream, and its answer.
@@ -87,8 +80,8 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	if x.call.keyless {
 		return result, nil
 	}
-	if x.answer.saysKeyIsInUse() {
-		result.Kind = guard.SendAgain
+	if response.StatusCode == http.StatusConflict {
+		result.Kind = x.kindOfConflict(ctx, attempt)
 	}
 	result.Body = x.answer.kept()
 	if result.Kind == guard.Started {
@@ -114,16 +107,6 @@ func endIsProved(response *http.Response, method string) bool {
 	return response.ContentLength >= 0 || len(response.TransferEncoding) > 0 || method == http.MethodHead
 }
 
-// saysKeyIsInUse tells the 409 that asks for a retry from one that is about the API's data, which is a refusal.
-func (a *answer) saysKeyIsInUse() bool {
-	if a.status != http.StatusConflict {
-		return false
-	}
-	body := a.body.Head()[:min(len(a.body.Head()), spool.Small)]
-	return a.header.Get("Retry-After") != "" || a.header.Get("Stripe-Should-Retry") == "true" ||
-		inProgress.Match(body) || namesKey.Match(body) && !echoesHeaders.Match(body)
-}
-
 // receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
 func (x *exchange) receive(response *http.Response) error {
 	a := &answer{status: response.StatusCode, header: response.Header, body: x.room.NewBody(x.call.root)}
@@ -143,7 +126,8 @@ func (x *exchange) receive(response *http.Response) error {
 		return outbound.ErrNoAnswer
 	}
 	if a.withheld != nil {
-		_, err := io.Copy(io.Discard, response.Body)
+		x.keep = 0
+		_, err := io.Copy(x, response.Body)
 		return err
 	}
 	a.trailer = response.Trailer
@@ -186,11 +170,28 @@ func (x *exchange) Write(p []byte) (int, error) {
 	if kept == 0 {
 		return len(p), nil
 	}
-	if _, err := x.answer.body.Write(p[skipped : skipped+kept]); err != nil {
+	if err := x.store(p[skipped : skipped+kept]); err != nil {
 		return 0, err
 	}
 	x.relay.notify()
 	return len(p), nil
+}
+
+// store adds to the answer. With no room it goes at the agent's speed, and keeps only what the agent has yet to get.
+// It gives up on a slow agent in time to read the rest, since only the answer's end settles the permit.
+func (x *exchange) store(part []byte) error {
+	body := x.answer.body
+	_, err := body.Write(part)
+	if !errors.Is(err, spool.ErrNoRoom) {
+		return err
+	}
+	deadline := x.deadline.Add(time.Duration(x.received)*timePerByte - x.Proxy.timeout/2)
+	if !x.relay.catchUp(body.Size(), deadline) {
+		return err
+	}
+	body.Forget()
+	_, err = body.Write(part)
+	return err
 }
 
 func isCompression(encoding string) bool {

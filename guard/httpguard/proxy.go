@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
@@ -66,6 +67,8 @@ type Proxy struct {
 	margin int64
 
 	room *spool.Room
+	// redirects has the requests with which clients may follow recent redirects.
+	redirects recent.Map[struct{}]
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
 	buffers sync.Pool
 }

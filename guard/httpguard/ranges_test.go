@@ -54,7 +54,7 @@ func TestNoRangeOrEncodingShowsTheCredential(t *testing.T) {
 	}
 	check("GET /", "bytes=50-5000", 50, end)
 	check("GET /", "bytes=-5000", 0, end)
-	check("GET /capped", "bytes=0-", 0, 44-len(secret)+1)
+	check("GET /capped", "bytes=0-", 0, 44-len(secret)*4/3+1) // Its longest spelling is in base64.
 	for _, beyond := range []string{fmt.Sprintf("bytes=%d-", len(whole)), "bytes=5000-", "bytes=-0"} {
 		if a := get("GET /", beyond, ""); a.status != 416 {
 			t.Errorf("%s got %v", beyond, a)

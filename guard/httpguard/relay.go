@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,9 +22,11 @@ type relay struct {
 	// grown has a value when the spool may have more. stopping and stopped end the goroutine.
 	grown             chan struct{}
 	stopping, stopped chan struct{}
-	// begun and sent are the goroutine's until it has stopped.
+	// progressed has a value when sent may have grown.
+	progressed chan struct{}
+	sent       atomic.Int64
+	// begun is the goroutine's until it has stopped.
 	begun bool
-	sent  int64
 }
 
 // start relays the answer if it is a stream of events, or else once it proves slow. Its head must not change any more.
@@ -37,15 +40,18 @@ func (y *relay) start(a *answer, attempt string) {
 		delay = 0
 	}
 	y.grown, y.stopping, y.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	y.progressed = make(chan struct{}, 1)
 	y.timer = time.AfterFunc(delay, func() {
 		defer close(y.stopped)
 		y.run(a, attempt)
 	})
 }
 
-func (y *relay) notify() {
+func (y *relay) notify() { signal(y.grown) }
+
+func signal(to chan struct{}) {
 	select {
-	case y.grown <- struct{}{}:
+	case to <- struct{}{}:
 	default:
 	}
 }
@@ -60,9 +66,10 @@ func (y *relay) run(a *answer, attempt string) {
 		last = number(length) - 1
 	}
 	for {
-		rest, _ := a.body.From(y.sent)
-		n, err := io.Copy(y.w, io.LimitReader(rest, last-y.sent))
-		y.sent += n
+		rest, _ := a.body.From(y.sent.Load())
+		n, err := io.Copy(y.w, io.LimitReader(rest, last-y.sent.Load()))
+		y.sent.Add(n)
+		signal(y.progressed)
 		if err != nil || http.NewResponseController(y.w).Flush() != nil {
 			return
 		}
@@ -72,6 +79,28 @@ func (y *relay) run(a *answer, attempt string) {
 			return
 		}
 	}
+}
+
+// catchUp reports whether the agent has been sent so many bytes by the deadline.
+func (y *relay) catchUp(size int64, deadline time.Time) bool {
+	if y.timer == nil {
+		return false
+	}
+	if y.timer.Stop() {
+		y.timer.Reset(0)
+	}
+	late := time.NewTimer(time.Until(deadline))
+	defer late.Stop()
+	for y.sent.Load() < size {
+		select {
+		case <-y.progressed:
+		case <-y.stopped:
+			return false
+		case <-late.C:
+			return false
+		}
+	}
+	return true
 }
 
 // cancelUnlessBegun is for an answer that has ended. It does not wait.

@@ -28,7 +28,7 @@ var (
 
 // kept returns what a receipt keeps of the answer, or nil if a replay could not be exact.
 func (a *answer) kept() []byte {
-	if a.withheld != nil || a.body.Size() > guard.MaxResult {
+	if a.withheld != nil || a.body.Size() > guard.MaxResult || !a.body.IsWhole() {
 		return nil
 	}
 	leftOut := notKept

@@ -49,17 +49,19 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 		// The guard goes on trying to settle it.
 		done = &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Outcome: ident.Open.String(), AttemptId: x.attempt}}
 	}
-	c.body.Close()
+	c.body.Forget()
+	given := x.answer
+	if err == nil && !x.ended {
+		given = restore(done.Receipt.Result)
+	}
+	x.noteRedirect(given)
 	if x.relay.stop() {
 		x.finishRelay(w, done, err)
 		return nil
 	}
 	describeReceipt(w.Header(), done)
-	switch {
-	case x.mustGiveAnswer(err):
-		return give(w, r, x.answer)
-	case err == nil:
-		return give(w, r, restore(done.Receipt.Result))
+	if err == nil || x.mustGiveAnswer(err) {
+		return give(w, r, given)
 	}
 	return x.explain(err, done)
 }
@@ -68,6 +70,10 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 	effect := x.call.effect
 	done, err := x.effects.Do(r.Context(), effect, x.act)
+	if errors.Is(err, reason.KeyReused) && x.followsRedirect(r) {
+		effect.Key = keyAfterRedirect(effect)
+		done, err = x.effects.Do(r.Context(), effect, x.act)
+	}
 	if !errors.Is(err, reason.KeyReused) || !x.call.multipart {
 		return done, err
 	}
@@ -90,7 +96,7 @@ func (x *exchange) finishRelay(w http.ResponseWriter, done *apiv1.CommitResponse
 		x.log.Warn("breaking off an answer that had begun", "err", errors.Join(err, x.answer.withheld))
 		panic(http.ErrAbortHandler)
 	}
-	x.answer.writeRest(w, x.relay.sent)
+	x.answer.writeRest(w, x.relay.sent.Load())
 	receipt := http.Header{}
 	describeReceipt(receipt, done)
 	addTrailers(w, receipt)
@@ -98,9 +104,9 @@ func (x *exchange) finishRelay(w http.ResponseWriter, done *apiv1.CommitResponse
 
 func (x *exchange) close() {
 	x.relay.stop()
-	x.call.body.Close()
+	x.call.body.Forget()
 	if x.answer != nil {
-		x.answer.body.Close()
+		x.answer.body.Forget()
 	}
 }
 

@@ -1,6 +1,7 @@
 package mcpguard
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -34,15 +35,18 @@ type answer struct {
 	Reason reason.Reason `json:"reason,omitempty"`
 	// Omitted says that the server's answer cannot be given, and Text says why.
 	Omitted bool `json:"omitted,omitempty"`
+
+	// large has the values that are too long to hold in memory, or to keep for a replay.
+	large *mcpwire.Large
 }
 
 func newAnswer(reply toolserver.Reply, kind guard.Kind) *answer {
-	a := &answer{Version: storedVersion}
+	if why := cmp.Or(reply.Text.Lost, reply.Withheld); why != nil {
+		reply.Text.Release()
+		return omitted(why.Error())
+	}
+	a := &answer{Version: storedVersion, large: reply.Text.Large}
 	switch {
-	case reply.Text.TooLarge():
-		return omitted(fmt.Sprintf("it has %d bytes, and the limit is %d", reply.Text.Size, mcpwire.MaxMessage))
-	case reply.Withheld != nil:
-		return omitted(reply.Withheld.Error())
 	case reply.SessionLost:
 		a.Reason, a.Status = reason.Unavailable, reply.Status
 		a.Text = "the tool server had lost this agent's session, and did not run the call; try again"
@@ -70,7 +74,7 @@ func newAnswer(reply toolserver.Reply, kind guard.Kind) *answer {
 func omitted(why string) *answer { return &answer{Version: storedVersion, Omitted: true, Text: why} }
 
 func (a *answer) stored() []byte {
-	if len(a.Result)+len(a.Error) <= 2*guard.MaxResult {
+	if a.large == nil && len(a.Result)+len(a.Error) <= 2*guard.MaxResult {
 		if text := mcpwire.Encode(a); len(text) <= guard.MaxResult {
 			return text
 		}

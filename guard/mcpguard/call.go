@@ -75,7 +75,7 @@ func passes(offer *toolserver.Offer, q *request) bool {
 func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	effect, err := q.effect()
 	if err == nil {
-		err = g.checkTaskOwner(q)
+		err = g.checkTaskOwner(ctx, q)
 	}
 	if err != nil {
 		out.respond(refusal(q, err, mcpwire.Fields{}))
@@ -87,8 +87,15 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 		talk.queue = newQueue()
 		arrived = talk.queue.ready
 	}
-	ended := make(chan mcpwire.Object, 1)
-	go func() { ended <- g.fence(q, effect, talk) }()
+	ended := make(chan response)
+	go func() {
+		r := g.fence(q, effect, talk)
+		select {
+		case ended <- r:
+		case <-ctx.Done():
+			r.large.Release()
+		}
+	}()
 	ticker := time.NewTicker(keepAliveInterval)
 	defer ticker.Stop()
 	for {
@@ -99,11 +106,13 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 			if out.streaming {
 				out.keepAlive()
 			}
-		case response := <-ended:
+		case r := <-ended:
+			defer r.large.Release()
 			if out.canStream {
 				out.events(talk.queue.take())
 			}
-			out.respond(response)
+			out.large = r.large
+			out.respond(r.message)
 			return
 		case <-ctx.Done():
 			return
@@ -111,8 +120,14 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	}
 }
 
+// response is for the agent. Whoever has it must release its large values.
+type response struct {
+	message mcpwire.Object
+	large   *mcpwire.Large
+}
+
 // fence runs the effect under a permit, and returns the response for the agent.
-func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcpwire.Object {
+func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) response {
 	keyless := effect.Key == ""
 	if keyless {
 		effect.Key = rand.Text()
@@ -131,7 +146,8 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcp
 		if seen.Kind == guard.Started {
 			seen.ExternalRef = g.noteTask(q, reply.Result(), route)
 		}
-		if !keyless {
+		// A task's replay lets any gateway learn whose it is.
+		if !keyless || seen.Kind == guard.Started {
 			seen.Body = first.stored()
 		}
 		return seen, nil
@@ -146,13 +162,17 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) mcp
 	}
 	switch {
 	case first != nil:
-		return first.forAgent(q, meta, keyless)
+		return response{first.forAgent(q, meta, keyless), first.large}
 	case err != nil && keyless && reason.Of(err).Uncertain():
-		return refusal(q, reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(keyless)), meta)
+		return response{message: refusal(q, reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(keyless)), meta)}
 	case err != nil:
-		return refusal(q, err, meta)
+		return response{message: refusal(q, err, meta)}
 	}
-	return restore(done.Receipt.Result).forAgent(q, meta, keyless)
+	replayed := restore(done.Receipt.Result)
+	if result := mcpwire.AsObject(replayed.Result); kindOfResult(result) == guard.Started {
+		g.taskOwners.remind(taskOf(result).Text("taskId"), q.client.Carrier.Birth)
+	}
+	return response{message: replayed.forAgent(q, meta, keyless)}
 }
 
 // effect returns the request as the guard admits it. Its Key is "" if the agent gave none.

@@ -1,8 +1,10 @@
 package mcpguard_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -25,6 +27,7 @@ func TestCallers(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "no token reaches no server", allSetups, noToken)
 	forEach(t, cluster, "slow readers share one list", []setup{httpStateless}, slowReaders)
+	forEach(t, cluster, "large results wait outside memory", []setup{stdioSessions}, largeResultsAtOnce)
 	forEach(t, cluster, "slow senders keep no agent out", []setup{httpStateless}, slowSenders)
 	forEach(t, cluster, "a foreign page is forbidden", []setup{httpStateless}, foreignPages)
 	forEach(t, cluster, "bad messages are refused", []setup{httpStateless}, badMessages)
@@ -89,6 +92,34 @@ func slowReaders(t *testing.T, r *rig) {
 	held := heapInUse() - before
 	if t.Logf("%d callers hold %d KiB", callers, held>>10); held > 16<<20 {
 		t.Error("that is over 16 MiB")
+	}
+}
+
+// largeResultsAtOnce reads no result until all have begun to arrive.
+func largeResultsAtOnce(t *testing.T, r *rig) {
+	const calls, size = 5, 36_000_000
+	a := r.agent(t, sessions).warm()
+	body := `{"jsonrpc":"2.0","id":1,"method":"tools/call","params":` +
+		toolCall("", fmt.Sprintf(`{"size":%d}`, size)) + `}`
+	before := heapInUse()
+	var answers []io.Reader
+	for range calls {
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, r.url, strings.NewReader(body)))
+		request.Header = a.header()
+		request.Header.Set("Content-Type", "application/json")
+		response, err := web.Do(request)
+		must.Do(t, err)
+		defer response.Body.Close()
+		answers = append(answers, response.Body)
+	}
+	held := heapInUse() - before
+	if t.Logf("%d results hold %d KiB", calls, held>>10); held > size {
+		t.Error("that is more than one of them")
+	}
+	for _, answer := range answers {
+		if text := must.Get(io.ReadAll(answer)); bytes.Count(text, []byte(`\"x`)) != size/3 || !json.Valid(text) {
+			t.Errorf("a result came as %.200s", text)
+		}
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
-	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/base/inflight"
@@ -55,9 +54,8 @@ type Gateway struct {
 
 	listeners *listeners
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
-	questions sync.Map
-	// taskOwners has the birth root that made each task.
-	taskOwners recent.Map[string]
+	questions  sync.Map
+	taskOwners taskOwners
 	// These bound the large requests that are being read: those with a valid token in a header, and all others.
 	knownSenders *inflight.Places
 	otherSenders chan struct{}

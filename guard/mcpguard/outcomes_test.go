@@ -34,6 +34,7 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
 	forEach(t, cluster, "a task is soon forgotten", []setup{httpStateless}, shortLivedTask)
 	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
+	forEach(t, cluster, "a task is its root's at every gateway", httpSetups, taskAtOtherGateways)
 	forEach(t, cluster, "another run has a task of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "keys of the first release are replayed", []setup{httpStateless}, releasedKeys)
 	// This comes last, since declarations stay.
@@ -77,7 +78,7 @@ func wholeAnswers(t *testing.T, r *rig) {
 func statusesAfterActing(t *testing.T, r *rig) {
 	a, want := r.agent(t, r.version), []string{"refused"}
 	a.twice(`{"status":400,"error":`+rpcError(-32022)+`}`, "").says(t, rpcError(-32022))
-	for _, status := range []int{307, 400, 401, 403, 409, 413, 425, 429} {
+	for _, status := range []int{307, 400, 401, 403, 404, 409, 413, 425, 429} {
 		a.twice(fmt.Sprintf(`{"status":%d,"body":"over quota"}`, status), "").says(t, fmt.Sprint(status), "over quota")
 		a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32000)), "").says(t, rpcError(-32000))
 		want = append(want, "refused", "refused")
@@ -249,9 +250,7 @@ func tasksEnd(t *testing.T, r *rig) {
 		r.setTask(t, `"status":"working"`)
 		a.twice(r.taskOrders(), "").says(t, `"taskId":"t1"`, `"rootfence/outcome":"open"`)
 		a.ask("tasks/get", `{"taskId":"t1"}`).says(t, `"status":"working"`)
-		if r.setup != httpSessions {
-			r.agent(t, r.version).ask("tasks/get", `{"taskId":"t1"}`).expect(t, reason.NotFound)
-		}
+		r.agent(t, r.version).ask("tasks/get", `{"taskId":"t1"}`).expect(t, reason.NotFound)
 		a.RevokeAndBeHeldUp()
 		r.setTask(t, `"status":"cancelled"`)
 		r.awaitPolls(t)
@@ -289,6 +288,35 @@ func taskOutlastsGateway(t *testing.T, r *rig) {
 	if ref := a.rows()[0].ExternalRef; ref != "t1" {
 		t.Errorf("the row's reference is %s", ref)
 	}
+}
+
+func taskAtOtherGateways(t *testing.T, r *rig) {
+	const get = `{"taskId":"t1"}`
+	a, stranger := r.agent(t, r.version), r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	key := a.call("", r.taskOrders(), "").meta().Text("rootfence/key")
+	restart := func() {
+		r.stopGateway()
+		r.startGateway(t)
+		for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
+			stranger.ask(method, get).expect(t, reason.NotFound)
+		}
+	}
+	restart()
+	a.ask("tasks/get", get).says(t, `"status":"working"`)
+
+	operator := localtest.Connect(t, r.cluster.File)
+	listed := must.Get(operator.ListPermits(t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})).Permits[0]
+	settled := must.Get(operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
+		Permit: listed.Permit, Outcome: "committed", Note: "it is in the CRM",
+	}))
+	if listed.ExternalRef != "t1" || settled.ExternalRef != "t1" {
+		t.Errorf("an auditor is shown %s, and the row has %s", listed.ExternalRef, settled.ExternalRef)
+	}
+	restart()
+	a.ask("tasks/get", get).expect(t, reason.NotFound).says(t, "repeat that call")
+	a.call(key, r.taskOrders(), "")
+	a.ask("tasks/get", get).says(t, `"status":"working"`)
 }
 
 func taskOfAnotherRun(t *testing.T, r *rig) {

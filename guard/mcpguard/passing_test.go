@@ -98,7 +98,10 @@ func largeResults(t *testing.T, r *rig) {
 	}
 	a.call("17", `{"size":17825793}`, reason.AnswerUnavailable).
 		says(t, `"rootfence/omitted":true`, `"rootfence/receipt"`, `"committed"`)
-	a.call("33", `{"size":34603008,"result":{"isError":true}}`, reason.AnswerUnavailable).says(t, `"refused"`)
+	long := `{"isError":true,"content":["` + strings.Repeat("x", 200_000) + `$SECRET"]}`
+	if got := a.call("", `{"result":`+long+`}`, "").says(t, `"refused"`); strings.Contains(got.String(), secret) {
+		t.Error("a large result shows the credential")
+	}
 	a.twice(`{"size":60000}`, "")
 	a.release("held")
 	got, _ = held.finish()

@@ -29,6 +29,8 @@ type responder struct {
 	stateless                bool
 	canStream, prefersStream bool
 	streaming                bool
+	// large has the values for the placeholders in what is written.
+	large *mcpwire.Large
 }
 
 func newResponder(w http.ResponseWriter, r *http.Request, id json.RawMessage) *responder {
@@ -103,11 +105,19 @@ func (out *responder) keepAlive() {
 // write ignores errors, since one ends the request's context.
 func (out *responder) write(parts ...[]byte) {
 	for _, part := range parts {
-		for chunk := range slices.Chunk(part, writeChunk) {
-			_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writePatience))
-			_, _ = out.w.Write(chunk)
+		_ = out.large.Expand(out, part)
+	}
+}
+
+// Write gives the agent a limited time for each chunk.
+func (out *responder) Write(p []byte) (int, error) {
+	for chunk := range slices.Chunk(p, writeChunk) {
+		_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writePatience))
+		if _, err := out.w.Write(chunk); err != nil {
+			return 0, err
 		}
 	}
+	return len(p), nil
 }
 
 // queue holds the messages for one agent, so that the server never waits for an agent.

@@ -20,6 +20,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -178,6 +179,8 @@ type exchange struct {
 
 var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
+func newBody() *spool.Body { return spool.NewRoom(slog.Default()).NewBody(0) }
+
 // send returns once the answer's headers have come. Its status is 0 if they never did.
 func send(ctx context.Context, method, url string, header http.Header, body []byte) exchange {
 	request := must.Get(http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body)))
@@ -201,8 +204,8 @@ func send(ctx context.Context, method, url string, header http.Header, body []by
 			x.messages <- mcpwire.AsObject(text)
 			return
 		}
-		new(mcpwire.Events).Read(response.Body, func(text mcpwire.Text) bool {
-			x.messages <- text.Message()
+		(&mcpwire.Events{NewBody: newBody}).Read(response.Body, func(text mcpwire.Text) bool {
+			x.messages <- text.Load().Message()
 			return true
 		})
 	}()

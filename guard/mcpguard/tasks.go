@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"strings"
+	"net/url"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +16,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
-	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 const (
@@ -32,36 +32,38 @@ type taskRef struct {
 	toolserver.Route
 }
 
+// String leaves only the task's id for the ledger, since the id of the server's session is not for auditors.
+func (ref taskRef) String() string {
+	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(ref.Task)), string(mcpwire.Encode(ref)))
+}
+
+// taskRefOf returns a reference with no Task for an attempt that did not become one.
+func taskRefOf(attempt guard.Attempt) (ref taskRef) {
+	_ = json.Unmarshal([]byte(externalref.Private(attempt.ExternalRef)), &ref)
+	return ref
+}
+
+// taskOf returns the part of a result that describes the task that it announces.
+func taskOf(result mcpwire.Object) mcpwire.Object {
+	if task := result.Object("task"); task != nil {
+		return task
+	}
+	return result
+}
+
 // noteTask records whose task a result announces, and returns its reference, or "" if it names none.
 func (g *Gateway) noteTask(q *request, result mcpwire.Object, route toolserver.Route) string {
-	task := result.Object("task")
-	if task == nil {
-		task = result
-	}
+	task := taskOf(result)
 	ref := taskRef{task.Text("taskId"), task.Text("createdAt"), route}
 	if ref.Task == "" {
 		return ""
 	}
-	if route.Session == "" {
-		g.taskOwners.Put(ref.Task, string(q.client.Carrier.Birth))
-	}
+	g.taskOwners.note(ref, q.client.Carrier.Birth)
 	lifetime := cmp.Or(task.Int("ttlMs"), task.Int("ttl"))
 	if lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
 		g.tasks.watch(ref)
 	}
-	return string(mcpwire.Encode(ref))
-}
-
-// checkTaskOwner keeps a root from another's task at a server that sees them as one client.
-func (g *Gateway) checkTaskOwner(q *request) error {
-	if !strings.HasPrefix(q.method, "tasks/") {
-		return nil
-	}
-	owner, known := g.taskOwners.Get(q.params.Text("taskId"))
-	if known && owner != string(q.client.Carrier.Birth) {
-		return reason.NotFound.Errorf("no carrier of this root made that task; use an id that a call of yours returned")
-	}
-	return nil
+	return ref.String()
 }
 
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
@@ -97,7 +99,7 @@ func (r *taskResolver) watch(ref taskRef) {
 		defer cancel()
 		for tries := 1; backoff.Wait(ctx, tries); tries++ {
 			if kind, err := r.kindOfTask(ctx, ref); err == nil && kind != guard.Started {
-				r.ended.Put(string(mcpwire.Encode(ref)), kind)
+				r.ended.Put(ref.String(), kind)
 				break
 			}
 		}
@@ -109,8 +111,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if attempt.VoidScope == checkScope {
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
-	var ref taskRef
-	_ = json.Unmarshal([]byte(attempt.ExternalRef), &ref)
+	ref := taskRefOf(attempt)
 	if ref.Task == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
@@ -119,9 +120,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if !seen {
 		kind, err = r.kindOfTask(ctx, ref)
 	}
-	// The ledger's row names only the task, since the id of the server's session is not for auditors.
-	outcome := guard.Classify(guard.Observation{Kind: kind}, nil).Outcome
-	return guard.Resolution{Outcome: outcome, Result: guard.Result{ExternalRef: ref.Task}}, err
+	return guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: kind}, nil).Outcome}, err
 }
 
 // kindOfTask returns the kind of the task's final answer, or Started.

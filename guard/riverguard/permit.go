@@ -10,15 +10,13 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 const (
 	// firstKey is the same for every job, since each has a carrier of its own.
 	// A job's id would not do: an insert that is repeated makes two rows.
 	firstKey = "work"
-	// workerFailed is the external reference of a run that ended in the worker's own error.
-	// Ledgers hold it, so it never changes.
-	workerFailed = "the worker returned an error"
 )
 
 // keys runs a job's effect under its carrier's first key that has not ended in a worker's error.
@@ -55,7 +53,7 @@ func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) endi
 }
 
 func isWorkerFailure(receipt *apiv1.Receipt) bool {
-	return receipt.GetOutcome() == ident.Unknown.String() && receipt.GetExternalRef() == workerFailed
+	return receipt.GetOutcome() == ident.Unknown.String() && receipt.GetExternalRef() == externalref.WorkerFailed
 }
 
 // answer is what an upstream's Act returned.
@@ -73,7 +71,7 @@ func lastWord(err error) answer {
 	if !showsUnansweredRequest(err) {
 		err = guard.ResultLost(err)
 	}
-	return answer{guard.Result{ExternalRef: workerFailed}, err}
+	return answer{guard.Result{ExternalRef: externalref.WorkerFailed}, err}
 }
 
 // showsUnansweredRequest reports whether the error is from a network call that may have been sent.
@@ -87,7 +85,7 @@ func showsUnansweredRequest(err error) bool {
 
 // leftOpen reports whether this is a worker's last word that keeps its permit open.
 func (a answer) leftOpen() bool {
-	return a.result.ExternalRef == workerFailed && guard.KindOfError(a.err) == guard.NoAnswer
+	return a.result.ExternalRef == externalref.WorkerFailed && guard.KindOfError(a.err) == guard.NoAnswer
 }
 
 // permit is an open permit that no resolver may void. A goroutine keeps it,

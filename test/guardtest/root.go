@@ -32,6 +32,18 @@ func NewRoot(t testing.TB, cluster *local.Cluster, name, service string) *Root {
 	return &Root{Name: name, Token: localtest.Carrier(t, operator, name, service), t: t, cluster: cluster, operator: operator}
 }
 
+// Child returns the token of a new carrier below the first, which reaches the service.
+func (r *Root) Child(name, service string) string {
+	r.t.Helper()
+	spawned, err := r.operator.Spawn(r.t.Context(), &apiv1.SpawnRequest{
+		Token: r.Token, Carriers: []*apiv1.CarrierSpec{{Name: name, Kind: "task", Services: []string{service}}},
+	})
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return spawned.Carriers[0].Token
+}
+
 func (r *Root) epoch() *apiv1.RootEpoch { return &apiv1.RootEpoch{Root: r.Name, Epoch: 1} }
 
 // revokeUntil revokes until the answer has the reason, which is "" for an acknowledgement. Another final answer fails the test.

@@ -16,8 +16,10 @@ import (
 
 const (
 	maxCredentialFile = 32 << 10
-	// minSecret keeps a short value, which honest answers may hold by chance, from being masked.
+	// minSecret is the shortest value that honest answers do not hold by chance, so that it can be masked.
 	minSecret = 12
+	// minBare is the shortest that is searched for on its own. Nearly every answer would hold a shorter one.
+	minBare = 6
 )
 
 // secrecy says whether agents may see a header's value.
@@ -52,8 +54,8 @@ type Credential struct {
 
 type hiddenValue struct {
 	text []byte
-	// unmarkedHeader is the value's header, if nobody has said whether it is a secret.
-	unmarkedHeader string
+	// doubt is set if a copy in an answer may be data, which must not be overwritten.
+	doubt error
 }
 
 // readCredential reads a file of "[secret|public] Name: value" lines. Its errors never quote the file.
@@ -130,46 +132,66 @@ func (c *Credential) add(name, value string, kind secrecy) {
 		c.public[name] = true
 		return
 	}
-	hidden := hiddenValue{}
-	if kind == unmarked {
-		hidden.unmarkedHeader = name
-	}
 	for _, part := range secretsIn(name, value) {
-		// The last two are how a URL and some JSON encoders spell it.
-		spellings := []string{part, url.QueryEscape(part), strings.ReplaceAll(part, "/", `\/`)}
-		for i, spelling := range spellings {
-			if len(part) >= minSecret && !slices.Contains(spellings[:i], spelling) {
-				hidden.text = []byte(spelling)
-				c.hidden = append(c.hidden, hidden)
-			}
+		var doubt error
+		if kind == unmarked && len(part) < minBare {
+			continue // Such as "1" or "true".
+		} else if kind == unmarked {
+			doubt = fmt.Errorf(`it quotes the value of %s in the credential file; `+
+				`the service's owner must begin that line with "public" or "secret"`, name)
+		} else if len(part) < minSecret {
+			doubt = fmt.Errorf(`it holds the secret of %s in the credential file, or data that looks the same; `+
+				`the service's owner must use one of %d bytes or more`, name, minSecret)
+		}
+		for _, spelling := range spellings(name, part) {
+			c.hidden = append(c.hidden, hiddenValue{[]byte(spelling), doubt})
 		}
 	}
+	// A secret that is part of a longer one is then masked with it.
+	slices.SortStableFunc(c.hidden, func(a, b hiddenValue) int { return len(b.text) - len(a.text) })
+}
+
+// spellings returns the ways in which an answer might quote a secret of the header.
+func spellings(name, part string) []string {
+	if len(part) < minBare {
+		return []string{`"` + part + `"`, name + ": " + part, strings.ToLower(name) + ": " + part}
+	}
+	// The last two are how a URL and some JSON encoders spell it.
+	all := []string{part, url.QueryEscape(part), strings.ReplaceAll(part, "/", `\/`)}
+	// In base64 it has three spellings, by how many bytes precede it. The characters at its ends depend on those.
+	for before := range 3 {
+		first, end := (before*8+5)/6, (before+len(part))*8/6
+		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
+			all = append(all, encoding.EncodeToString(append(make([]byte, before), part...))[first:end])
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // secretsIn returns the parts of a header's value that an upstream might quote.
 func secretsIn(name, value string) []string {
-	var parts []string
 	// What comes before the last space is a scheme, such as "Bearer".
-	last := value[strings.LastIndexByte(value, ' ')+1:]
-	if len(last) >= minSecret {
-		parts = append(parts, last)
-	} else {
+	parts := []string{value[strings.LastIndexByte(value, ' ')+1:]}
+	if len(parts[0]) < minSecret && parts[0] != value {
 		parts = append(parts, value)
 	}
 	if cookies, err := http.ParseCookie(value); err == nil && name == "Cookie" {
 		for _, cookie := range cookies {
-			parts = append(parts, cookie.Value)
+			if len(cookie.Value) >= minBare {
+				parts = append(parts, cookie.Value)
+			}
 		}
 	}
 	request := http.Request{Header: http.Header{"Authorization": {value}}}
 	if user, password, ok := request.BasicAuth(); ok {
-		parts = append(parts, password)
 		// Some APIs take their key as the user, with no password or a placeholder.
 		if len(password) <= 1 {
-			parts = append(parts, user)
+			password = user
 		}
+		parts = append(parts, password)
 	}
-	return parts
+	return slices.DeleteFunc(parts, func(part string) bool { return part == "" })
 }
 
 // Sets returns the value that the credential gives a header, or "", and whether agents may know it.

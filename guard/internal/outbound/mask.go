@@ -2,7 +2,7 @@ package outbound
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
 	"io"
 )
 
@@ -25,10 +25,7 @@ func (c *Credential) MaskSecrets(text []byte) (err error) {
 			}
 			copy(rest[at:], bytes.Repeat([]byte("*"), len(hidden.text)))
 			rest = rest[at+len(hidden.text):]
-			if hidden.unmarkedHeader != "" {
-				err = fmt.Errorf(`it quotes the value of %s in the credential file; `+
-					`the service's owner must begin that line with "public" or "secret"`, hidden.unmarkedHeader)
-			}
+			err = cmp.Or(err, hidden.doubt)
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package outbound
 
 import (
 	"bytes"
+	"encoding/base64"
 	"io"
 	"os"
 	"path/filepath"
@@ -41,6 +42,12 @@ func TestOnlySecretsAreMasked(t *testing.T) {
 		{"Authorization: Basic c2tfdGVzdF9zZXNhbWU6", "sk_test_sesame", masked},
 		{"Cookie: id=sesame-sesame; theme=dark", "sesame-sesame", masked},
 		{"X-Widget: sesame-or-data", "sesame-or-data", refused},
+		{"X-Api-Key: hunter2", "hunter2", refused},
+		{"Authorization: Bearer sesame", "sesame", refused},
+		{"Authorization: Basic YWRtaW5pc3RyYXRvcjpzaG9ydA==", `"short"`, refused},
+		{"X-Api-Key: k1", "x-api-key: k1", refused},
+		{"X-Api-Key: k1", "k1", kept},
+		{"X-Widget: true", `"true"`, kept},
 	} {
 		text, got := []byte(c[1]), kept
 		if err := credentialOf(t, c[0]).MaskSecrets(text); err != nil {
@@ -74,5 +81,19 @@ func TestAStreamThatBreaksShowsNoBeginningOfASecret(t *testing.T) {
 	err := credentialOf(t, "X-Key: sesame-sesame").CopyMasked(&got, src, make([]byte, 64))
 	if err == nil || got.String() != "key: " {
 		t.Errorf("got %q and %v", &got, err)
+	}
+}
+
+func TestASecretInsideBase64IsMasked(t *testing.T) {
+	const secret = "sesame???>>>sesame"
+	credential := credentialOf(t, "X-Key: "+secret)
+	for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.RawURLEncoding} {
+		for _, before := range []string{"", "k", "k=", "key"} {
+			text := []byte(encoding.EncodeToString([]byte(before + secret + "&more")))
+			must.Do(t, credential.MaskSecrets(text))
+			if masked := bytes.Count(text, []byte("*")); masked*6 < (len(secret)-1)*8 {
+				t.Errorf("after %q it came as %s", before, text)
+			}
+		}
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/rootfence/rootfence/ident"
 )
@@ -22,18 +25,26 @@ type Room struct {
 	// FreeDisk returns how many bytes are free where the files are made.
 	FreeDisk func() int64
 	log      *slog.Logger
+	logging  rate.Sometimes
 }
 
 // NewRoom returns a room with the usual limits.
 func NewRoom(log *slog.Logger) *Room {
 	return &Room{
-		Memory: Budget{Limit: sharedMemory}, Disk: Budget{Limit: sharedDisk}, log: log,
+		Memory: Budget{Limit: sharedMemory}, Disk: Budget{Limit: sharedDisk},
+		log: log, logging: rate.Sometimes{Interval: time.Second},
 		FreeDisk: func() int64 { return freeBytes(os.TempDir()) },
 	}
 }
 
+func (r *Room) warn(message string, cause error) {
+	r.logging.Do(func() { r.log.Warn(message, "dir", os.TempDir(), "err", cause) })
+}
+
 // NewBody returns an empty body that takes from the root's share.
-func (r *Room) NewBody(root ident.Slot) *Body { return &Body{room: r, root: root} }
+func (r *Room) NewBody(root ident.Slot) *Body {
+	return &Body{room: r, memoryRoot: root, diskRoot: root}
+}
 
 // Budget counts bytes. No root may have more than a quarter, so that a runaway one leaves room for the rest.
 type Budget struct {
@@ -46,6 +57,9 @@ type Budget struct {
 
 // take reports whether the root has been given the bytes.
 func (b *Budget) take(root ident.Slot, bytes int64) bool {
+	if bytes == 0 {
+		return true
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used+bytes > b.Limit || b.byRoot[root]+bytes > b.Limit/4 {

@@ -34,14 +34,16 @@ var (
 // One goroutine writes, and others may read what has been written.
 type Body struct {
 	room *Room
-	root ident.Slot
+	// memoryRoot and diskRoot are whose shares it takes from.
+	memoryRoot, diskRoot ident.Slot
 	// memoryTaken and diskTaken are what the room has given.
 	memoryTaken, diskTaken int64
 
 	mu   sync.Mutex
 	head []byte
 	file *os.File
-	size int64
+	// size counts all that was written, and forgotten the part of that before head.
+	size, forgotten int64
 }
 
 // Of returns a body that is already in memory, and takes no more.
@@ -53,11 +55,11 @@ func (s *Body) Write(p []byte) (int, error) {
 		return 0, ErrTooLarge
 	}
 	head, file := s.head, s.file
-	if file == nil && s.takeMemory(size) {
+	if file == nil && s.takeMemory(size-s.forgotten) {
 		head = append(head, p...)
 	} else {
 		var err error
-		if file, err = s.writeFile(p, size-int64(len(head))); err != nil {
+		if file, err = s.writeFile(p, size-s.forgotten-int64(len(head))); err != nil {
 			return 0, err
 		}
 	}
@@ -72,7 +74,7 @@ func (s *Body) takeMemory(size int64) bool {
 	if more <= 0 {
 		return true
 	}
-	if size > maxInMemory || !s.room.Memory.take(s.root, more) {
+	if size > maxInMemory || !s.room.Memory.take(s.memoryRoot, more) {
 		return false
 	}
 	s.memoryTaken += more
@@ -83,11 +85,10 @@ func (s *Body) takeMemory(size int64) bool {
 func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	for s.diskTaken < fileSize {
 		if s.room.FreeDisk() < minFreeDisk {
-			s.room.log.Warn("refusing a large body, since under 1 GiB is free; free some, or set TMPDIR",
-				"dir", os.TempDir())
+			s.room.warn("no large body is stored, since under 1 GiB is free; free some, or set TMPDIR", nil)
 			return nil, ErrNoRoom
 		}
-		if !s.room.Disk.take(s.root, diskStep) {
+		if !s.room.Disk.take(s.diskRoot, diskStep) {
 			return nil, ErrNoRoom
 		}
 		s.diskTaken += diskStep
@@ -100,7 +101,7 @@ func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 		_, err = file.Write(p)
 	}
 	if err != nil {
-		s.room.log.Warn("could not store a large body; set TMPDIR to a directory that can be written", "err", err)
+		s.room.warn("could not store a large body; set TMPDIR to a directory that can be written", err)
 		if file != s.file {
 			file.Close()
 		}
@@ -122,13 +123,25 @@ func namelessFile() (*os.File, error) {
 func (s *Body) From(offset int64) (io.Reader, int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	headSize := int64(len(s.head))
+	headSize, size := int64(len(s.head)), s.size-s.forgotten
+	offset -= s.forgotten
 	head := bytes.NewReader(s.head[min(offset, headSize):])
 	if s.file == nil {
-		return head, s.size - offset
+		return head, size - offset
 	}
 	start := max(offset, headSize)
-	return io.MultiReader(head, io.NewSectionReader(s.file, start-headSize, s.size-start)), s.size - offset
+	return io.MultiReader(head, io.NewSectionReader(s.file, start-headSize, size-start)), size - offset
+}
+
+// ChargeTo moves the body's file to another root's share, and reports whether that had room. The body takes no more.
+// Its memory stays where it is counted, since a root with no memory left loses only speed.
+func (s *Body) ChargeTo(root ident.Slot) bool {
+	if !s.room.Disk.take(root, s.diskTaken) {
+		return false
+	}
+	s.room.Disk.giveBack(s.diskRoot, s.diskTaken)
+	s.diskRoot = root
+	return true
 }
 
 // Size returns how many bytes have been written.
@@ -151,17 +164,25 @@ func (s *Body) Reader() io.Reader {
 	return r
 }
 
-// Close gives the room back. It may be called again.
-func (s *Body) Close() {
+// IsWhole reports whether all that was written can still be read.
+func (s *Body) IsWhole() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.forgotten == 0
+}
+
+// Forget drops what has been written, and gives its room back. More may be written, and offsets go on from there.
+// Call it once the body is done with. It may be called again.
+func (s *Body) Forget() {
 	if s.file != nil {
 		s.file.Close()
 	}
 	if s.room != nil {
-		s.room.Memory.giveBack(s.root, s.memoryTaken)
-		s.room.Disk.giveBack(s.root, s.diskTaken)
+		s.room.Memory.giveBack(s.memoryRoot, s.memoryTaken)
+		s.room.Disk.giveBack(s.diskRoot, s.diskTaken)
 	}
 	s.memoryTaken, s.diskTaken = 0, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.head, s.file, s.size = nil, nil, 0
+	s.head, s.file, s.forgotten = nil, nil, s.size
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 // aliveFor is how long a holder counts as alive after its last check. A guard checks
@@ -50,11 +51,18 @@ func (r *role) holderState(p *permit) string {
 	return ident.HolderSilent
 }
 
-// contradictsHolder reports that a person says "failed" of an attempt whose holder may be sending it right now.
-func (r *role) contradictsHolder(op *Op) bool {
-	if op.Kind != Settle || op.Outcome != ident.Failed || len(op.SettledBy) == 0 {
-		return false
+// checkFreesKey refuses a person's settlement that frees a key, if the key could then act twice. Otherwise it is 0.
+func (r *role) checkFreesKey(op *Op) Status {
+	if op.Kind != Settle || !op.Outcome.FreesKey() || len(op.SettledBy) == 0 {
+		return 0
 	}
 	open := r.permits.find(op.Carrier, op.Key)
-	return open != nil && open.attempt == op.Attempt && r.holderState(open) == ident.HolderAlive
+	switch {
+	case open == nil || open.attempt != op.Attempt:
+	case r.holderState(open) == ident.HolderAlive:
+		return holderAlive
+	case open.stop != nil && string(open.stop.ExternalRef) == externalref.WorkerFailed:
+		return jobMovedOn
+	}
+	return 0
 }

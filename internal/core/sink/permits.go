@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -40,9 +41,11 @@ type permit struct {
 // row describes a permit whose holder has stopped.
 func (p *permit) row() ledger.Row {
 	row := attemptRow(&p.admit, p.attempt, ident.Open, stamp{timeMs: p.timeMs})
-	row.Result, row.ExternalRef = p.stop.Payload, p.stop.ExternalRef
+	row.Result, row.ExternalRef = p.stop.Payload, p.publicRef()
 	return *row
 }
+
+func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.stop.ExternalRef))) }
 
 // Answers that open permits keep are stored with them, so they are bounded. The same
 // key gets IN_PROGRESS in place of an answer for which there was no room.

@@ -36,6 +36,7 @@ const (
 	noSuchPermit
 	holderAlive
 	notUnknown
+	jobMovedOn
 )
 
 // Result answers one operation.
@@ -110,6 +111,8 @@ var refusals = map[Status]error{
 	// It is INVALID so that clients show it. One that retried would settle as soon as the holder paused.
 	holderAlive: reason.Invalid.Errorf("the permit's holder may be alive and still sending, so the attempt cannot "+
 		"be settled as failed; let the holder finish, or stop it and try again after %v", aliveFor),
+	jobMovedOn: reason.Invalid.Errorf("this attempt's job runs again under another key, so freeing this one could " +
+		"make it act twice; settle it as unknown, and then amend that to failed"),
 	notUnknown: reason.NotFound.Errorf("this carrier has no effect with this key whose outcome is unknown; " +
 		"only such an effect can be amended, so check the ledger"),
 }

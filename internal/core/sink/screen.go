@@ -28,8 +28,8 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 	if op.Kind == Check {
 		return "", r.check(op, at.view)
 	}
-	if r.contradictsHolder(op) {
-		return "", holderAlive
+	if refusal := r.checkFreesKey(op); refusal != 0 {
+		return "", refusal
 	}
 	if op.Kind != Commit && op.Kind != Admit {
 		return "", 0

@@ -23,7 +23,7 @@ func (m *machine) settle(op *Op, s standing, at stamp, out *applied) Status {
 	}
 	row := attemptRow(&open.admit, open.attempt, op.Outcome, at)
 	if open.stop != nil && !op.Outcome.FreesKey() {
-		row.Result, row.ExternalRef = open.stop.Payload, open.stop.ExternalRef
+		row.Result, row.ExternalRef = open.stop.Payload, open.publicRef()
 	}
 	if len(op.Payload) > 0 {
 		row.Result = op.Payload

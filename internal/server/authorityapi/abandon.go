@@ -5,12 +5,15 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
@@ -28,7 +31,15 @@ func (a *Server) ListPermits(
 	if err != nil {
 		return nil, err
 	}
-	return a.config.Sinks.Permits(ctx, r, partitions)
+	page, err := a.config.Sinks.Permits(ctx, r, partitions)
+	for i, permit := range page.GetPermits() {
+		if public := externalref.Public(permit.ExternalRef); public != permit.ExternalRef {
+			// A partition gives one page to all who ask the same.
+			page.Permits[i] = proto.CloneOf(permit)
+			page.Permits[i].ExternalRef = public
+		}
+	}
+	return page, err
 }
 
 func (a *Server) AbandonPermits(

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/riverguard"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 )
 
@@ -146,7 +148,16 @@ func TestAWorkerWhoseRequestMayStillLandRunsAgainAndHoldsTheRevoke(t *testing.T)
 	r.reaches(job, "state = 'completed' AND metadata #>> '{rootfence_receipt,key}' = 'work#2'")
 	r.Pending(fleet.Revocation("run"))
 
-	_, err := r.Client.Cluster(client.Options{}).Declare(r.Ctx,
+	// A twin would find the first key free, and act once more.
+	open, err := r.Client.ListPermits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"})
+	r.Must(err)
+	_, err = r.Client.SettlePermit(r.Ctx,
+		&apiv1.SettlePermitRequest{Permit: open.Permits[0].AttemptId, Outcome: "failed", Note: "it is in no log"})
+	if !errors.Is(err, reason.Invalid) || !strings.Contains(err.Error(), "amend") {
+		t.Errorf("freeing the first key gave %v", err)
+	}
+
+	_, err = r.Client.Cluster(client.Options{}).Declare(r.Ctx,
 		&apiv1.DeclareRequest{Service: service, Declarations: &apiv1.Declarations{FinishedWithinMs: 100}})
 	r.Must(err)
 	r.Acknowledge("run")

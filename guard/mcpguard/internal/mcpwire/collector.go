@@ -2,29 +2,34 @@ package mcpwire
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
+
+	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
 const (
-	// MaxMessage is the longest message of a server that is held in memory, in bytes.
+	// MaxMessage is the most of one message that is ever held in memory, in bytes.
 	MaxMessage = 32 << 20
-
-	maxOutline       = 64 << 10
-	maxOutlineString = 1 << 10
-	// outlineDepth reaches a response's id, a result's isError and an error's code.
-	outlineDepth = 2
+	// smallMessage is the longest that is held in memory whole, unless Load asks for it.
+	smallMessage = 128 << 10
 )
 
-// Text is one message of a server, or whatever it wrote in the place of one.
-type Text struct {
-	// Bytes has only the message's outline if it was too large.
-	Bytes []byte
-	Size  int64
-}
+var errTooLarge = fmt.Errorf("it has over %d bytes that must be held in memory", MaxMessage)
 
-// TooLarge reports whether the message was longer than MaxMessage.
-func (t Text) TooLarge() bool { return t.Size > MaxMessage }
+// NewBody makes the spool for a message's large values.
+type NewBody func() *spool.Body
+
+// Text is one message of a server, or whatever it wrote in the place of one. Release it when it is done with.
+type Text struct {
+	// Bytes has a placeholder for each of the Large values, which is nil if there are none.
+	Bytes []byte
+	Large *Large
+	// Lost says why the message is not whole, or is nil. Bytes may still show whose answer it was, and how it ended.
+	Lost error
+}
 
 // Message returns nil unless the text is a JSON-RPC message.
 func (t Text) Message() Object {
@@ -34,16 +39,34 @@ func (t Text) Message() Object {
 	return nil
 }
 
+// Release gives back the room of the large values.
+func (t Text) Release() { t.Large.Release() }
+
+// Load releases the text, and returns it with its large values in their places.
+func (t Text) Load() Text {
+	defer t.Release()
+	if t.Large == nil || t.Lost != nil {
+		return Text{Bytes: t.Bytes, Lost: t.Lost}
+	}
+	size := int64(len(t.Bytes)) + t.Large.body.Size()
+	if size > MaxMessage {
+		return Text{Bytes: t.Bytes, Lost: errTooLarge}
+	}
+	whole := bytes.NewBuffer(make([]byte, 0, size))
+	err := t.Large.Expand(whole, t.Bytes)
+	return Text{Bytes: whole.Bytes(), Lost: err}
+}
+
 // ReadAll reads a body to its end.
-func ReadAll(r io.Reader) (Text, error) {
-	var c collector
+func ReadAll(r io.Reader, newBody NewBody) (Text, error) {
+	c := collector{newBody: newBody}
 	_, err := io.Copy(&c, r)
 	return c.text(), err
 }
 
 // ReadLine reads one line of a stdio server.
-func ReadLine(r *bufio.Reader) (Text, error) {
-	var c collector
+func ReadLine(r *bufio.Reader, newBody NewBody) (Text, error) {
+	c := collector{newBody: newBody}
 	err := copyLine(&c, r)
 	return c.text(), err
 }
@@ -58,81 +81,36 @@ func copyLine(c *collector, r *bufio.Reader) error {
 	}
 }
 
-// collector gathers a message. Of one that is too large it keeps an outline, which still
-// shows whose answer it was and how the call ended.
+// collector gathers a message: in whole while it is small, and then as an outline.
 type collector struct {
+	newBody NewBody
 	whole   []byte
-	size    int64
-	outline outline
+	outline *outline
+	// cut means that the text is large and no JSON object, so that only its beginning is kept.
+	cut bool
 }
 
 func (c *collector) Write(p []byte) (int, error) {
-	c.size += int64(len(p))
-	if c.size <= MaxMessage {
+	if c.outline != nil {
+		c.outline.write(p)
+	} else if !c.cut {
 		c.whole = append(c.whole, p...)
+	}
+	if len(c.whole) <= smallMessage || c.cut {
 		return len(p), nil
 	}
-	c.outline.write(c.whole)
-	c.whole = nil
-	c.outline.write(p)
+	c.cut = !bytes.HasPrefix(bytes.TrimSpace(c.whole), []byte("{"))
+	if !c.cut {
+		c.outline = newOutline(c.newBody())
+		c.outline.write(c.whole)
+		c.whole = nil
+	}
 	return len(p), nil
 }
 
 func (c *collector) text() Text {
-	if c.size > MaxMessage {
-		return Text{c.outline.kept, c.size}
+	if c.outline != nil {
+		return c.outline.text()
 	}
-	return Text{c.whole, c.size}
-}
-
-// outline copies JSON, but empties long strings, and the arrays and objects below outlineDepth.
-// A JSON decoder would not do, since it holds a whole string in memory.
-type outline struct {
-	kept              []byte
-	depth             int
-	inString, escaped bool
-	// stringStart is where in kept the open string's contents begin, and stringSize how many it has had.
-	stringStart, stringSize int
-}
-
-func (o *outline) write(p []byte) {
-	for _, b := range p {
-		switch {
-		case o.inString:
-			o.writeInString(b)
-		case b == '"':
-			o.keep(b)
-			o.inString, o.stringStart, o.stringSize = true, len(o.kept), 0
-		case b == '{' || b == '[':
-			o.keep(b)
-			o.depth++
-		case b == '}' || b == ']':
-			o.depth--
-			o.keep(b)
-		case b > ' ':
-			o.keep(b)
-		}
-	}
-}
-
-func (o *outline) writeInString(b byte) {
-	if b == '"' && !o.escaped {
-		if o.stringSize > maxOutlineString {
-			o.kept = o.kept[:o.stringStart]
-		}
-		o.inString = false
-		o.keep(b)
-		return
-	}
-	o.escaped = b == '\\' && !o.escaped
-	o.stringSize++
-	if o.stringSize <= maxOutlineString {
-		o.keep(b)
-	}
-}
-
-func (o *outline) keep(b byte) {
-	if o.depth <= outlineDepth && len(o.kept) < maxOutline {
-		o.kept = append(o.kept, b)
-	}
+	return Text{Bytes: c.whole}
 }

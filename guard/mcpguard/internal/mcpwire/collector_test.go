@@ -1,29 +1,56 @@
 package mcpwire_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"io"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
 
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/test/must"
 )
 
-func TestAMessageThatIsTooLargeKeepsItsOutline(t *testing.T) {
-	long := `"` + strings.Repeat(`\"}]\\`, mcpwire.MaxMessage/6+1) + `"`
-	result := `{"result": {"content": [{"text": ` + long + `}], "isError": true}, "id": 5}`
-	failure := `{"id": "a\"b", "error": {"message": ` + long + `, "code": -1}}`
-	for text, want := range map[string]string{
-		result:  `{"result":{"content":[],"isError":true},"id":5}`,
-		failure: `{"id":"a\"b","error":{"message":"","code":-1}}`,
+var long = `"` + strings.Repeat(`\"}],: \\`, 50_000) + `"`
+
+func read(text string, room *spool.Room) mcpwire.Text {
+	newBody := func() *spool.Body { return room.NewBody(0) }
+	return must.Get(mcpwire.ReadAll(iotest.HalfReader(strings.NewReader(text)), newBody))
+}
+
+func TestALargeMessageLeavesMemoryAndComesBackExactly(t *testing.T) {
+	for _, text := range []string{
+		`{"result": {"content": [{"text": ` + long + `}],` + "\n" +
+			`"isError": true, "more": {"n": 1.10, "s": ` + long + `}}, "id": 5}`,
+		`{"id": "a\"b", "error": {"message": ` + long + `, "code": -1}}`,
 	} {
-		got := must.Get(mcpwire.ReadAll(strings.NewReader(text)))
-		if !got.TooLarge() || string(got.Bytes) != want {
-			t.Errorf("the outline is %.200s, want %s", got.Bytes, want)
+		got := read(text, spool.NewRoom(slog.Default()))
+		var want bytes.Buffer
+		must.Do(t, json.Compact(&want, []byte(text)))
+		if !json.Valid(got.Bytes) || len(got.Bytes) > 200 || !bytes.Equal(got.Load().Bytes, want.Bytes()) {
+			t.Errorf("%.40s did not come back from the outline %.200s", text, got.Bytes)
 		}
+	}
+}
+
+func TestWhatTheGatewayLooksIntoStaysInMemory(t *testing.T) {
+	text := `{"result":{"task":{"statusMessage":` + long + `},"_meta":{"a":` + long + `}}}`
+	if got := read(text, spool.NewRoom(slog.Default())); string(got.Bytes) != text {
+		t.Errorf("the outline is %.200s", got.Bytes)
+	}
+}
+
+func TestAMessageWithNoRoomStillShowsHowItsCallEnded(t *testing.T) {
+	room := spool.NewRoom(slog.Default())
+	room.Memory.Limit, room.Disk.Limit = 0, 0
+	got := read(`{"jsonrpc":"2.0","result":{"content":`+long+`,"isError":true},"id":5}`, room)
+	if message := got.Message(); got.Lost == nil || message.Int("id") != 5 || !message.Object("result").True("isError") {
+		t.Errorf("got %.200s and %v", got.Bytes, got.Lost)
 	}
 }
 

@@ -14,6 +14,8 @@ const EventStream = "text/event-stream"
 
 // Events reads server-sent events from one stream, and from those that resume it.
 type Events struct {
+	// NewBody is needed for an event that is large.
+	NewBody NewBody
 	// LastID is the id of the last whole event that had one. The stream can be resumed after it.
 	LastID string
 	// Retry is how long the server wants a client to wait before it resumes.
@@ -21,10 +23,11 @@ type Events struct {
 }
 
 // Read gives the data of each whole event to handle, until that returns false or the stream ends.
-// It reports whether handle ended it.
+// It reports whether handle ended it. handle must release the text.
 func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
 	lines := bufio.NewReader(stream)
-	data, id := new(collector), e.LastID
+	data, id := &collector{newBody: e.NewBody}, e.LastID
+	defer func() { data.text().Release() }()
 	for {
 		if skipPrefix(lines, "data:") {
 			if copyLine(data, lines) != nil {
@@ -32,7 +35,8 @@ func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
 			}
 			continue
 		}
-		line, err := ReadLine(lines)
+		line, err := ReadLine(lines, e.NewBody)
+		line.Release()
 		if err != nil {
 			return false
 		}
@@ -48,7 +52,7 @@ func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
 			}
 		case field == "":
 			text := data.text()
-			e.LastID, data = id, new(collector)
+			e.LastID, data = id, &collector{newBody: e.NewBody}
 			if len(bytes.TrimSpace(text.Bytes)) > 0 && !handle(text) {
 				return true
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
 )
 
 // noticeTimeout bounds sending a message that gets no response.
@@ -28,6 +29,8 @@ type Request struct {
 	Message mcpwire.Object
 	// Attempt is the id of the fenced attempt, if this is one.
 	Attempt string
+	// root pays for the room of an attempt's large answer.
+	root ident.Slot
 	// ParamHeaders has the Mcp-Param headers of a stateless call.
 	ParamHeaders http.Header
 	// Notify gets the notifications that belong to this call, and must not block. It may be nil.
@@ -97,16 +100,17 @@ func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
 	c.mu.Unlock()
 
 	related := func(message mcpwire.Object) { c.dispatch(message, running) }
-	reply, err := c.transport.exchange(ctx, message, header, related)
+	reply, err := c.transport.exchange(ctx, request.root, message, header, related)
+	if request.Attempt == "" {
+		reply = reply.loaded()
+	}
 
 	c.mu.Lock()
 	delete(c.calls, string(id))
 	c.mu.Unlock()
 	end()
 	running.asking.Wait()
-	// A response with the request's id shows that the server looked at the request.
-	looked := string(reply.Response["id"]) == string(id)
-	reply.SessionLost = c.session != "" && reply.Status == http.StatusNotFound && !looked
+	reply.looked = string(reply.Response["id"]) == string(id)
 	return reply, err
 }
 
@@ -240,8 +244,8 @@ func resultOf(reply Reply, err error) (mcpwire.Object, error) {
 		return nil, err
 	case reply.Withheld != nil:
 		return nil, reply.Withheld
-	case reply.Text.TooLarge():
-		return nil, fmt.Errorf("its answer has %d bytes, and the limit is %d", reply.Text.Size, mcpwire.MaxMessage)
+	case reply.Text.Lost != nil:
+		return nil, fmt.Errorf("its answer cannot be read: %w", reply.Text.Lost)
 	case result == nil && reply.Status != 0:
 		return nil, fmt.Errorf("it answered with status %d and %.200q", reply.Status, reply.Text.Bytes)
 	case result == nil:

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
 )
 
 const (
@@ -24,7 +26,10 @@ const (
 )
 
 // endpoint is a server that speaks Streamable HTTP. It follows no redirect.
-type endpoint struct{ upstream *outbound.Upstream }
+type endpoint struct {
+	upstream *outbound.Upstream
+	room     *spool.Room
+}
 
 func (e *endpoint) do(ctx context.Context, method string, body []byte, header http.Header) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, e.upstream.URL.String(), bytes.NewReader(body))
@@ -58,7 +63,7 @@ func answers(message, request mcpwire.Object) bool {
 }
 
 func (e *endpoint) exchange(
-	ctx context.Context, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
+	ctx context.Context, root ident.Slot, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
 ) (Reply, error) {
 	if ctx.Err() != nil {
 		return Reply{}, ErrNotSent
@@ -75,17 +80,16 @@ func (e *endpoint) exchange(
 	defer func() { go drain(response.Body, hangUp) }()
 	reply := Reply{Status: response.StatusCode, session: response.Header.Get(mcpwire.SessionHeader)}
 	handle := func(text mcpwire.Text) (more bool) {
-		withheld := e.upstream.MaskSecrets(text.Bytes)
-		switch message := text.Message(); {
-		case answers(message, request):
+		withheld := text.Mask(e.upstream.Credential)
+		if message := text.Message(); answers(message, request) {
 			reply.Response, reply.Text, reply.Withheld = message, text, withheld
-		case message.Has("method") && !text.TooLarge() && withheld == nil:
+		} else if message := ownMessage(text); message != nil && withheld == nil {
 			related(message)
 		}
 		return reply.Response == nil
 	}
 	if isStream(response) {
-		var events mcpwire.Events
+		events := mcpwire.Events{NewBody: bodiesOf(e.room, root)}
 		if !events.Read(response.Body, handle) && !e.resume(ctx, &events, header, handle) {
 			return Reply{}, ErrNoAnswer
 		}
@@ -93,9 +97,11 @@ func (e *endpoint) exchange(
 	}
 	// A body that only the closing of its connection ends may have been cut off.
 	delimited := response.ContentLength >= 0 || len(response.TransferEncoding) > 0
-	reply.Text, err = mcpwire.ReadAll(response.Body)
-	handle(reply.Text)
+	text, err := mcpwire.ReadAll(response.Body, bodiesOf(e.room, root))
+	reply.Text.Bytes = text.Bytes
+	handle(text)
 	if err != nil || reply.Response == nil && !delimited {
+		text.Release()
 		return Reply{}, ErrNoAnswer
 	}
 	return reply, nil
@@ -156,14 +162,14 @@ func (e *endpoint) openStream(
 // listen reads the messages of a session that belong to no request, until ctx ends or the server refuses.
 // It calls tried after each try to open the stream.
 func (e *endpoint) listen(ctx context.Context, header http.Header, tried func(), unrelated func(mcpwire.Object)) {
-	var events mcpwire.Events
+	events := mcpwire.Events{NewBody: bodiesOf(e.room, 0)}
 	for failures := 0; ; failures++ {
 		stream, refused := e.openStream(ctx, &events, header)
 		tried()
 		if stream != nil {
 			events.Read(stream, func(text mcpwire.Text) bool {
-				withheld := e.upstream.MaskSecrets(text.Bytes)
-				if message := text.Message(); message.Has("method") && !text.TooLarge() && withheld == nil {
+				withheld := text.Mask(e.upstream.Credential)
+				if message := ownMessage(text); message != nil && withheld == nil {
 					failures = 0
 					unrelated(message)
 				}

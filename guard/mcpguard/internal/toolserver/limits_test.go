@@ -33,7 +33,7 @@ func TestACallThatEndsInMidLineNeverArrives(t *testing.T) {
 		_ = p.send(t.Context(), mcpwire.Notification("second", nil), nil)
 		ours.Close()
 	}()
-	broken, next := must.Get(mcpwire.ReadLine(lines)), must.Get(mcpwire.ReadLine(lines))
+	broken, next := must.Get(mcpwire.ReadLine(lines, nil)), must.Get(mcpwire.ReadLine(lines, nil))
 	if broken.Message() != nil || next.Message().Method() != "second" {
 		t.Errorf("the server read %.50s and %.50s", broken.Bytes, next.Bytes)
 	}

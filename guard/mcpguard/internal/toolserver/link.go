@@ -78,7 +78,7 @@ func (s *Server) dialCommand(ctx context.Context, tryStateless bool) (*link, err
 	}
 	l := &link{process: p, run: rand.Text(), greeted: Offer{Stdio: true}}
 	c := &conn{transport: p, unrelated: s.notice}
-	go p.read(output, func(message mcpwire.Object) { c.dispatch(message, nil) })
+	go p.read(output, s.room, func(message mcpwire.Object) { c.dispatch(message, nil) })
 	discovered := func() bool {
 		c.setVersion(mcpwire.Stateless, "")
 		l.greeted.Discovered = discover(ctx, c)

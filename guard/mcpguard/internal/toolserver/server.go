@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 )
 
@@ -55,6 +57,7 @@ type Server struct {
 	endpoint *endpoint
 	audience Audience
 	log      *slog.Logger
+	room     *spool.Room
 
 	link       atomic.Pointer[link]
 	offer      atomic.Pointer[Offer]
@@ -75,6 +78,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		command: config.Command, audience: config.Audience, log: config.Log, toolsChanged: make(chan struct{}, 1),
 	}
+	s.room = spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
@@ -84,7 +88,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the tool server: %w", err)
 		}
-		s.endpoint = &endpoint{upstream}
+		s.endpoint = &endpoint{upstream, s.room}
 	case config.CredentialFile != "":
 		return nil, errors.New("a credential file is for a URL; give a command its credentials in the environment")
 	}
@@ -254,6 +258,7 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 	if err != nil {
 		return Reply{}, Route{}, s.unreachable(err)
 	}
+	request.root = client.Carrier.Home()
 	c := cmp.Or(l.session, l.stateless)
 	if client.Session == "" {
 		c = l.own()
@@ -287,22 +292,24 @@ func (s *Server) callInSession(ctx context.Context, client Client, request Reque
 	if reply.Result().Has("task") {
 		own.madeTask.Store(true)
 	}
-	if reply.SessionLost || sessionSeemsLost(ctx, own.conn, reply) {
+	if sessionIsGone(ctx, own.conn, reply.Status) {
+		reply.SessionLost = reply.Status == http.StatusNotFound && !reply.looked
 		s.sessions.forget(client.Agent, own)
 	}
 	return reply, Route{Version: own.conn.version, Session: own.conn.session}, err
 }
 
-// sessionSeemsLost is for servers that answer 400 or 401 to a session that they do not know. A tool
-// can cause those too, so they say nothing about the call, but the next one needs a session that works.
-func sessionSeemsLost(ctx context.Context, c *conn, reply Reply) bool {
-	if c.session == "" || reply.Status != http.StatusBadRequest && reply.Status != http.StatusUnauthorized {
+// sessionIsGone reports whether a status is the server's answer to a session that it does not know: 404 by the
+// protocol, and 400 or 401 at some servers. A tool can cause each of them too, but not for a ping.
+func sessionIsGone(ctx context.Context, c *conn, status int) bool {
+	unknownSession := []int{http.StatusNotFound, http.StatusBadRequest, http.StatusUnauthorized}
+	if c.session == "" || !slices.Contains(unknownSession, status) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 	defer cancel()
 	pong, _ := c.call(ctx, ownRequest("ping", nil))
-	return pong.Status == reply.Status
+	return pong.Status == status
 }
 
 // IsAnotherProcess reports whether the route leads to another run of a stdio server than the present one.

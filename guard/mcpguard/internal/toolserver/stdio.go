@@ -15,7 +15,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
 )
 
 const (
@@ -75,26 +77,32 @@ func startProcess(arguments []string, log *slog.Logger) (_ *process, output *os.
 }
 
 // read gives each response to its caller and every other message to unrelated, until the output ends.
-func (p *process) read(output *os.File, unrelated func(mcpwire.Object)) {
+func (p *process) read(output *os.File, room *spool.Room, unrelated func(mcpwire.Object)) {
 	defer close(p.ended)
 	defer output.Close()
 	lines := bufio.NewReaderSize(output, 64<<10)
 	for {
-		text, err := mcpwire.ReadLine(lines)
-		switch message := text.Message(); {
-		case message.IsResponse():
-			if caller, ok := p.waiting.LoadAndDelete(string(message["id"])); ok {
-				caller.(chan Reply) <- Reply{Response: message, Text: text}
-			}
-		case message.Has("method") && !text.TooLarge():
+		// Whose answer it is may show only at its end.
+		text, err := mcpwire.ReadLine(lines, bodiesOf(room, 0))
+		if response := text.Message(); response.IsResponse() {
+			p.deliver(Reply{Response: response, Text: text})
+		} else if message := ownMessage(text); message != nil {
 			unrelated(message)
-		case len(bytes.TrimSpace(text.Bytes)) > 0:
+		} else if len(bytes.TrimSpace(text.Bytes)) > 0 {
 			line := bytes.TrimSpace(text.Bytes[:min(len(text.Bytes), maxLoggedLine)])
 			p.log.Info("the tool server printed a line that is no message", "line", string(line))
 		}
 		if err != nil {
 			return
 		}
+	}
+}
+
+func (p *process) deliver(reply Reply) {
+	if caller, ok := p.waiting.LoadAndDelete(string(reply.Response["id"])); ok {
+		caller.(chan Reply) <- reply
+	} else {
+		reply.Text.Release()
 	}
 }
 
@@ -109,7 +117,7 @@ func (p *process) hasEnded() bool {
 }
 
 func (p *process) exchange(
-	ctx context.Context, request mcpwire.Object, _ http.Header, _ func(mcpwire.Object),
+	ctx context.Context, root ident.Slot, request mcpwire.Object, _ http.Header, _ func(mcpwire.Object),
 ) (Reply, error) {
 	id, answered := string(request["id"]), make(chan Reply, 1)
 	p.waiting.Store(id, answered)
@@ -117,16 +125,20 @@ func (p *process) exchange(
 	if err := p.send(ctx, request, nil); err != nil {
 		return Reply{}, err
 	}
+	var reply Reply
 	select {
-	case reply := <-answered:
-		return reply, nil
+	case reply = <-answered:
 	case <-p.ended:
 	case <-ctx.Done():
 	}
-	if len(answered) > 0 {
-		return <-answered, nil
+	if _, unanswered := p.waiting.LoadAndDelete(id); unanswered {
+		return Reply{}, ErrNoAnswer
 	}
-	return Reply{}, ErrNoAnswer
+	if reply.Response == nil {
+		reply = <-answered
+	}
+	reply.Text = reply.Text.ChargeTo(root)
+	return reply, nil
 }
 
 func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Header) error {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
 )
 
 // The errors of a call. They name neither the server's address nor its credential, since agents read them.
@@ -22,7 +24,7 @@ type Reply struct {
 	Status int
 	// Response is nil if the answer was no JSON-RPC response to the request.
 	Response mcpwire.Object
-	// Text is the answer as it came.
+	// Text is the answer as it came. It has large values only for an agent's call, whose caller must release them.
 	Text mcpwire.Text
 	// SessionLost means that the server no longer knew the session, and so did not look at the request.
 	SessionLost bool
@@ -31,17 +33,48 @@ type Reply struct {
 
 	// session is the id that the server gave in its answer to initialize.
 	session string
+	// looked means that the response has the request's id, so that the server looked at the request.
+	looked bool
 }
 
 // Result returns the response's result, or nil.
 func (r Reply) Result() mcpwire.Object { return r.Response.Object("result") }
 
+// loaded returns the reply with all of its text in memory.
+func (r Reply) loaded() Reply {
+	if r.Text.Large != nil {
+		r.Text = r.Text.Load()
+		if r.Response != nil {
+			r.Response = r.Text.Message()
+		}
+	}
+	return r
+}
+
+// bodiesOf makes spools that take from a root's share. The gateway's own messages count as slot 0's.
+func bodiesOf(room *spool.Room, root ident.Slot) mcpwire.NewBody {
+	return func() *spool.Body { return room.NewBody(root) }
+}
+
+// ownMessage returns a server's request or notification with all of it in memory, or nil. It releases the text.
+func ownMessage(text mcpwire.Text) mcpwire.Object {
+	defer text.Release()
+	if !text.Message().Has("method") {
+		return nil
+	}
+	whole := text.Load()
+	if whole.Lost != nil {
+		return nil
+	}
+	return whole.Message()
+}
+
 // transport carries messages to a server. It never sends one twice.
 type transport interface {
 	// exchange sends a request and waits for its answer. related gets the messages that are known to belong to it.
-	// The error is ErrNotSent or ErrNoAnswer.
+	// A large answer takes its room from the root. The error is ErrNotSent or ErrNoAnswer.
 	exchange(
-		ctx context.Context, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
+		ctx context.Context, root ident.Slot, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
 	) (Reply, error)
 	// send sends a notification or a response.
 	send(ctx context.Context, message mcpwire.Object, header http.Header) error

@@ -1,0 +1,42 @@
+package guard
+
+import (
+	"context"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/reason"
+)
+
+var errPartialList = reason.Unavailable.Errorf("the sink did not list every open permit; try again")
+
+// OpenAttempts returns this service's attempts whose permits are open under any epoch of a root.
+// With an error, it returns those that it found.
+func (g *Guard) OpenAttempts(ctx context.Context, root string) (attempts []Attempt, err error) {
+	list := func(ctx context.Context) error {
+		permits, complete, err := g.list(ctx, &apiv1.ListPermitsRequest{Root: root})
+		attempts = nil
+		for _, permit := range permits {
+			attempt, err := attemptOf(permit)
+			if err != nil {
+				return err
+			}
+			attempts = append(attempts, attempt)
+		}
+		if err == nil && !complete {
+			return errPartialList
+		}
+		return err
+	}
+	err = retry(ctx, list(ctx), list)
+	return attempts, err
+}
+
+func attemptOf(permit *apiv1.Permit) (Attempt, error) {
+	carrier, err := ident.ParseCarrier(permit.Carrier)
+	return Attempt{
+		ID: permit.AttemptId, Carrier: carrier, Key: permit.Key, Operation: permit.Operation,
+		PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope, ExternalRef: permit.ExternalRef,
+		HolderState: permit.HolderState,
+	}, err
+}

@@ -1,0 +1,85 @@
+package httpguard_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestOnlyA409ForAKeyInUseRunsAgain(t *testing.T) {
+	t.Parallel()
+	var running sync.Map
+	var conflicts atomic.Int32
+	holds := newHolds(t)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		if q.URL.Path == "/v1/deploy" {
+			conflicts.Add(1)
+			http.Error(w, "a deployment is in progress", http.StatusConflict)
+			return
+		}
+		finished, seen := running.LoadOrStore(q.Header.Get("Idempotency-Key"), false)
+		if !seen {
+			holds.hold("/held")
+			running.Store(q.Header.Get("Idempotency-Key"), true)
+		} else if finished == false {
+			w.WriteHeader(http.StatusConflict)
+		}
+	}), false)
+	root := r.root(t)
+	release, first := holds.begin(t.Context(), root, r.proxies[0])
+	sibling := order(root, "held")
+	sibling.token = root.Child("other", service)
+	if a := sibling.send(t, r.proxies[1], ""); a.status != http.StatusConflict || a.outcome() != "not_processed" {
+		t.Errorf("while its sibling's request runs, a carrier got %v", a)
+	}
+	deploy := request{line: "POST /deploy", token: root.Token, key: "deploy"}
+	deploy.send(t, r.proxies[0], "")
+	if a := deploy.send(t, r.proxies[1], ""); !a.replayed() || a.outcome() != "refused" || conflicts.Load() != 1 {
+		t.Errorf("an ordinary conflict was sent %d times, and its retry got %v", conflicts.Load(), a)
+	}
+	release()
+	<-first
+	if a := sibling.send(t, r.proxies[1], ""); a.status != http.StatusOK {
+		t.Errorf("afterwards it got %v", a)
+	}
+}
+
+func TestAClientFollowsRedirectsWithItsKey(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		requests.Add(1)
+		switch q.URL.Path {
+		case "/v1/orders":
+			http.Redirect(w, q, "/v1/old/1?full=1", http.StatusSeeOther)
+		case "/v1/old/1":
+			http.Redirect(w, q, "/v1/orders/1", http.StatusMovedPermanently)
+		default:
+			fmt.Fprint(w, "order 1")
+		}
+	}), false)
+	root := r.root(t)
+	for _, proxy := range r.proxies {
+		request{line: "GET /ready", token: root.Token, key: "ready"}.send(t, proxy, "")
+		q := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, proxy+"/orders", strings.NewReader("x")))
+		q.Header = http.Header{"Rootfence-Token": {root.Token}, "Idempotency-Key": {"k"}}
+		response, err := http.DefaultClient.Do(q)
+		must.Do(t, err)
+		if body := must.Get(io.ReadAll(response.Body)); string(body) != "order 1" {
+			t.Errorf("got %d %s", response.StatusCode, body)
+		}
+		response.Body.Close()
+		request{line: "GET /orders/2", token: root.Token, key: "k"}.send(t, proxy, reason.KeyReused)
+		request{line: "POST /orders/1", token: root.Token, key: "k"}.send(t, proxy, reason.KeyReused)
+	}
+	if n := requests.Load(); n != 4 {
+		t.Errorf("the upstream got %d requests, want each of 4 once", n)
+	}
+}
