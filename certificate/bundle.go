@@ -44,7 +44,7 @@ type Summary struct {
 }
 
 func (c *Certificate) onPersonsWord() uint64 {
-	n := c.UnlistedGrounds + uint64(len(c.Amendments))
+	n := uint64(len(c.Amendments))
 	for _, g := range c.Grounds {
 		if g.SettledBy != "" {
 			n += g.Count

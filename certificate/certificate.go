@@ -75,10 +75,8 @@ type Certificate struct {
 	Cut       Cut     `json:"cut"`
 
 	// Grounds lists the outcomes that stand on a declaration or on a person's word.
-	Grounds []Ground `json:"grounds,omitzero"`
-	// UnlistedGrounds counts further settlements by people, for which the leaves had no room.
-	UnlistedGrounds uint64      `json:"unlistedGrounds,omitzero"`
-	Amendments      []Amendment `json:"amendments,omitzero"`
+	Grounds    []Ground    `json:"grounds,omitzero"`
+	Amendments []Amendment `json:"amendments,omitzero"`
 
 	// Scopes holds each distinct list of services once, in order of first use.
 	Scopes [][]string `json:"scopes"`
@@ -117,6 +115,7 @@ func (n *Counts) Add(other Counts) {
 }
 
 // Ground counts the settlements at one partition that stand on one declaration, or on one note of a person.
+// One with a person and no carrier counts that person's settlements past the notes that a leaf has room for.
 type Ground struct {
 	Service     string `json:"service"`
 	Outcome     string `json:"outcome"`

@@ -23,7 +23,6 @@ type evidence struct {
 	rows uint64
 
 	grounds          []Ground
-	unlistedGrounds  uint64
 	amendments       []Amendment
 	signedAmendments []signedAmendments
 }

@@ -123,7 +123,7 @@ func derive(in *Input) (*statement, error) {
 			Authority: Position{Group: in.Shard, Index: in.CutIndex, Term: in.CutTerm},
 			Fences:    make([]Position, len(ev.leaves)),
 		},
-		Grounds: ev.grounds, UnlistedGrounds: ev.unlistedGrounds, Amendments: ev.amendments,
+		Grounds: ev.grounds, Amendments: ev.amendments,
 		Scopes: ev.scopes, Releases: ev.releaseRecords(), Leaves: make([]LeafRecord, len(ev.leaves)),
 		evidence: ev,
 	}}

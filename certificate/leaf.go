@@ -60,7 +60,7 @@ func (ev *evidence) addLeaves(all []*leafv1.SignedLeaf, firstFormat bool) error 
 }
 
 func (l *leaf) needsSecondFormat() bool {
-	return l.signed.Batch != nil || len(l.Counts)+len(l.RowsDigest)+len(l.Grounds) > 0 || l.UnlistedGrounds > 0
+	return l.signed.Batch != nil || len(l.Counts)+len(l.RowsDigest)+len(l.Grounds) > 0
 }
 
 func (ev *evidence) checkLeaf(i int) error {
@@ -169,7 +169,7 @@ func (ev *evidence) addGrounds(l *leaf) error {
 		if ident.ParseOutcome(g.Outcome) == 0 || g.Count == 0 || g.Count > maxCount || g.Declaration+g.SettledBy == "" {
 			return errors.New("a ground lacks an outcome, a count, or both a declaration and a person")
 		}
-		if g.Carrier != "" || g.SettledBy != "" {
+		if g.Carrier != "" || g.Note != "" {
 			if _, err := ev.reachingByID(l, g.Carrier); err != nil {
 				return err
 			}
@@ -178,10 +178,6 @@ func (ev *evidence) addGrounds(l *leaf) error {
 			Service: l.Service, Outcome: g.Outcome, Count: g.Count, Declaration: g.Declaration,
 			Carrier: g.Carrier, SettledBy: g.SettledBy, Note: g.Note,
 		})
-	}
-	ev.unlistedGrounds += l.UnlistedGrounds
-	if max(l.UnlistedGrounds, ev.unlistedGrounds) > maxCount {
-		return errors.New("its count of unlisted grounds is too large")
 	}
 	return nil
 }

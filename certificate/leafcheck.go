@@ -45,10 +45,9 @@ type leafCheck struct {
 	chainedRows, countedRows uint64
 	// owed is what the leaf says of each carrier, less the rows taken so far.
 	owed map[*facts]*owedRows
-	// grounds, unlistedGrounds and amendments are likewise what the rows have yet to show.
-	grounds         map[Ground]uint64
-	unlistedGrounds uint64
-	amendments      int
+	// grounds and amendments are likewise what the rows have yet to show.
+	grounds    map[Ground]uint64
+	amendments int
 
 	digest hash.Hash
 	held   []exportedRow
@@ -67,7 +66,7 @@ type owedRows struct {
 func newLeafCheck(ev *evidence, l *leaf) (*leafCheck, error) {
 	c := &leafCheck{
 		ev: ev, leaf: l, owed: map[*facts]*owedRows{}, digest: sha256.New(),
-		grounds: map[Ground]uint64{}, unlistedGrounds: l.UnlistedGrounds, amendments: len(l.amended),
+		grounds: map[Ground]uint64{}, amendments: len(l.amended),
 	}
 	owedBy := func(carrier ident.Carrier) *owedRows {
 		f := ev.find(carrier)
@@ -153,12 +152,16 @@ func (c *leafCheck) take(row *exportedRow) error {
 }
 
 func (c *leafCheck) takeGround(row *exportedRow) error {
+	if row.ground == nil || row.ground.Declaration+row.ground.SettledBy == "" {
+		return nil
+	}
+	withoutNote := *row.ground
+	withoutNote.Carrier, withoutNote.Note = "", ""
 	switch {
-	case row.ground == nil || row.ground.Declaration+row.ground.SettledBy == "":
 	case c.grounds[*row.ground] > 0:
 		c.grounds[*row.ground]--
-	case row.ground.SettledBy != "" && c.unlistedGrounds > 0:
-		c.unlistedGrounds--
+	case c.grounds[withoutNote] > 0:
+		c.grounds[withoutNote]--
 	default:
 		return fmt.Errorf("row %.160q stands on a declaration or a note that its leaf does not list; it was changed",
 			c.idOf(row))

@@ -67,8 +67,10 @@ func (g Ground) String() string {
 	if g.Declaration != "" {
 		text += ", on its owner's declaration: " + g.Declaration
 	}
-	if g.SettledBy != "" {
+	if g.Carrier != "" {
 		text += fmt.Sprintf(", for carrier %s, on the word of %s: %s", g.Carrier, g.SettledBy, g.Note)
+	} else if g.SettledBy != "" {
+		text += fmt.Sprintf(", on the word of %s, whose other notes are in the audit log", g.SettledBy)
 	}
 	return Printable(text)
 }

@@ -35,9 +35,6 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	}
 	line("carriers", c.Counts.String())
 	writeSome(line, "stands on", c.Grounds)
-	if c.UnlistedGrounds > 0 {
-		line("stands on", fmt.Sprintf("%d more settlements by people; the audit log has them", c.UnlistedGrounds))
-	}
 	if c.Follows != "" {
 		line("follows", fmt.Sprintf("revision %d, whose SHA-256 is %s", c.Revision-1, c.Follows))
 	}

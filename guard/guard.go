@@ -14,6 +14,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -39,6 +41,9 @@ type Guard struct {
 	// lock and stopSweeping are set by NewUnderLock.
 	lock         *Lock
 	stopSweeping func()
+	// hasResolver is set by RunResolver.
+	hasResolver    atomic.Bool
+	warnUnvoidable sync.Once
 }
 
 // New returns a guard on the sink. A nil log means slog.Default. Close it before the process ends.
@@ -259,6 +264,9 @@ type ending struct {
 
 func (g *Guard) endAct(t *task, admitted *apiv1.AdmitResponse, result Result, actErr error) ending {
 	verdict := Classify(observe(result, actErr, t.effect.Read), admitted.Declarations)
+	if verdict.Holds && !t.effect.Voidable && g.hasResolver.Load() {
+		g.warnUnvoidable.Do(func() { g.log.Warn(unvoidableWarning, "attempt", admitted.AttemptId) })
+	}
 	if verdict.SameKey != FirstAnswer {
 		result.Body = nil
 	}

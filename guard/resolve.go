@@ -24,6 +24,9 @@ const (
 	maxListed = 1 << 16
 )
 
+const unvoidableWarning = "a permit stays open, and the resolver will not take it, since it is not voidable; " +
+	"set Effect.Voidable if the resolver can stop such an attempt"
+
 var errStillAtWork = errors.New("the upstream has not finished with the attempt")
 
 // RunResolver settles the service's due permits until ctx ends: those whose holder has fallen silent, and
@@ -32,6 +35,7 @@ var errStillAtWork = errors.New("the upstream has not finished with the attempt"
 // It polls five times a second and at each fence, resolves up to 256 permits at once, and gives
 // each 5 s. A permit that it could not resolve goes behind all others.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
+	g.hasResolver.Store(true)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	listings, done := make(chan []*apiv1.Permit), make(chan resolved, maxResolving)

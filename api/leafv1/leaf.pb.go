@@ -44,12 +44,10 @@ type Leaf struct {
 	// The rows that later versions recorded.
 	Counts []*Counts `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
 	// SHA-256 over those rows, in the ledger's order. Empty if there are none.
-	RowsDigest []byte    `protobuf:"bytes,14,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
-	Grounds    []*Ground `protobuf:"bytes,15,rep,name=grounds,proto3" json:"grounds,omitempty"`
-	// How many more settlements stand on a person's word than the grounds have room to list.
-	UnlistedGrounds uint64 `protobuf:"varint,16,opt,name=unlisted_grounds,json=unlistedGrounds,proto3" json:"unlisted_grounds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RowsDigest    []byte    `protobuf:"bytes,14,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
+	Grounds       []*Ground `protobuf:"bytes,15,rep,name=grounds,proto3" json:"grounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leaf) Reset() {
@@ -187,13 +185,6 @@ func (x *Leaf) GetGrounds() []*Ground {
 	return nil
 }
 
-func (x *Leaf) GetUnlistedGrounds() uint64 {
-	if x != nil {
-		return x.UnlistedGrounds
-	}
-	return 0
-}
-
 // The rows of some carriers that were born under one epoch, by outcome.
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +312,7 @@ type Ground struct {
 	Outcome     string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Count       uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	Declaration string `protobuf:"bytes,3,opt,name=declaration,proto3" json:"declaration,omitempty"`
-	// Set for a person's word only.
+	// Set for a person's word only. Past a leaf's first 100 notes, a ground has the person, and no carrier or note.
 	Carrier       string `protobuf:"bytes,4,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	SettledBy     string `protobuf:"bytes,5,opt,name=settled_by,json=settledBy,proto3" json:"settled_by,omitempty"`
 	Note          string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
@@ -846,7 +837,7 @@ var File_rootfence_leaf_v1_leaf_proto protoreflect.FileDescriptor
 
 const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xc7\x04\n" +
+	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\x9c\x04\n" +
 	"\x04Leaf\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -868,8 +859,7 @@ const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\x06counts\x18\r \x03(\v2\x19.rootfence.leaf.v1.CountsR\x06counts\x12\x1f\n" +
 	"\vrows_digest\x18\x0e \x01(\fR\n" +
 	"rowsDigest\x123\n" +
-	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\x12)\n" +
-	"\x10unlisted_grounds\x18\x10 \x01(\x04R\x0funlistedGrounds\"\xb2\x02\n" +
+	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\"\xb2\x02\n" +
 	"\x06Counts\x12\x1d\n" +
 	"\n" +
 	"birth_root\x18\x01 \x01(\tR\tbirthRoot\x12\x1f\n" +

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -71,6 +72,12 @@ func printPlan(w io.Writer, plan *config.Plan, dir string) error {
 	}
 	err := nodes.flush()
 	say(w, "")
+	for _, service := range plan.Map.Services {
+		if service.External {
+			err = cmp.Or(err, writeDeclarations(w, service))
+			say(w, "")
+		}
+	}
 	say(w, "Copy each %s to its machine, and there run:", filepath.Dir(config.SettingsPath(dir, "NODE")))
 	say(w, "  rootfence bootstrap --config NODE/node.json    # only this once")
 	say(w, "  rootfence serve --config NODE/node.json")

@@ -91,8 +91,15 @@ func aDeclarationEndsARevoke(s *shift) {
 		admitted, err := admit(key, "first")
 		s.must(err)
 		report.Permit, report.Outcome = admitted.Permit, "open"
-		_, err = sink.Settle(s.Context(), report)
+		if key == "error" {
+			// A holder's word does not make a declaration.
+			report.Outcome, report.UpstreamFinished = "unknown", true
+		}
+		settled, err := sink.Settle(s.Context(), report)
 		s.must(err)
+		if settled.Receipt.Outcome != "open" {
+			s.Errorf("with nothing declared, %s was settled as %v", key, settled.Receipt)
+		}
 	}
 	if again, err := admit("queued", "second"); again.GetReceipt().GetOutcome() != "open" ||
 		string(again.Receipt.Result) != "job 7" {

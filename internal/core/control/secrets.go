@@ -14,9 +14,10 @@ import (
 
 // CheckTokenKey refuses a token key that is retired. One that is older than the node's active
 // key may be retired at any moment, so it is honoured only under the lease on the state.
+// A node that has had no lease since it started honours none, since its keys and its map may both be old.
 func (c *Cache) CheckTokenKey(id, active uint16) error {
 	// The lease is read first: the state that it covers was stored before it.
-	unconfirmed := id < active && !c.Current()
+	unconfirmed := c.lease.Load().asked.IsZero() || id < active && !c.Current()
 	if uint32(id) < c.Map().Proto.Retired.GetOldestTokenKey() {
 		return reason.Unauthenticated.Errorf("the token's key %d is retired; get a new token from the issuer", id)
 	}

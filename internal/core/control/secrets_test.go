@@ -26,3 +26,10 @@ func TestAnOlderTokenKeyIsHonouredOnlyUnderTheLease(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasNotHeardFromTheControlGroupHonoursNoTokenKey(t *testing.T) {
+	c := must.Get(NewCache(testState(), t.TempDir(), topology.HighestVersion))
+	if err := c.CheckTokenKey(1, 1); !errors.Is(err, reason.StaleView) {
+		t.Errorf("its own active key, which may be from before a rotation, gave %v", err)
+	}
+}

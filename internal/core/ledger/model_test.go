@@ -90,7 +90,9 @@ func addGroundTo(s *Summary, row *Row, roomForPerson bool) int {
 		}
 	}
 	if people == 1 && !roomForPerson {
-		s.UnlistedGrounds++
+		withoutNote := *row
+		withoutNote.Carrier, withoutNote.Note = ident.Carrier{}, nil
+		addGroundTo(s, &withoutNote, true)
 		return 0
 	}
 	g.Count = 1

@@ -6,6 +6,7 @@ import (
 )
 
 // maxPersonalGrounds is how many different notes of people a summary lists. It bounds a leaf's size.
+// Later settlements are counted by their person alone.
 const maxPersonalGrounds = 100
 
 // Summary is what a leaf says about one root's rows.
@@ -15,9 +16,8 @@ type Summary struct {
 	Tallies []certificate.Tally
 	// Digest is the SHA-256 of the rows in Tallies, each as a certificate.HashedRow. It is nil without such rows.
 	Digest []byte
-	// Grounds is in the order of first use. UnlistedGrounds counts the rows whose person's note did not fit.
-	Grounds         []Ground
-	UnlistedGrounds uint64
+	// Grounds is in the order of first use.
+	Grounds []Ground
 	// Amendments is in the ledger's order.
 	Amendments []Amendment
 }
@@ -39,6 +39,9 @@ type Ground struct {
 
 	Count uint64
 }
+
+// HasNote reports whether the ground is one note of a person, about one carrier.
+func (g *Ground) HasNote() bool { return g.Carrier.Ordinal != 0 }
 
 // Amendment is a row that corrects the unknown row with that sequence.
 type Amendment struct {

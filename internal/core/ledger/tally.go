@@ -31,9 +31,8 @@ type tallySet struct {
 	digest hash.Hash
 	buffer []byte
 
-	grounds         []Ground
-	unlistedGrounds uint64
-	amendments      []Amendment
+	grounds    []Ground
+	amendments []Amendment
 }
 
 func newTallySet(root ident.Root, lastChained *uint64) *tallySet {
@@ -54,7 +53,7 @@ func (s *tallySet) snapshot() *tallySet {
 	return &tallySet{
 		root: s.root, chains: maps.Clone(s.chains),
 		tallies: slices.Clone(s.tallies), native: slices.Clone(s.native), others: maps.Clone(s.others), digest: digest,
-		grounds: slices.Clone(s.grounds), unlistedGrounds: s.unlistedGrounds, amendments: slices.Clip(s.amendments),
+		grounds: slices.Clone(s.grounds), amendments: slices.Clip(s.amendments),
 	}
 }
 
@@ -150,26 +149,30 @@ func (s *tallySet) addGround(row *Row) {
 	if !personal && len(row.Declaration) == 0 {
 		return
 	}
-	people := 0
+	notes := 0
+	var withoutNote *Ground
 	for i := range s.grounds {
 		g := &s.grounds[i]
-		same := g.Outcome == row.Outcome && g.Declaration == string(row.Declaration) &&
-			g.SettledBy == string(row.SettledBy)
-		if same && (!personal || g.Carrier == row.Carrier && g.Note == string(row.Note)) {
+		if g.HasNote() {
+			notes++
+		}
+		sameWord := g.Declaration == string(row.Declaration) && g.SettledBy == string(row.SettledBy)
+		switch {
+		case g.Outcome != row.Outcome || !sameWord:
+		case !g.HasNote():
+			withoutNote = g
+		case g.Carrier == row.Carrier && g.Note == string(row.Note):
 			g.Count++
 			return
 		}
-		if g.SettledBy != "" {
-			people++
-		}
 	}
-	if personal && people == maxPersonalGrounds {
-		s.unlistedGrounds++
+	if withoutNote != nil {
+		withoutNote.Count++
 		return
 	}
-	g := Ground{Outcome: row.Outcome, Declaration: string(row.Declaration), Count: 1}
-	if personal {
-		g.Carrier, g.SettledBy, g.Note = s.detach(row.Carrier), string(row.SettledBy), string(row.Note)
+	g := Ground{Outcome: row.Outcome, Declaration: string(row.Declaration), SettledBy: string(row.SettledBy), Count: 1}
+	if personal && notes < maxPersonalGrounds {
+		g.Carrier, g.Note = s.detach(row.Carrier), string(row.Note)
 	}
 	s.grounds = append(s.grounds, g)
 }
@@ -177,7 +180,7 @@ func (s *tallySet) addGround(row *Row) {
 // summary shares nothing that later rows change.
 func (s *tallySet) summary() Summary {
 	out := Summary{
-		Grounds: slices.Clone(s.grounds), UnlistedGrounds: s.unlistedGrounds, Amendments: slices.Clone(s.amendments),
+		Grounds: slices.Clone(s.grounds), Amendments: slices.Clone(s.amendments),
 	}
 	if len(s.chains) > 0 {
 		out.Chains = slices.SortedFunc(maps.Values(s.chains), func(a, b Chain) int {

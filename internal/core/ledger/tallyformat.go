@@ -26,7 +26,7 @@ func appendTallies(b []byte, s *tallySet, through uint64) []byte {
 		b = appendCarrier(b, s.root, t.Carrier)
 		b = codec.AppendNumbers(b, t.Committed, t.Refused, t.Read, t.NotProcessed, t.Unknown, t.Abandoned)
 	}
-	b = codec.AppendNumbers(b, all.UnlistedGrounds, uint64(len(all.Grounds)))
+	b = codec.AppendNumbers(b, uint64(len(all.Grounds)))
 	for _, g := range all.Grounds {
 		b = codec.AppendNumbers(appendCarrier(b, s.root, g.Carrier), uint64(g.Outcome), g.Count)
 		b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, g.Declaration), g.SettledBy), g.Note)
@@ -57,7 +57,6 @@ func decodeTallies(value []byte, s *tallySet) (through uint64) {
 	through = r.Uvarint()
 	readList(r, s.readChain)
 	readList(r, s.readTally)
-	s.unlistedGrounds = r.Uvarint()
 	readList(r, s.readGround)
 	readList(r, s.readAmendment)
 	err := s.digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(r.Rest)

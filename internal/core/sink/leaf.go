@@ -21,7 +21,6 @@ func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
 		FirstSlot: uint32(group.First), LastSlot: uint32(group.Last), Root: root.Name(), Epoch: root.Epoch(),
 		ManifestDigest: fence.ManifestDigest, FenceIndex: fence.FenceIndex, FenceTerm: fence.FenceTerm,
 		Counts: certificate.PackCounts(root, rows.Tallies), RowsDigest: rows.Digest,
-		UnlistedGrounds: rows.UnlistedGrounds,
 	}
 	for i := range rows.Chains {
 		c := &rows.Chains[i]
@@ -31,9 +30,11 @@ func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
 		})
 	}
 	for _, g := range rows.Grounds {
-		ground := &leafv1.Ground{Outcome: g.Outcome.String(), Count: g.Count, Declaration: g.Declaration}
-		if g.SettledBy != "" {
-			ground.Carrier, ground.SettledBy, ground.Note = g.Carrier.String(), g.SettledBy, g.Note
+		ground := &leafv1.Ground{
+			Outcome: g.Outcome.String(), Count: g.Count, Declaration: g.Declaration, SettledBy: g.SettledBy,
+		}
+		if g.HasNote() {
+			ground.Carrier, ground.Note = g.Carrier.String(), g.Note
 		}
 		leaf.Grounds = append(leaf.Grounds, ground)
 	}

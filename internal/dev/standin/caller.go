@@ -153,7 +153,10 @@ func (c *caller) send(ctx context.Context, requests []request, answered func(ind
 		requests[i].ID = first + uint64(i)
 		l.waiting[requests[i].ID] = waiter{s, i}
 	}
+	l.requests.put(requests...)
 	s.stopWatching = context.AfterFunc(ctx, func() {
+		// Nothing may be sent once Act has returned.
+		l.requests.withdraw(l.conn, func(queued request) bool { return first <= queued.ID && queued.ID < end })
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for id := first; id < end; id++ {
@@ -161,7 +164,6 @@ func (c *caller) send(ctx context.Context, requests []request, answered func(ind
 		}
 		c.closeIfSpent(l)
 	})
-	l.requests.put(requests...)
 }
 
 func (c *caller) connect() error {

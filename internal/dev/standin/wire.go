@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -69,6 +70,8 @@ type outbox[T any] struct {
 	mu    sync.Mutex
 	items []T
 	ready chan struct{}
+	// writing is held from taking a batch until it is written.
+	writing sync.Mutex
 }
 
 func newOutbox[T any]() *outbox[T] { return &outbox[T]{ready: make(chan struct{}, 1)} }
@@ -86,6 +89,16 @@ func (o *outbox[T]) put(items ...T) {
 	}
 }
 
+// withdraw returns once the items that match are written, or never will be. It closes a connection that is stuck.
+func (o *outbox[T]) withdraw(conn net.Conn, matches func(T) bool) {
+	defer time.AfterFunc(maxSilence, func() { conn.Close() }).Stop()
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.items = slices.DeleteFunc(o.items, matches)
+}
+
 // run writes until stop is closed. It closes the connection when it ends.
 func (o *outbox[T]) run(conn net.Conn, stop <-chan struct{}) {
 	defer conn.Close()
@@ -98,10 +111,13 @@ func (o *outbox[T]) run(conn net.Conn, stop <-chan struct{}) {
 		}
 		// Senders come in bursts, so letting them run first saves most writes.
 		runtime.Gosched()
+		o.writing.Lock()
 		o.mu.Lock()
 		batch, o.items = o.items, batch[:0]
 		o.mu.Unlock()
-		if encoder.Encode(batch) != nil {
+		err := encoder.Encode(batch)
+		o.writing.Unlock()
+		if err != nil {
 			return
 		}
 	}

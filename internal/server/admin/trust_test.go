@@ -103,7 +103,18 @@ func TestANodeThatHoldsNoReplicaServesWhatItsCertificateNames(t *testing.T) {
 	r.must(r.commitThrough("spare-tickets-0", token))
 }
 
-func (r *rig) commitThrough(node, token string) error {
+// commitThrough asks again, as an agent would, while the answer is lost: leaders move after a rolling restart.
+func (r *rig) commitThrough(node, token string) (err error) {
+	for ctx := r.ctx(); ctx.Err() == nil; {
+		err = r.commitOnceThrough(node, token)
+		if !errors.Is(err, reason.OutcomeUnknown) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *rig) commitOnceThrough(node, token string) error {
 	ended := make(chan error, 1)
 	done := func(_ *apiv1.CommitResponse, err error) { ended <- err }
 	r.client.CommitFunc(

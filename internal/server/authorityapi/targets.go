@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -26,6 +27,8 @@ func checkRevoke(r *apiv1.RevokeRequest) error {
 	case !selects && len(r.Roots) == 0:
 		return reason.Invalid.Errorf(
 			"the revoke names nothing, so nothing was revoked; send roots, or at least one label or an issuer")
+	case r.Reason != "" && strings.TrimSpace(r.Reason) == "":
+		return reason.Invalid.Errorf("the reason is blank, so nothing was revoked; say why, for the certificates")
 	}
 	err := cmp.Or(
 		checkEpochs(r.Roots),

@@ -121,3 +121,26 @@ class GuardTest(unittest.TestCase):
         threading.Thread(target=Guard("mail", sink).run_resolver, args=(resolve, stop)).start()
         request = settled.get(timeout=60)
         self.assertEqual([request[field] for field in ("permit", "outcome", "result")], ["p1", "committed", "b2s="])
+
+
+class TestVoidable(unittest.TestCase):
+    def test_the_default_is_true_only_at_a_guard_that_has_a_resolver(self) -> None:
+        sent: list[bool] = []
+
+        def sink(_: str, request: dict[str, Any]) -> Any:
+            sent.append(request["voidable"])
+            raise Error("REVOKED", "scripted")
+
+        def run(voidable: bool | None = None) -> None:
+            with self.assertRaises(Error):
+                guard.run(TOKEN, "k", "", lambda _: None, voidable=voidable)
+
+        stopped = threading.Event()
+        stopped.set()
+        with Guard("mail", sink) as guard:
+            run()
+            run(voidable=True)
+            guard.run_resolver(lambda _: Resolution("failed"), stopped)
+            run()
+            run(voidable=False)
+        self.assertEqual(sent, [False, True, True, False])

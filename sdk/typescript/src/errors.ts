@@ -5,7 +5,17 @@ import { setTimeout as sleep } from "node:timers/promises";
 export type Kind = "final" | "retryable" | "unknown";
 
 const retryable = ["STALE_VIEW", "OVERLOADED", "UNAVAILABLE"];
-const final = ["REVOKED", "KEY_REUSED", "INVALID", "TOO_LARGE", "NOT_FOUND", "UNAUTHENTICATED", "FORBIDDEN", "FORCED"];
+const final = [
+  "REVOKED",
+  "KEY_REUSED",
+  "INVALID",
+  "TOO_LARGE",
+  "NOT_FOUND",
+  "UNAUTHENTICATED",
+  "FORBIDDEN",
+  "FORCED",
+  "ANSWER_UNAVAILABLE",
+];
 
 /** Classifies a reason, such as a Rootfence-Reason header. One that this version does not know concludes nothing. */
 export function kindOf(reason: string): Kind {

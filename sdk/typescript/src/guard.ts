@@ -33,7 +33,7 @@ export interface GuardedEffect extends Effect {
   operation?: string;
   /** The request only reads. That counts if the service declares that reads have no effects. */
   read?: boolean;
-  /** False keeps the service's resolver from an attempt that it could not stop. The default is true. */
+  /** The service's resolver can stop the attempt. The default is whether runResolver was called on this guard. */
   voidable?: boolean;
   /** Tells the resolver where the attempt can be voided, in at most 128 bytes. */
   voidScope?: string;
@@ -58,6 +58,7 @@ export class Guard {
   readonly #patienceMs: number;
   readonly #leftovers = new Set<Promise<unknown>>();
   #closed = false;
+  #hasResolver = false;
 
   constructor(service: string, sink: Sink, patienceMs = defaultPatienceMs) {
     this.#service = service;
@@ -72,7 +73,7 @@ export class Guard {
    * OUTCOME_UNKNOWN, and leaves the permit open.
    */
   async run(effect: GuardedEffect, act: Act): Promise<Receipt> {
-    const { key, operation = "", read = false, voidable = true, voidScope = "" } = effect;
+    const { key, operation = "", read = false, voidable = this.#hasResolver, voidScope = "" } = effect;
     const token = narrow(effect.token, this.#service);
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
@@ -101,6 +102,7 @@ export class Guard {
 
   /** Settles the service's due, voidable permits, up to 256 at once, until `stop`. Every process may run this. */
   runResolver(resolve: Resolve, stop: AbortSignal): Promise<void> {
+    this.#hasResolver = true;
     return new Resolver(this.#sink, this.#service, resolve).run(stop);
   }
 

@@ -79,3 +79,19 @@ test("the resolver reads every page and settles only what is decided", async () 
     { permit: "p1", outcome: "committed", externalRef: "", result: "b2s=", upstreamFinished: false, declaration: "" },
   ]);
 });
+
+test("an attempt is voidable by default only at a guard that has a resolver", async () => {
+  const voidable: unknown[] = [];
+  const sink: Sink = async (_, request) => {
+    voidable.push(request.voidable);
+    throw new RootfenceError("REVOKED", "scripted");
+  };
+  const guard = new Guard("mail", sink);
+  const run = (options = {}) => told(() => guard.run({ token, key: "k", ...options }, () => {}));
+  await run();
+  await run({ voidable: true });
+  await guard.runResolver(() => ({ outcome: "failed" }), AbortSignal.abort());
+  await run();
+  await run({ voidable: false });
+  assert.deepEqual(voidable, [false, true, true, false]);
+});

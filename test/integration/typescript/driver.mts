@@ -89,7 +89,8 @@ async function performAsAgent({ op, token, service, key, times }: Request): Prom
   }
   const call = (key: string) => {
     const effect = { token, key, payload: key };
-    return op === "commit" ? client.commit(service, effect) : guard.run(effect, times ? () => {} : act);
+    if (op === "commit") return client.commit(service, effect);
+    return guard.run({ ...effect, voidable: true }, times ? () => {} : act);
   };
   const began = process.cpuUsage();
   for (let n = 1; n < times; n++) await call(`${key}-${n}`);

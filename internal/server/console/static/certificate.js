@@ -71,7 +71,7 @@ const exceptionRow = (carrier) =>
 /** @param {Ground} ground */
 const groundRow = ({ service, outcome, count: rows, declaration = "", carrier = "", settledBy, note = "" }) =>
   row(
-    settledBy ? [named(settledBy), ": ", named(note)] : declaration,
+    settledBy ? [named(settledBy), ": ", note ? named(note) : muted("more notes are in the audit log")] : declaration,
     `${number(rows)} ${outcome}`,
     service,
     carrier && el("code", {}, named(carrier)),
@@ -99,12 +99,11 @@ export function certificateView(showTree) {
         ? card(`${title}: ${count(carriers.length, `${bucket} carrier`)}`, show(carriers))
         : [];
     });
-    const { grounds = [], unlistedGrounds = 0 } = predicate;
-    const unlisted = unlistedGrounds > 0 && el("div", "footer", muted("The ledger has more."));
+    const { grounds = [] } = predicate;
     return [
       summary(envelope, predicate, await fileName(predicate)),
       ...cards,
-      grounds.length > 0 && card("On a person's word, or a declaration", showGrounds(grounds), unlisted),
+      grounds.length > 0 && card("On a person's word, or a declaration", showGrounds(grounds)),
       card("Delegation tree", showTree(predicate.carriers)),
     ];
   };

@@ -32,7 +32,7 @@
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "pending" | "indeterminate", carriers: Carrier[],
- *   counts: {effects: number}, grounds?: Ground[], unlistedGrounds?: number}} Predicate
+ *   counts: {effects: number}, grounds?: Ground[]}} Predicate
  * @typedef {{service: string, outcome: string, count: number, declaration?: string, carrier?: string,
  *   settledBy?: string, note?: string}} Ground
  */

@@ -87,6 +87,10 @@ function nextSteps(waits) {
   const steps = [
     ["To see which nodes must come back:", permits.length < waits.length ? ["rootfence status"] : []],
     [
+      "To see the other revokes, under which a shared carrier may have a call open:",
+      waits.some(({ step }) => step === "release") ? ["rootfence root list --state cut,fenced"] : [],
+    ],
+    [
       "If the service's owner vouches for it, this ends such calls, now and later:",
       permits.filter(({ wouldEnd }) => wouldEnd).map(declareCommand),
     ],

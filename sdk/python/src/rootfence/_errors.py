@@ -9,7 +9,17 @@ Kind = Literal["final", "retryable", "unknown"]
 T = TypeVar("T")
 
 _RETRYABLE = {"STALE_VIEW", "OVERLOADED", "UNAVAILABLE"}
-_FINAL = {"REVOKED", "KEY_REUSED", "INVALID", "TOO_LARGE", "NOT_FOUND", "UNAUTHENTICATED", "FORBIDDEN", "FORCED"}
+_FINAL = {
+    "REVOKED",
+    "KEY_REUSED",
+    "INVALID",
+    "TOO_LARGE",
+    "NOT_FOUND",
+    "UNAUTHENTICATED",
+    "FORBIDDEN",
+    "FORCED",
+    "ANSWER_UNAVAILABLE",
+}
 
 
 def kind_of(reason: str) -> Kind:

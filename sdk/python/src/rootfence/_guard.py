@@ -57,6 +57,7 @@ class Guard:
         self._patience = patience
         self._pulse = Pulse(sink)
         self._leftovers = Leftovers(sink)
+        self._has_resolver = False
 
     def run(
         self,
@@ -67,7 +68,7 @@ class Guard:
         *,
         operation: str = "",
         read: bool = False,
-        voidable: bool = True,
+        voidable: bool | None = None,
         void_scope: str = "",
     ) -> Receipt:
         """Admit the effect, check its permit, call `act` and settle. A replay gets the first receipt, and does not act.
@@ -77,8 +78,8 @@ class Guard:
         Any other but ResultLost gives OUTCOME_UNKNOWN, and leaves the permit open.
 
         `read` says that the request only reads, which counts if the service declares that reads have no effects.
-        `voidable=False` keeps the service's resolver from an attempt that it could not stop. `void_scope` tells the
-        resolver where the attempt can be voided, in at most 128 bytes.
+        `voidable` says whether the service's resolver can stop the attempt. By default it can only if run_resolver has
+        been called on this guard. `void_scope` tells the resolver where to void the attempt, in at most 128 bytes.
         """
         digest = hashlib.sha256(to_bytes(payload)).digest()
         effect = {
@@ -87,7 +88,7 @@ class Guard:
             "payloadDigest": to_base64(digest),
             "operation": operation,
             "read": read,
-            "voidable": voidable,
+            "voidable": self._has_resolver if voidable is None else voidable,
             "voidScope": void_scope,
         }
         carrier = parse_token(token).carrier
@@ -113,6 +114,7 @@ class Guard:
         must mean finished. Any exception decides nothing. Up to 256 calls run at once, each on a thread, and need
         timeouts of their own.
         """
+        self._has_resolver = True
         Resolver(self._sink, self._service, resolve).run(stop)
 
     def close(self, timeout: float = _PATIENCE) -> None:
