@@ -199,3 +199,26 @@ func TestRowReadsEveryFieldOfAReceipt(t *testing.T) {
 	}
 	wantReport(t, must.Get(protojson.Marshal(receipt)), LedgerReport{Matched: 1}, h.verified(t))
 }
+
+func TestAPersonIsNamedEvenWhereTheLeafHasNoRoomForTheNote(t *testing.T) {
+	for person, want := range map[string]string{"": "", "another": "that its leaf does not list"} {
+		h := mixed()
+		h.editLeaf = func(l *leafv1.Leaf) {
+			for _, g := range l.Grounds {
+				if g.SettledBy != "" {
+					g.Carrier, g.Note, g.SettledBy = "", "", g.SettledBy+person
+				}
+			}
+		}
+		c := h.verified(t)
+		if c.onPersonsWord() == 0 {
+			t.Fatal("no outcome stands on a person's word")
+		}
+		_, err := CheckLedger(bytes.NewReader(export(h.rows)), c)
+		if want == "" {
+			must.Do(t, err)
+		} else {
+			wantError(t, err, want)
+		}
+	}
+}

@@ -3,8 +3,10 @@ package guard_test
 import (
 	"context"
 	"io"
+	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -83,5 +85,18 @@ func TestStuckPermitsDoNotHoldUpOthers(t *testing.T) {
 				t.Errorf("with %d stuck, %d ran at once, and the ledger has %v", test.stuck, most.Load(), ledger)
 			}
 		})
+	}
+}
+
+func TestAGuardSaysWhyItsResolverLeavesAPermitOpen(t *testing.T) {
+	var logged strings.Builder
+	g := guard.New(&fakeSink{}, slog.New(slog.NewTextHandler(&logged, nil)))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	g.RunResolver(ended, nil)
+	timesOut := func(context.Context, guard.Attempt, []byte) (guard.Result, error) { return guard.Result{}, io.EOF }
+	_, _ = g.Do(t.Context(), effect, guard.Func(timesOut))
+	if !strings.Contains(logged.String(), "set Effect.Voidable") {
+		t.Errorf("the log has %q", &logged)
 	}
 }

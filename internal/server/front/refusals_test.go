@@ -165,6 +165,7 @@ func badRevokes(u *user, f *fixture) {
 	u.revoke(&apiv1.RevokeRequest{Labels: u.labels("a")}).fails(u, reason.Invalid, "requestId")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(0, root)}).fails(u, reason.Invalid, "requestId")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(2, root)}).fails(u, reason.NotFound, root)
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root), Reason: " \u00a0"}).fails(u, reason.Invalid)
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root), Reason: strings.Repeat("r", limits.Reason+1)}).fails(u, reason.TooLarge)
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, append(numbered("r", limits.RootsPerRevoke), root)...)}).fails(u, reason.TooLarge)
 	// Some of these share the root's shard, and some do not.
