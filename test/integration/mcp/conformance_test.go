@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"io"
 	"maps"
 	"net"
 	"net/http/httptest"
@@ -100,6 +101,11 @@ func addToken(t *testing.T, gateway, token string) string {
 	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host = target.Scheme, target.Host
 		r.Out.Header.Set("Rootfence-Token", token)
+		if r.Out.Body != nil {
+			// net/http closes a request's body once its answer begins, which breaks a copy that has not seen its end.
+			body, _ := io.ReadAll(r.Out.Body)
+			r.Out.Body = io.NopCloser(bytes.NewReader(body))
+		}
 	}})
 	t.Cleanup(front.Close)
 	return front.URL + target.Path
