@@ -16,20 +16,18 @@ const top = "../.."
 
 var code = regexp.MustCompile("`([^`]+)`")
 
-// layers maps each folder in the architecture's table to its layer, counted from the top.
+// layers maps each folder in the architecture's table to its row, counted from the top.
 type layers map[string]int
 
 func readLayers(t *testing.T) layers {
 	page := string(must.Get(os.ReadFile(filepath.Join(top, "docs/architecture.md"))))
-	_, table, _ := strings.Cut(page, "| layer | folder | job |\n|---|---|---|\n")
+	_, table, _ := strings.Cut(page, "| folder | job |\n|---|---|\n")
 	table, _, _ = strings.Cut(table, "\n\n")
 	found, layer := layers{}, 0
 	for row := range strings.Lines(table) {
 		cells := strings.Split(row, "|")
-		if strings.TrimSpace(cells[1]) != "" {
-			layer++
-		}
-		for _, folder := range code.FindAllStringSubmatch(cells[2], -1) {
+		layer++
+		for _, folder := range code.FindAllStringSubmatch(cells[1], -1) {
 			if _, err := os.Stat(filepath.Join(top, folder[1])); err != nil {
 				t.Errorf("the table names a folder that is gone: %v", err)
 			}

@@ -80,3 +80,7 @@ func TestStandInsAndTheDrillUseOnlyPublicInterfaces(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCoreNeedsARealNode(t *testing.T) {
+	forbid(t, "Deps", []string{"internal/core/..."}, "internal/replica/host", "internal/replica/peer")
+}
