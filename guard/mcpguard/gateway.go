@@ -21,7 +21,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
-	"github.com/rootfence/rootfence/internal/base/inflight"
+	"github.com/rootfence/rootfence/internal/wire/inflight"
 )
 
 // DefaultTimeout is how long the tool server has to answer a call.

@@ -14,7 +14,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
-	"github.com/rootfence/rootfence/internal/base/inflight"
+	"github.com/rootfence/rootfence/internal/wire/inflight"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
