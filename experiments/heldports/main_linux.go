@@ -116,6 +116,9 @@ type tally struct {
 func (t *tally) add(began time.Time, err error) {
 	if err != nil {
 		t.failed++
+		if t.failed == 1 {
+			log.Print("first failure: ", err)
+		}
 		return
 	}
 	t.times = append(t.times, time.Since(began).Round(100*time.Microsecond))

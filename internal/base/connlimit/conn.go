@@ -20,6 +20,9 @@ type Conn struct {
 	known, evicted        atomic.Bool
 	bytes                 atomic.Int64
 	heardAt, holdingSince atomic.Int64
+	pace                  atomic.Pointer[pace]
+	// left is closed when the connection leaves the pool.
+	left chan struct{}
 
 	// greeting counts what is read while no server counts it, which is until handedOver is set.
 	greeting   Hold
@@ -58,6 +61,7 @@ func FromContext(ctx context.Context) *Conn {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	c.AwaitTurn()
 	n, err := c.Conn.Read(p)
 	c.heardAt.Store(c.pool.now())
 	if !c.handedOver.Load() {
@@ -160,7 +164,11 @@ func (h *Hold) change(apply func()) {
 	c.bytes.Add(more)
 	class.bytes.Add(more)
 	c.mu.Unlock()
-	if more > 0 {
-		c.pool.shed(class)
+	if more <= 0 {
+		return
 	}
+	if p := c.slowedPace(); p != nil {
+		p.unpaid.Add(more)
+	}
+	c.pool.shed(class)
 }

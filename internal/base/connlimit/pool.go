@@ -51,6 +51,7 @@ type Caller struct {
 type owner struct {
 	caller Caller
 	conns  list.List
+	pace   *pace
 }
 
 // share scales an amount that the owner has, so that owners can be compared.
@@ -64,6 +65,7 @@ func (o *owner) share(amount int64) int64 {
 // class is the anonymous or the known connections. The pool's lock guards all but bytes.
 type class struct {
 	owners    map[Caller]*owner
+	slowed    map[Caller]*pace
 	count     int
 	bytes     atomic.Int64
 	byteLimit int64
@@ -93,8 +95,8 @@ func (e *evictions) recent() bool { return e.count > 0 && time.Since(e.last) < s
 func New(limits Limits) *Pool {
 	return &Pool{
 		limits: limits, began: time.Now(),
-		anonymous: class{owners: map[Caller]*owner{}, byteLimit: limits.AnonymousBytes},
-		known:     class{owners: map[Caller]*owner{}, byteLimit: limits.KnownBytes},
+		anonymous: class{owners: map[Caller]*owner{}, slowed: map[Caller]*pace{}, byteLimit: limits.AnonymousBytes},
+		known:     class{owners: map[Caller]*owner{}, slowed: map[Caller]*pace{}, byteLimit: limits.KnownBytes},
 	}
 }
 
@@ -103,7 +105,7 @@ func (p *Pool) now() int64 { return int64(time.Since(p.began)) }
 // Add takes in a socket as anonymous. If the pool is full, it closes the oldest anonymous connection of the address
 // that has the most.
 func (p *Pool) Add(socket net.Conn) *Conn {
-	c := &Conn{Conn: socket, pool: p}
+	c := &Conn{Conn: socket, pool: p, left: make(chan struct{})}
 	c.greeting.conn = c
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	var victim *Conn
@@ -164,6 +166,9 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if from := c.class; from != nil {
+		if to == nil {
+			close(c.left)
+		}
 		from.count--
 		from.bytes.Add(-c.bytes.Load())
 		c.owner.conns.Remove(c.place)
@@ -179,9 +184,10 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 		return
 	}
 	if to.owners[caller] == nil {
-		to.owners[caller] = &owner{caller: caller}
+		to.owners[caller] = &owner{caller: caller, pace: to.paceOf(caller)}
 	}
 	c.owner = to.owners[caller]
+	c.pace.Store(c.owner.pace)
 	c.place = c.owner.conns.PushBack(c)
 	to.count++
 	to.bytes.Add(c.bytes.Load())
@@ -194,6 +200,7 @@ func (p *Pool) shed(from *class) {
 		p.mu.Lock()
 		if from.bytes.Load() > from.byteLimit {
 			victim = from.costliest(p.now())
+			from.slow(victim.owner, p.now())
 			p.move(victim, nil, Caller{})
 			p.forBytes.record()
 		}

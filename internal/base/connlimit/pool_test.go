@@ -129,3 +129,26 @@ func TestEveryByteIsGivenBackOnce(t *testing.T) {
 		t.Errorf("the usage is %+v", u)
 	}
 }
+
+func TestOnlyTheHeavyConnectionsOfAnOwnerThatLostOneAreSlowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, hostile := New(Limits{Connections: 64, KnownBytes: 64 << 20}), Caller{Name: "hostile"}
+		add(p, 1, 1, hostile)[0].Hold(65 << 20)
+		heavy, light, other := add(p, 1, 1, hostile)[0], add(p, 1, 1, hostile)[0], add(p, 1, 1, Caller{Name: "a"})[0]
+		heavy.Hold(32 << 20)
+		light.Hold(1 << 10)
+		other.Hold(16 << 20)
+		wait := func(c *Conn) time.Duration {
+			began := time.Now()
+			_, _ = c.Read(nil)
+			return time.Since(began)
+		}
+		if got := []time.Duration{wait(light), wait(other), wait(heavy)}; got[0]+got[1] != 0 || got[2] != time.Second/2 {
+			t.Errorf("the light, the other root's and the heavy connection waited %v", got)
+		}
+		time.Sleep(shortFor)
+		if got := wait(heavy); got != 0 {
+			t.Errorf("later, the heavy connection still waited %v", got)
+		}
+	})
+}

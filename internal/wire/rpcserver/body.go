@@ -4,7 +4,6 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
@@ -45,7 +44,7 @@ func (b countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.memory.Add(n * bodyFactor)
 	if b.memory.Evicted() {
-		return 0, net.ErrClosed
+		return 0, errEvicted
 	}
 	return n, err
 }

@@ -33,6 +33,8 @@ func toConnect(err error) *connect.Error {
 // unknownMethod is what an Observer hears for a call that does not exist, whose name the caller chose.
 const unknownMethod = "unknown"
 
+var errEvicted = reason.Overloaded.Errorf("the connection was closed to make room; send less at once")
+
 var errTooLarge = reason.TooLarge.Errorf("the request has more than %d bytes; split it", limits.Message)
 
 // unreadable gives a reason to a decoder's error.

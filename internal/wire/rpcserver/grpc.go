@@ -140,13 +140,15 @@ func (s *GRPCServer) finish(ctx context.Context, method string, err error) error
 type call struct {
 	ctx     context.Context
 	callers *Callers
+	conn    *connlimit.Conn
 	stream  *meteredStream
 	memory  *connlimit.Hold
 }
 
 func (s *GRPCServer) newCall(ctx context.Context) *call {
 	stream, _ := ctx.Value(streamKey{}).(*meteredStream)
-	return &call{ctx: ctx, callers: &s.callers, stream: stream, memory: connlimit.FromContext(ctx).Hold(callCost)}
+	conn := connlimit.FromContext(ctx)
+	return &call{ctx: ctx, callers: &s.callers, conn: conn, stream: stream, memory: conn.Hold(callCost)}
 }
 
 func (c *call) decode(receive func(any) error, message any) error {
@@ -200,7 +202,10 @@ func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 	d := into.(*decoding)
 	d.call.stream.take(data.Len())
 	d.call.memory.Add(data.Len())
-	if data.Len() > limits.Message {
+	d.call.conn.AwaitTurn()
+	if d.call.memory.Evicted() {
+		d.err = errEvicted
+	} else if data.Len() > limits.Message {
 		d.err = errTooLarge
 	} else if err := d.call.callers.queueFor(d.call.ctx).unmarshalRequest(data, d.message); err != nil {
 		d.err = unreadable(err)

@@ -1,0 +1,66 @@
+package connlimit
+
+import (
+	"maps"
+	"sync/atomic"
+	"time"
+)
+
+// Closing connections bounds memory but not work, since their owner can fill new ones as fast as the network allows.
+// So after an owner has lost a connection for its bytes, its heavy connections are slowed down together.
+const (
+	// heavyBytes is what a connection may hold and not be slowed.
+	heavyBytes = 128 << 10
+	// slowedBytesPerSecond is how fast they may then add bytes, and minPause spaces their reads.
+	slowedBytesPerSecond = 64 << 20
+	minPause             = time.Millisecond
+	maxPause             = time.Second
+)
+
+// pace is one owner's turn to read. until is on the pool's clock, and unpaid is bytes that no pause has covered yet.
+type pace struct {
+	turn          chan struct{}
+	until, unpaid atomic.Int64
+}
+
+// paceOf returns the pace for a new owner, which is the old one if that was slowed. It needs the pool's lock.
+func (c *class) paceOf(caller Caller) *pace {
+	if p := c.slowed[caller]; p != nil {
+		return p
+	}
+	return &pace{turn: make(chan struct{}, 1)}
+}
+
+// slow needs the pool's lock.
+func (c *class) slow(o *owner, now int64) {
+	maps.DeleteFunc(c.slowed, func(_ Caller, p *pace) bool { return p.until.Load() < now })
+	o.pace.until.Store(now + int64(shortFor))
+	c.slowed[o.caller] = o.pace
+}
+
+// slowedPace returns nil unless the connection is slowed now.
+func (c *Conn) slowedPace() *pace {
+	if c == nil || c.bytes.Load() <= heavyBytes {
+		return nil
+	}
+	if p := c.pace.Load(); p.until.Load() != 0 && c.pool.now() < p.until.Load() {
+		return p
+	}
+	return nil
+}
+
+// AwaitTurn waits if the connection is slowed. Read calls it, and so should a server before it starts on a
+// message that it has read ahead.
+func (c *Conn) AwaitTurn() {
+	p := c.slowedPace()
+	if p == nil {
+		return
+	}
+	select {
+	case p.turn <- struct{}{}:
+		pause := time.Duration(float64(p.unpaid.Swap(0)) / slowedBytesPerSecond * float64(time.Second))
+		time.Sleep(min(max(pause, minPause), maxPause))
+		<-p.turn
+	case <-c.left:
+	}
+}
