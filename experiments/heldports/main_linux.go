@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +40,17 @@ func main() {
 	streams := flag.Int("streams", 0, "for each connection")
 	mib := flag.Int("mib", 0, "for each stream or body")
 	withToken := flag.Bool("token", false, "show a revoked root's token first")
+	target := flag.String("attack", "", "for the child process: the cluster.json")
+	show := flag.String("show", "", "for the child process: the token")
 	flag.Parse()
+	if *target != "" {
+		attack(must.Get(client.ReadClusterFile(*target)), func() *hostile.Client {
+			return &hostile.Client{
+				Kind: hostile.Kind(*kind), Token: *show, Connections: *connections, Streams: *streams, Bytes: *mib << 20,
+			}
+		})
+		return
+	}
 	dir := must.Get(os.MkdirTemp("", "heldports-"))
 	defer os.RemoveAll(dir)
 	cluster := must.Get(local.Start(context.Background(), local.Spec{
@@ -66,22 +77,32 @@ func main() {
 
 	var running sync.WaitGroup
 	running.Go(func() { work(ctx, agent, token) })
-	for _, node := range file.Nodes {
-		c := &hostile.Client{
-			Kind: hostile.Kind(*kind), URL: node.URL, TLS: config.TLS, Token: shown,
-			Connections: *connections, Streams: *streams, Bytes: *mib << 20,
-		}
-		running.Go(func() {
-			must.Get(0, c.Run(ctx))
-			peak := must.Get(must.Get(procfs.NewProc(node.PID)).NewStatus()).VmHWM
-			log.Printf("%s: closed %d connections, peak memory %d MiB", node.Name, c.Closed.Load(), peak>>20)
-		})
-	}
+	// The hostile clients get a process of their own, so that they do not delay the measured ones in Go's scheduler.
+	attacker := exec.CommandContext(ctx, os.Args[0], append(os.Args[1:], "-attack", cluster.Path, "-show", shown)...)
+	must.Get(0, attacker.Start())
 	time.Sleep(warmUp)
 	timeRevokes("revokes by operatorUrl", config, roots[:revokes])
 	config.OperatorURLs = nil
 	timeRevokes("revokes by url", config, roots[revokes:])
 	stop()
+	running.Wait()
+	_ = attacker.Wait() // it was killed
+	for _, node := range file.Nodes {
+		process := must.Get(procfs.NewProc(node.PID))
+		log.Printf("%s: peak memory %d MiB, %.0f s of CPU",
+			node.Name, must.Get(process.NewStatus()).VmHWM>>20, must.Get(process.Stat()).CPUTime())
+	}
+	spent := attacker.ProcessState.UserTime() + attacker.ProcessState.SystemTime()
+	log.Printf("hostile clients: %.0f s of CPU", spent.Seconds())
+}
+
+func attack(file *client.ClusterFile, newClient func() *hostile.Client) {
+	var running sync.WaitGroup
+	for _, node := range file.Nodes {
+		c := newClient()
+		c.URL, c.TLS = node.URL, must.Get(file.Config()).TLS
+		running.Go(func() { must.Get(0, c.Run(context.Background())) })
+	}
 	running.Wait()
 }
 

@@ -10,7 +10,7 @@ import (
 // So after an owner has lost a connection for its bytes, its heavy connections are slowed down together.
 const (
 	// heavyBytes is what a connection may hold and not be slowed.
-	heavyBytes = 128 << 10
+	heavyBytes = 64 << 10
 	// slowedBytesPerSecond is how fast they may then add bytes, and minPause spaces their reads.
 	slowedBytesPerSecond = 64 << 20
 	minPause             = time.Millisecond
@@ -50,7 +50,7 @@ func (c *Conn) slowedPace() *pace {
 }
 
 // AwaitTurn waits if the connection is slowed. Read calls it, and so should a server before it starts on a
-// message that it has read ahead.
+// call or a message that it has read ahead.
 func (c *Conn) AwaitTurn() {
 	p := c.slowedPace()
 	if p == nil {

@@ -62,13 +62,14 @@ func (o *owner) share(amount int64) int64 {
 	return amount * keyWeight
 }
 
-// class is the anonymous or the known connections. The pool's lock guards all but bytes.
+// class is the anonymous or the known connections. The pool's lock guards its maps and its count.
 type class struct {
 	owners    map[Caller]*owner
 	slowed    map[Caller]*pace
 	count     int
 	bytes     atomic.Int64
 	byteLimit int64
+	shedding  sync.Mutex
 }
 
 // Pool is the connections of one or more ports. It is safe for concurrent use.
@@ -196,17 +197,28 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 // shed closes connections until the class is within its bytes.
 func (p *Pool) shed(from *class) {
 	for from.bytes.Load() > from.byteLimit {
-		var victim *Conn
-		p.mu.Lock()
-		if from.bytes.Load() > from.byteLimit {
-			victim = from.costliest(p.now())
-			from.slow(victim.owner, p.now())
-			p.move(victim, nil, Caller{})
-			p.forBytes.record()
+		for _, victim := range p.removeCostliest(from) {
+			victim.evict()
 		}
-		p.mu.Unlock()
-		victim.evict()
 	}
+}
+
+func (p *Pool) removeCostliest(from *class) (victims []*Conn) {
+	// Thousands may find the class full at once. They queue here, and not at the lock that newcomers need.
+	from.shedding.Lock()
+	defer from.shedding.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if from.bytes.Load() <= from.byteLimit {
+		return nil
+	}
+	victims = from.costliest(p.now())
+	from.slow(victims[0].owner, p.now())
+	for _, victim := range victims {
+		p.move(victim, nil, Caller{})
+		p.forBytes.record()
+	}
+	return victims
 }
 
 // Usage is a pool's state at one moment.

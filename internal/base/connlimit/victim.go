@@ -1,6 +1,13 @@
 package connlimit
 
-import "iter"
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// freedAtOnce is the part of a limit on bytes that one round of evictions frees.
+const freedAtOnce = 128
 
 // The functions in this file choose the connection to close. They need the pool's lock, and a class that is not empty.
 
@@ -51,15 +58,25 @@ func (c *class) longestSilent() (found *Conn) {
 	return found
 }
 
-// costliest returns, from the owner with the most bytes, the connection with the greatest product of bytes and the
-// time that it has had any. By bytes alone, many small stalled messages would push out one large one that is moving.
-func (c *class) costliest(now int64) (found *Conn) {
-	var highest float64
+// costliest returns connections of the owner with the most bytes, by the product of their bytes and the time that
+// they have had any. By bytes alone, many small stalled messages would push out one large one that is moving.
+// It returns enough to free a small part of the limit, so that thousands of connections are not ranked for each one.
+func (c *class) costliest(now int64) (found []*Conn) {
+	type ranked struct {
+		conn *Conn
+		cost float64
+	}
+	var all []ranked
 	for conn := range c.greatest((*owner).shareOfBytes).all() {
-		cost := float64(conn.bytes.Load()) * float64(max(1, now-conn.holdingSince.Load()))
-		if found == nil || cost > highest {
-			found, highest = conn, cost
+		all = append(all, ranked{conn, float64(conn.bytes.Load()) * float64(max(1, now-conn.holdingSince.Load()))})
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(b.cost, a.cost) })
+	var freed int64
+	for _, next := range all {
+		if len(found) > 0 && (freed >= c.byteLimit/freedAtOnce || next.cost == 0) {
+			break
 		}
+		found, freed = append(found, next.conn), freed+next.conn.bytes.Load()
 	}
 	return found
 }

@@ -174,8 +174,9 @@ type impatient struct {
 func (c *impatient) NetConn() net.Conn { return c.Conn }
 
 func (c *impatient) Write(p []byte) (written int, err error) {
-	const part = 256 << 10
-	if len(p) > rpc.BufferSize {
+	// Every connection may have a buffer of up to ownBuffer. More than that is a whole reply.
+	const part, ownBuffer = 256 << 10, 32 << 10
+	if len(p) > ownBuffer {
 		defer connlimit.Of(c.Conn).Hold(len(p)).Release()
 	}
 	for written < len(p) && err == nil {

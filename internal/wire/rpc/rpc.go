@@ -24,15 +24,14 @@ const (
 
 	// maxReply bounds what a client accepts, as a message or as an error's
 	// details: the state of every epoch in the largest revoke fits.
-	maxReply = 256 << 20
+	maxReply   = 256 << 20
+	bufferSize = 128 << 10
 )
 
-// Sizes that both ends use.
-// Fixed windows turn off gRPC's bandwidth probes, which cost a ping for nearly every batch.
+// Both ends use these windows. Fixed ones turn off gRPC's bandwidth probes, which cost a ping for nearly every batch.
 const (
 	StreamWindow     = 4 << 20
 	ConnectionWindow = 16 << 20
-	BufferSize       = 128 << 10
 )
 
 // Header returns ServiceHeader or KeyHeader of the request that is being served, under gRPC or Connect.
@@ -62,7 +61,7 @@ func DialOptions() []grpc.DialOption {
 		grpc.WithMaxHeaderListSize(maxReply),
 		grpc.WithStaticStreamWindowSize(StreamWindow),
 		grpc.WithStaticConnWindowSize(ConnectionWindow),
-		grpc.WithReadBufferSize(BufferSize),
-		grpc.WithWriteBufferSize(BufferSize),
+		grpc.WithReadBufferSize(bufferSize),
+		grpc.WithWriteBufferSize(bufferSize),
 	}
 }

@@ -28,6 +28,8 @@ const (
 	// maxStreams bounds the calls that one connection has open.
 	maxStreams     = 4096
 	maxHeaderBytes = 16 << 10
+	// writeBuffer is kept for as long as a write is blocked.
+	writeBuffer = 32 << 10
 	// greetingTimeout is how long a caller may take to send HTTP/2's preface.
 	greetingTimeout = 10 * time.Second
 	// IdleTimeout is how long a connection with no call is kept. One with calls is pinged after that much silence.
@@ -52,7 +54,7 @@ func NewGRPCServer(observe Observer, callers Callers) *GRPCServer {
 		grpc.StaticStreamWindowSize(rpc.StreamWindow),
 		grpc.StaticConnWindowSize(rpc.ConnectionWindow),
 		grpc.ReadBufferSize(0), // the meter reads ahead
-		grpc.WriteBufferSize(rpc.BufferSize),
+		grpc.WriteBufferSize(writeBuffer),
 		grpc.ConnectionTimeout(greetingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: IdleTimeout, Time: IdleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
 
 const (
@@ -37,9 +36,8 @@ type meter struct {
 	newest   *meteredStream
 	newestID uint32
 
-	// These belong to its writer.
+	// outgoing belongs to its writer.
 	outgoing frameScanner
-	writing  *connlimit.Hold
 
 	mu      sync.Mutex
 	streams map[uint32]*meteredStream
@@ -63,8 +61,8 @@ func Meter(conn net.Conn, patience time.Duration) net.Conn {
 	limited.HandOver()
 	return &meter{
 		Conn: conn, limited: limited, patience: patience, reader: bufio.NewReaderSize(conn, smallReadBuffer),
-		incoming: frameScanner{skip: len(http2.ClientPreface)}, writing: limited.Hold(0),
-		streams: map[uint32]*meteredStream{},
+		incoming: frameScanner{skip: len(http2.ClientPreface)},
+		streams:  map[uint32]*meteredStream{},
 	}
 }
 
@@ -86,14 +84,15 @@ func (m *meter) Read(p []byte) (int, error) {
 }
 
 func (m *meter) Write(p []byte) (int, error) {
-	m.writing.Set(rpc.BufferSize)
 	n, err := m.Conn.Write(p)
-	m.writing.Set(0)
 	m.outgoing.scan(p[:n], m.sent)
 	return n, err
 }
 
 func (m *meter) received(frame http2.FrameHeader, size int) {
+	if frame.Type == http2.FrameHeaders {
+		m.limited.AwaitTurn()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if frame.Type == http2.FrameHeaders && frame.StreamID > m.newestID {
