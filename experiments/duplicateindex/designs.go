@@ -23,14 +23,14 @@ type index interface {
 
 func openIndex(design string, state store.Reader) (index, error) {
 	switch design {
-	case "ledger":
+	case "ledger", "segments":
 		return product{ledger.Open(state, *limit<<20, []byte("experiment"))}, nil
 	case "memory":
 		return openInMemory(state), nil
 	case "keys":
 		return openKeyed(state), nil
 	}
-	return nil, fmt.Errorf("the design %q is unknown; use ledger, memory or keys", design)
+	return nil, fmt.Errorf("the design %q is unknown; use ledger, segments, memory or keys", design)
 }
 
 type product struct{ *ledger.Ledger }

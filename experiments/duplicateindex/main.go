@@ -19,7 +19,8 @@ import (
 )
 
 var (
-	design   = flag.String("design", "ledger", "ledger, memory (every fingerprint in memory) or keys (a stored key for each effect)")
+	design = flag.String("design", "ledger", "ledger, segments (its rows in files of their own), "+
+		"memory (every fingerprint in memory) or keys (a stored key for each effect)")
 	effects  = flag.Int("effects", 4_800_000, "effects in all")
 	reports  = flag.Int("reports", 4, "lines to print on the way")
 	interval = flag.Int("interval", 200_000, "effects between checkpoints")
@@ -60,7 +61,12 @@ func run(dir string) error {
 	for range *reports {
 		p.measure("", *effects / *reports)
 	}
-	p.timeTallies()
+	p.timeTallies("cached", 0, 8)
+	if err := dropFromPageCache(dir); err != nil {
+		log.Print(err)
+	} else {
+		p.timeTallies("from disk", 4, 80)
+	}
 
 	if err := p.db.Close(); err != nil {
 		return err
@@ -100,6 +106,11 @@ func (p *partition) open() error {
 	if p.db, err = volume.Open("partition"); err != nil {
 		return err
 	}
+	if *design == "segments" {
+		if p.db, err = openSegmented(p.db, p.dir); err != nil {
+			return err
+		}
+	}
 	p.index, err = openIndex(*design, p.db)
 	return err
 }
@@ -116,7 +127,8 @@ func (p *partition) measure(note string, count int) {
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	fmt.Printf("%5.1fM%s: apply %.2f µs, CPU %.2f µs, disk %.1f B, heap %d MiB, worst batch of %d %.1f ms, worst switch %.1f ms\n",
+	fmt.Printf("%5.1fM%s: apply %.2f µs, CPU %.2f µs, disk %.1f B, heap %d MiB, "+
+		"worst batch of %d %.1f ms, worst switch %.1f ms\n",
 		float64(p.applied)/1e6, note, each(p.applying), cpu, float64(diskBytes(p.dir))/float64(p.applied),
 		memory.HeapAlloc>>20, batchSize, p.worstBatch.Seconds()*1e3, p.worstSwitch.Seconds()*1e3)
 }
@@ -169,23 +181,24 @@ func (p *partition) timeSwitch(step func()) {
 	p.applying, p.worstSwitch = p.applying+took, max(p.worstSwitch, took)
 }
 
-// timeTallies times the busiest root, and then every eighth.
-func (p *partition) timeTallies() {
+// timeTallies times some roots, from the busier to the quieter.
+func (p *partition) timeTallies(note string, firstRank, step int) {
 	l, ok := p.index.(product)
 	if !ok {
 		return
 	}
 	var first, worst time.Duration
 	start := time.Now()
-	for rank := 0; rank < *roots; rank += 8 {
+	for rank := firstRank; rank < *roots; rank += step {
 		began := time.Now()
 		l.Book(p.traffic.roots[rank]).Summary()
 		worst = max(worst, time.Since(began))
-		if rank == 0 {
+		if rank == firstRank {
 			first = worst
 		}
 	}
-	fmt.Printf("tallies: busiest root %v, %d roots %v, worst %v\n", first, (*roots+7)/8, time.Since(start), worst)
+	fmt.Printf("tallies, %s: busiest root %v, %d roots %v, worst %v\n",
+		note, first, (*roots-firstRank+step-1)/step, time.Since(start), worst)
 }
 
 func cpuTime() time.Duration {
