@@ -89,6 +89,7 @@ func (e *Effect) digest() []byte {
 // Every error has a reason. A refusal by the sink is returned as it is. An error
 // of the upstream is UNAVAILABLE if NotDone marked it and OUTCOME_UNKNOWN if not,
 // and errors.Is and errors.As find it. A panic passes through, and leaves the permit open.
+// ANSWER_UNAVAILABLE comes with the receipt: the effect is settled, and its result was over MaxResult.
 //
 // What the sink still has to be told when Do returns is sent in the background, until Close.
 func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv1.CommitResponse, error) {
@@ -162,7 +163,7 @@ func (g *Guard) run(
 			}
 		}
 		if isLasting(receipt) {
-			return replayOf(receipt), nil
+			return responseOf(receipt, true)
 		}
 		// The permit ended unused. Only a new Admit tells why: the carrier is
 		// revoked, the view is stale, or it runs on under another root.
@@ -176,8 +177,15 @@ func isLasting(receipt *apiv1.Receipt) bool {
 	return receipt != nil && !ident.ParseOutcome(receipt.Outcome).FreesKey()
 }
 
-func replayOf(receipt *apiv1.Receipt) *apiv1.CommitResponse {
-	return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}
+// responseOf returns the receipt, and also an error if its result could not be kept.
+func responseOf(receipt *apiv1.Receipt, replayed bool) (response *apiv1.CommitResponse, err error) {
+	if string(receipt.Result) == resultNotKept {
+		receipt.Result = nil
+		err = reason.AnswerUnavailable.Errorf(
+			"attempt %s is %s, so do not repeat it, but its result had over %d bytes "+
+				"and was not kept", receipt.AttemptId, receipt.Outcome, MaxResult)
+	}
+	return &apiv1.CommitResponse{Receipt: receipt, Replayed: replayed}, err
 }
 
 // admitAgain follows an admission that got no answer. It asks until it knows whether the holder has a permit.
@@ -292,7 +300,7 @@ func (g *Guard) conclude(end *ending, receipt *apiv1.Receipt, err error) (*apiv1
 	case !isFailed(receipt):
 		// A stream leaves the digest out.
 		receipt.PayloadDigest = end.digest
-		return &apiv1.CommitResponse{Receipt: receipt}, nil
+		return responseOf(receipt, false)
 	case outcome != ident.Committed:
 		return nil, failed(reason.Unavailable, "the upstream did not do the effect", cmp.Or(actErr, ErrVoided))
 	}

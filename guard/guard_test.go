@@ -281,7 +281,8 @@ func TestASlowActShowsSignsOfLifeUntilItEnds(t *testing.T) {
 func TestAResultThatCannotBeKeptStillSettles(t *testing.T) {
 	result := guard.Result{ExternalRef: "line\nbreak", Body: make([]byte, guard.MaxResult+1)}
 	response, err := newGuard(&fakeSink{}).Do(t.Context(), effect, returning(result, nil))
-	if r := response.GetReceipt(); err != nil || r.Outcome != "committed" || r.ExternalRef != "" || r.Result != nil {
+	r := response.GetReceipt()
+	if !errors.Is(err, reason.AnswerUnavailable) || r.Outcome != "committed" || r.ExternalRef != "" || r.Result != nil {
 		t.Errorf("got %v, %v", r, err)
 	}
 }

@@ -126,7 +126,8 @@ func (p *Pipeline) takeAdmission(j *job, request *apiv1.AdmitRequest, a *apiv1.S
 	case err != nil && reason.Of(err) != reason.OutcomeUnknown:
 		finished.add(j, nil, err)
 	case isLasting(a.Receipt):
-		finished.add(j, replayOf(a.Receipt), nil)
+		response, err := responseOf(a.Receipt, true)
+		finished.add(j, response, err)
 	default:
 		go j.finish(func() (*apiv1.CommitResponse, error) { return g.run(ctx, &j.task, request, j.admitted, err) })
 	}

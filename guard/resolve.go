@@ -183,7 +183,8 @@ func (s *schedule) replace(permits []*apiv1.Permit, now time.Time) {
 func (s *schedule) next() *apiv1.Permit {
 	for len(s.queue) > 0 && len(s.running) < maxResolving {
 		p := s.queue[0]
-		if s.queue = s.queue[1:]; !s.running[p.AttemptId] {
+		s.queue = s.queue[1:]
+		if !s.running[p.AttemptId] {
 			s.running[p.AttemptId] = true
 			return p
 		}

@@ -68,18 +68,19 @@ func TestStuckPermitsDoNotHoldUpOthers(t *testing.T) {
 				sink.open(strconv.Itoa(i), nil)
 			}
 			var running, most atomic.Int64
-			ledger := resolveFor(t, test.within, sink, func(ctx context.Context, a guard.Attempt) (guard.Resolution, error) {
-				defer running.Add(-1)
-				if now := running.Add(1); now > 256 {
-					most.Store(now)
-				}
-				if i, _ := strconv.Atoi(a.Key); i < test.stuck {
-					<-ctx.Done()
-					return guard.Resolution{}, ctx.Err()
-				}
-				time.Sleep(10 * time.Millisecond)
-				return guard.Resolution{Outcome: ident.Failed}, nil
-			})
+			ledger := resolveFor(t, test.within, sink,
+				func(ctx context.Context, a guard.Attempt) (guard.Resolution, error) {
+					defer running.Add(-1)
+					if now := running.Add(1); now > 256 {
+						most.Store(now)
+					}
+					if i, _ := strconv.Atoi(a.Key); i < test.stuck {
+						<-ctx.Done()
+						return guard.Resolution{}, ctx.Err()
+					}
+					time.Sleep(10 * time.Millisecond)
+					return guard.Resolution{Outcome: ident.Failed}, nil
+				})
 			if slices.Contains(ledger[:test.stuck], "failed") || slices.Contains(ledger[test.stuck:], "open") ||
 				most.Load() != 0 {
 				t.Errorf("with %d stuck, %d ran at once, and the ledger has %v", test.stuck, most.Load(), ledger)

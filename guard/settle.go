@@ -14,6 +14,9 @@ import (
 // maxLeftovers bounds the calls that are retried in the background.
 const maxLeftovers = 1 << 16
 
+// resultNotKept takes the place of a result that is too large. Every SDK knows it, and ledgers hold it.
+const resultNotKept = "rootfence: this result could not be kept"
+
 var errNoReceipt = reason.OutcomeUnknown.Errorf("the sink answered a settlement without a receipt; check its version")
 
 // settlement builds a request that the sink cannot refuse for its size.
@@ -24,7 +27,7 @@ func (g *Guard) settlement(permit string, outcome ident.Outcome, result Result) 
 	}
 	if err := limits.Count("bytes of result", len(result.Body), MaxResult); err != nil {
 		g.log.Warn("settling a permit without its result", "err", err)
-		result.Body = nil
+		result.Body = []byte(resultNotKept)
 	}
 	return &apiv1.SettleRequest{
 		Permit: permit, Outcome: outcome.String(), ExternalRef: result.ExternalRef, Result: result.Body,
@@ -37,7 +40,8 @@ func (g *Guard) settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv
 	var receipt *apiv1.Receipt
 	send := func(ctx context.Context) error {
 		settled, err := g.sink.Settle(ctx, request)
-		if receipt = settled.GetReceipt(); err == nil && receipt == nil {
+		receipt = settled.GetReceipt()
+		if err == nil && receipt == nil {
 			return errNoReceipt
 		}
 		return err

@@ -62,7 +62,7 @@ func (a Attempt) UpstreamKey() string {
 type Result struct {
 	// ExternalRef is the upstream's own name for the effect: plain text of at most 1,024 bytes.
 	ExternalRef string
-	// Body has at most MaxResult bytes.
+	// Body has at most MaxResult bytes. For a longer one, Do and each replay return ANSWER_UNAVAILABLE.
 	Body []byte
 	// Kind is what sort of answer it is. It counts only if Act returns no error, and is Done when empty.
 	Kind Kind

@@ -52,6 +52,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Who may void an attempt, in PostgreSQL, River and the SDKs](who-may-void-an-attempt.md)
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
 - [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
+- [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
 - [Lists, running again, and the speed of evidence](incident-commands.md)
 - [Reading a list of roots without guessing](lists-without-guesses.md)

@@ -37,7 +37,7 @@ const (
 	Forced Reason = "FORCED"
 	// KeyReused means the same key with another payload.
 	KeyReused Reason = "KEY_REUSED"
-	// AnswerUnavailable comes from a proxy or a gateway: the upstream answered, and that answer cannot be given.
+	// AnswerUnavailable comes from a guard or a proxy: the upstream answered, and that answer cannot be given.
 	AnswerUnavailable Reason = "ANSWER_UNAVAILABLE"
 
 	// Invalid and the rest are the caller's mistake; nothing changed.

@@ -90,7 +90,8 @@ func slowReaders(t *testing.T, r *rig) {
 		must.Get(io.ReadFull(conn, make([]byte, 1)))
 	}
 	held := heapInUse() - before
-	if t.Logf("%d callers hold %d KiB", callers, held>>10); held > 16<<20 {
+	t.Logf("%d callers hold %d KiB", callers, held>>10)
+	if held > 16<<20 {
 		t.Error("that is over 16 MiB")
 	}
 }
@@ -113,7 +114,8 @@ func largeResultsAtOnce(t *testing.T, r *rig) {
 		answers = append(answers, response.Body)
 	}
 	held := heapInUse() - before
-	if t.Logf("%d results hold %d KiB", calls, held>>10); held > size {
+	t.Logf("%d results hold %d KiB", calls, held>>10)
+	if held > size {
 		t.Error("that is more than one of them")
 	}
 	for _, answer := range answers {

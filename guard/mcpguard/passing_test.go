@@ -174,7 +174,8 @@ func questions(t *testing.T, r *rig) {
 func sharedQuestions(t *testing.T, r *rig) {
 	a := r.agent(t, sessions).warm()
 	got, before := a.start(t.Context(), "tools/call", toolCall("", `{"ask":"elicitation/create"}`)).finish()
-	if got.says(t, "-32601"); len(before) > 0 {
+	got.says(t, "-32601")
+	if len(before) > 0 {
 		t.Errorf("the agent got %s", before)
 	}
 }
@@ -205,7 +206,8 @@ func sessionStream(t *testing.T, r *rig) {
 	listed := len(r.received("tools/list"))
 	pushToB <- mcpwire.Encode(mcpwire.Notification(mcpwire.ToolsChanged, nil))
 	reply{<-toB.messages}.says(t, mcpwire.ToolsChanged)
-	if b.ask("tools/list", "{}").says(t, toolDo); len(r.received("tools/list")) != listed+1 {
+	b.ask("tools/list", "{}").says(t, toolDo)
+	if len(r.received("tools/list")) != listed+1 {
 		t.Error("the session's tools were not listed")
 	}
 }

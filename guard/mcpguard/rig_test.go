@@ -165,7 +165,8 @@ func (a *agent) expectOutcomes(want ...string) {
 	for _, row := range a.rows() {
 		got = append(got, row.Outcome)
 	}
-	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+	slices.Sort(got)
+	if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		a.t.Errorf("the ledger has %v, want %v", got, want)
 	}
 }

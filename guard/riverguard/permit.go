@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -42,6 +43,9 @@ func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) endi
 			effect.Key = fmt.Sprintf("%s#%d", firstKey, k.used+1)
 		}
 		done, err := k.guard.Do(ctx, effect, act)
+		if errors.Is(err, reason.AnswerUnavailable) && done != nil {
+			err = nil // A job needs only the outcome.
+		}
 		if !isWorkerFailure(done.GetReceipt()) {
 			return ending{done.GetReceipt(), err}
 		}

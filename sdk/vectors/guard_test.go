@@ -46,7 +46,7 @@ func TestGuardScripts(t *testing.T) {
 				g := guard.New(s, slog.New(slog.DiscardHandler))
 				done, err := g.Do(t.Context(), effect, s)
 				got := told(done.GetReceipt().GetOutcome(), err)
-				if done.GetReplayed() {
+				if done.GetReplayed() && err == nil {
 					got = "replayed " + got
 				}
 				if err := g.Close(t.Context()); err != nil || got != v.Want || len(s.steps) > 0 {

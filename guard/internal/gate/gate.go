@@ -92,8 +92,10 @@ func Key(header http.Header) (string, error) {
 	}
 	key := values[0]
 	if quoted, ok := strings.CutPrefix(key, `"`); ok {
-		if key, ok = unquote(quoted); !ok {
-			return "", reason.Invalid.Errorf(`%s starts with a quote but is not one quoted string; send "KEY" or KEY`, KeyHeader)
+		key, ok = unquote(quoted)
+		if !ok {
+			return "", reason.Invalid.Errorf(`%s starts with a quote but is not one quoted string; send "KEY" or KEY`,
+				KeyHeader)
 		}
 	}
 	return key, limits.Text(KeyHeader, key, limits.Key)
@@ -107,7 +109,8 @@ func unquote(text string) (string, bool) {
 		case '"':
 			return string(key), i == len(text)-1
 		case '\\':
-			if i++; i == len(text) || text[i] != '"' && text[i] != '\\' {
+			i++
+			if i == len(text) || text[i] != '"' && text[i] != '\\' {
 				return "", false
 			}
 		}

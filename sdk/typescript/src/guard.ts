@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { classify, type Declarations, freesKey, kindOfStatus, type Observation } from "./classify.js";
 import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn } from "./errors.js";
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
-import { payloadOf, readReceipt, settlement, unreadable, upstreamKey } from "./messages.js";
+import { payloadOf, readReceipt, settlement, unreadable, upstreamKey, withResult } from "./messages.js";
 import { type Resolve, Resolver } from "./resolver.js";
 import { narrow, parseToken } from "./token.js";
 
@@ -94,7 +94,7 @@ export class Guard {
       } else {
         receipt = admitted;
       }
-      if (!freesKey(receipt.outcome)) return { ...receipt, replayed: true };
+      if (!freesKey(receipt.outcome)) return withResult({ ...receipt, replayed: true });
       // The permit ended unused. Only a new Admit tells why: a revoke, a stale view or a rebind.
     }
     throw new RootfenceError("UNAVAILABLE", `the sink withdrew ${maxRounds} permits before their use; try again`);
@@ -195,7 +195,7 @@ export class Guard {
         thrown.error,
       );
     }
-    if (receipt.outcome !== "failed") return receipt;
+    if (receipt.outcome !== "failed") return withResult(receipt);
     if (verdict.outcome !== "committed") {
       const cause = thrown ? thrown.error : new NotDone("the attempt is void");
       throw failure("UNAVAILABLE", "the upstream did not do the effect", cause);

@@ -3,6 +3,8 @@ import { createHash } from "node:crypto";
 import type { AnswerKind } from "./classify.js";
 import { RootfenceError, warn } from "./errors.js";
 
+// It takes the place of a result that is too large. Every SDK knows it, and ledgers hold it.
+const notKept = "rootfence: this result could not be kept";
 const maxResult = 66 << 10;
 const maxExternalRef = 1024;
 
@@ -133,7 +135,7 @@ export function settlement(permit: string, outcome: string, result?: Result, dec
   let externalRef = result?.externalRef ?? "";
   if (!isData(body) || Buffer.byteLength(body) > maxResult) {
     warn(`settling a permit without its result, which must be at most ${maxResult} bytes`);
-    body = "";
+    body = notKept;
   }
   const plain = typeof externalRef === "string" && !/[\p{Cc}\p{Cs}]/u.test(externalRef);
   if (!plain || Buffer.byteLength(externalRef) > maxExternalRef) {
@@ -142,4 +144,12 @@ export function settlement(permit: string, outcome: string, result?: Result, dec
   }
   const encoded = Buffer.from(body).toString("base64");
   return { permit, outcome, externalRef, result: encoded, upstreamFinished: outcome === "unknown", declaration };
+}
+
+/** Returns the receipt, unless its result could not be kept. */
+export function withResult(receipt: Receipt): Receipt {
+  if (!Buffer.from(notKept).equals(receipt.result)) return receipt;
+  const { id, outcome, attemptId } = receipt;
+  const message = `attempt ${attemptId} is ${outcome}, so do not repeat it, but its result was not kept`;
+  throw new RootfenceError("ANSWER_UNAVAILABLE", message, undefined, { receipt: id, outcome });
 }

@@ -49,7 +49,8 @@ func TestAMessageWithNoRoomStillShowsHowItsCallEnded(t *testing.T) {
 	room := spool.NewRoom(slog.Default())
 	room.Memory.Limit, room.Disk.Limit = 0, 0
 	got := read(`{"jsonrpc":"2.0","result":{"content":`+long+`,"isError":true},"id":5}`, room)
-	if message := got.Message(); got.Lost == nil || message.Int("id") != 5 || !message.Object("result").True("isError") {
+	message := got.Message()
+	if got.Lost == nil || message.Int("id") != 5 || !message.Object("result").True("isError") {
 		t.Errorf("got %.200s and %v", got.Bytes, got.Lost)
 	}
 }

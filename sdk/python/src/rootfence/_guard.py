@@ -31,7 +31,7 @@ from ._messages import (
     upstream_key,
 )
 from ._resolver import Resolver
-from ._settlement import settlement
+from ._settlement import settlement, with_result
 from ._token import narrow, parse_token
 
 Act = Callable[[Attempt], Result | None]
@@ -103,7 +103,7 @@ class Guard:
                 attempt = Attempt(admitted["attemptId"], carrier, key, operation, derived, void_scope)
                 return self._act(admitted, attempt, act, read)
             if not frees_key(receipt.outcome):
-                return dataclasses.replace(receipt, replayed=True)
+                return with_result(dataclasses.replace(receipt, replayed=True))
             # The permit ended unused. Only a new Admit tells why: a revoke, a stale view or a rebind.
         raise Error("UNAVAILABLE", f"the sink withdrew {_MAX_ROUNDS} permits in a row before their use; try again")
 
@@ -205,7 +205,7 @@ class Guard:
             message = f"the read got no answer ({raised!r}); it has no effects, so try again with a new key"
             raise Error("OUTCOME_UNKNOWN", message) from raised
         if receipt.outcome != "failed":
-            return receipt
+            return with_result(receipt)
         if verdict.outcome != "committed":
             cause = NotDone("the attempt is void") if raised is None else raised
             raise _failure("UNAVAILABLE", "the upstream did not do the effect", cause) from cause

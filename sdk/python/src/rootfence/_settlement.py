@@ -3,10 +3,13 @@
 import re
 
 from ._background import log
-from ._messages import Json, Result, to_base64
+from ._errors import Error
+from ._messages import Json, Receipt, Result, to_base64
 
 _MAX_RESULT = 66 << 10
 _MAX_EXTERNAL_REF = 1024
+# It takes the place of a result that is too large. Every SDK knows it, and ledgers hold it.
+_NOT_KEPT = b"rootfence: this result could not be kept"
 _PLAIN_TEXT = re.compile(r"[^\x00-\x1f\x7f-\x9f\ud800-\udfff]*")
 
 
@@ -18,7 +21,7 @@ def settlement(permit: str, outcome: str, result: object = None, declaration: st
         body = body.encode(errors="replace")
     if not isinstance(body, bytes | bytearray) or len(body) > _MAX_RESULT:
         log.warning("settling a permit without its result, which must be at most %d bytes", _MAX_RESULT)
-        body = b""
+        body = _NOT_KEPT
     if not isinstance(ref, str) or not _PLAIN_TEXT.fullmatch(ref) or len(ref.encode()) > _MAX_EXTERNAL_REF:
         log.warning("settling a permit without its reference, which must be %d bytes of plain text", _MAX_EXTERNAL_REF)
         ref = ""
@@ -30,3 +33,14 @@ def settlement(permit: str, outcome: str, result: object = None, declaration: st
         "upstreamFinished": outcome == "unknown",
         "declaration": declaration,
     }
+
+
+def with_result(receipt: Receipt) -> Receipt:
+    """Return the receipt, unless its result could not be kept."""
+    if receipt.result != _NOT_KEPT:
+        return receipt
+    raise Error(
+        "ANSWER_UNAVAILABLE",
+        f"attempt {receipt.attempt_id} is {receipt.outcome}, so do not repeat it, but its result was not kept",
+        {"receipt": receipt.id, "outcome": receipt.outcome},
+    )
