@@ -59,6 +59,7 @@ var rows = []row{
 	{name: "runaway-root", figures: storm},
 	{name: "zombies", figures: storm},
 	{name: "long-history", restart: true, figures: slices.Concat(storm, []string{storedBytes, restartSeconds})},
+	{name: "dead-roots", figures: []string{"list_max_ms", "setup_s", "memory_gib"}},
 	{name: "four-times", figures: storm},
 	{name: "whole-fleet", figures: slices.Concat(revokes, []string{"ack_max_ms"})},
 

@@ -125,6 +125,12 @@ func (r *run) setUp(ctx context.Context, injector *fault.Injector) error {
 	if err := r.upstreams.behave(ctx, nil); err != nil {
 		return err
 	}
+	if r.w.DeadRoots > 0 {
+		r.Log.Info("creating and revoking roots", "roots", r.w.DeadRoots)
+	}
+	if err := r.createDeadRoots(ctx); err != nil {
+		return err
+	}
 	r.Log.Info("creating the fleet", "roots", r.w.Roots)
 	began := r.rec.Now()
 	if err := r.generator.Populate(); err != nil {
@@ -168,8 +174,12 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	r.Log.Info("timed traffic begins", "for", r.w.Duration.Duration())
 	var measuring sync.WaitGroup
 	var productCPU, ownCPU, leaderChanges measure.Value
+	slowestList := measure.Unmeasured()
 	measuring.Go(func() { productCPU, ownCPU = r.meter.cpuBetween(ctx, r.rec) })
 	measuring.Go(func() { leaderChanges = r.leaderChanges(ctx) })
+	if r.w.DeadRoots > 0 {
+		measuring.Go(func() { slowestList = r.slowestList(ctx) })
+	}
 	if r.Profiles != "" {
 		measuring.Go(func() { r.saveProfiles(ctx) })
 	}
@@ -181,7 +191,7 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	})
 	measuring.Wait()
 	r.peaks[measure.CPUSeconds], r.peaks[measure.GeneratorCPUSeconds] = productCPU, ownCPU
-	r.peaks[measure.LeaderChanges] = leaderChanges
+	r.peaks[measure.LeaderChanges], r.peaks[measure.SlowestList] = leaderChanges, slowestList
 	return err
 }
 

@@ -53,7 +53,8 @@ func requireClean(t *testing.T, report *drill.Report, err error, least map[strin
 }
 
 func TestEveryKindOfTraffic(t *testing.T) {
-	w := parse(t, `"duration_s": 5, "history_effects": 500, "one_shot_fraction": 0.2, "zombie_fraction": 0.2, "zombie_retry_ms": 250,
+	w := parse(t,
+		`"duration_s": 5, "history_effects": 500, "one_shot_fraction": 0.2, "zombie_fraction": 0.2, "zombie_retry_ms": 250,
 		"slow_services": [1], "slow_effect_ms": [10, 100], "lost_reply_fraction": 0.05,
 		"surges": [{"at_s": 1, "for_s": 2, "roots": 2, "effects_per_second": 200}],
 		"storms": [
@@ -61,9 +62,12 @@ func TestEveryKindOfTraffic(t *testing.T) {
 			{"at_s": 2, "roots": 1, "pick": "surging"}, {"at_s": 3, "roots": 5, "pick": "busiest"}, {"at_s": 4, "roots": 3, "pick": "successors"}],
 		"faults": [{"at_s": 3, "for_s": 1, "kind": "kill", "target": "workers", "count": 50, "redeliver_s": 1}],
 		"limits": {"duplicate_commits": 0, "certificate_bytes": 1}`)
-	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Shards: 2, Partitions: 2, Log: logTo(t)})
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Shards: 2, Partitions: 2, Log: logTo(t),
+	})
 	requireClean(t, report, err, map[string]int64{
-		"ledger_rows": 1000, "certificates": 17, "timed_spawns_confirmed": 100, "replays": 100, "rebinds_confirmed": 1, "live_lost_reply": 1,
+		"ledger_rows": 1000, "certificates": 17, "timed_spawns_confirmed": 100, "replays": 100, "rebinds_confirmed": 1,
+		"live_lost_reply": 1,
 	})
 	if report.Passed || !slices.Equal(report.Missed, []string{"certificate_bytes"}) {
 		t.Errorf("passed is %v, with the limits %v missed", report.Passed, report.Missed)
@@ -75,8 +79,8 @@ func TestEveryKindOfTraffic(t *testing.T) {
 	}
 }
 
-func TestFloodsAndOverloads(t *testing.T) {
-	w := parse(t, `"duration_s": 5, "external_services": [1],
+func TestFloodsOverloadsAndDeadRoots(t *testing.T) {
+	w := parse(t, `"duration_s": 5, "external_services": [1], "dead_roots": 250,
 		"floods": [
 			{"at_s": 1, "for_s": 3, "roots": 2, "of": "effects", "per_second": 3, "service": 0, "payload_bytes": 1048576},
 			{"at_s": 1, "for_s": 3, "roots": 3, "of": "effects", "per_second": 100, "service": 1},
@@ -85,9 +89,13 @@ func TestFloodsAndOverloads(t *testing.T) {
 		"storms": [{"at_s": 3, "roots": 3, "pick": "surging"}]`)
 	options := drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Log: logTo(t)}
 	report, err := drill.Run(t.Context(), w, options)
-	requireClean(t, report, err, map[string]int64{"effects_sent": 2500, "timed_spawns_confirmed": 100, "certificates": 3})
-	for _, name := range []string{"overload_confirmed_per_second", "live_flood_p99_ms", "flooder_ack_max_ms"} {
-		if value := report.Measures[name]; value <= 0 {
+	requireClean(t, report, err, map[string]int64{
+		"effects_sent": 2500, "timed_spawns_confirmed": 100, "certificates": 3,
+	})
+	for _, name := range []string{
+		"overload_confirmed_per_second", "live_flood_p99_ms", "flooder_ack_max_ms", "list_max_ms",
+	} {
+		if value := report.Measures[name]; value <= 0 || value.String() == "not measured" {
 			t.Errorf("%s is %v", name, value)
 		}
 	}
@@ -108,8 +116,12 @@ func TestEveryKindOfFault(t *testing.T) {
 			{"at_s": 10, "for_s": 5, "kind": "clock_step", "target": "machine", "ms": -86400000},
 			{"at_s": 11, "for_s": 1, "kind": "rollback", "target": "authority"},
 			{"at_s": 17, "for_s": 0.5, "kind": "power_loss", "target": "product"}]`)
-	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t, "-tags=faults"), Dir: t.TempDir(), Log: logTo(t)})
-	requireClean(t, report, err, map[string]int64{"ledger_rows": 1000, "certificates": 36, "faults": 8, "lease_probes": 3})
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t, "-tags=faults"), Dir: t.TempDir(), Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{
+		"ledger_rows": 1000, "certificates": 36, "faults": 8, "lease_probes": 3,
+	})
 	// The cut-off service must have fallen silent, or the proxy cut nothing.
 	if outage := report.Measures["live_outage_ms"]; outage < 1000 {
 		t.Errorf("the longest outage is %v ms", outage)
@@ -120,7 +132,9 @@ func TestEveryKindOfFault(t *testing.T) {
 }
 
 func TestGeneratorsShareARunningCluster(t *testing.T) {
-	cluster := localtest.Start(t, local.Spec{Colocate: true, Services: []local.Service{local.StandIn("mail"), local.StandIn("payments")}})
+	cluster := localtest.Start(t, local.Spec{
+		Colocate: true, Services: []local.Service{local.StandIn("mail"), local.StandIn("payments")},
+	})
 	w := parse(t, `"duration_s": 2, "external_services": [1], "storms": [{"at_s": 1, "roots": 6, "pick": "random"}]`)
 	options := drill.Options{Cluster: cluster.Path, StartAt: time.Now().Add(12 * time.Second), Log: logTo(t)}
 	paths := []string{filepath.Join(t.TempDir(), "1.json"), filepath.Join(t.TempDir(), "2.json")}
@@ -152,7 +166,9 @@ func TestGeneratorsShareARunningCluster(t *testing.T) {
 	requireClean(t, report, err, map[string]int64{"certificates": 6, "live_confirmed": 32})
 
 	w.ExternalServices = nil
-	if _, err := drill.Run(t.Context(), w, drill.Options{Cluster: cluster.Path, Log: logTo(t)}); err == nil || !strings.Contains(err.Error(), "no atomic stand-in left") {
+	if _, err := drill.Run(t.Context(), w, drill.Options{
+		Cluster: cluster.Path, Log: logTo(t),
+	}); err == nil || !strings.Contains(err.Error(), "no atomic stand-in left") {
 		t.Errorf("a cluster without the workload's services gave %v", err)
 	}
 }
@@ -168,11 +184,15 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 		{`"sinks_per_service": 5`, drill.Options{Colocate: true}, "three processes"},
 		{`"faults": [{"kind": "power_loss", "target": "sink"}]`, drill.Options{Binary: "no-hooks"}, "-tags faults"},
 		{`"faults": [{"kind": "wipe", "target": "product"}]`, drill.Options{}, "every copy"},
-		{`"faults": [{"kind": "kill", "target": "sink"}]`, drill.Options{Cluster: "cluster.json"}, "only processes that the run started"},
+		{
+			`"faults": [{"kind": "kill", "target": "sink"}]`, drill.Options{Cluster: "cluster.json"},
+			"only processes that the run started",
+		},
 		{`"name": "x"`, drill.Options{Cluster: "cluster.json", Shards: 2}, "names a running one"},
 		{`"name": "x"`, drill.Options{StartAt: time.Unix(1, 0)}, "in the past"},
 	} {
-		if _, err := drill.Run(t.Context(), parse(t, test.rest), test.options); err == nil || !strings.Contains(err.Error(), test.want) {
+		_, err := drill.Run(t.Context(), parse(t, test.rest), test.options)
+		if err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: got %v, want %q", test.rest, err, test.want)
 		}
 	}

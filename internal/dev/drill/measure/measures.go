@@ -56,7 +56,8 @@ func (s *Samples) Measures() map[string]Value {
 		"generator_lateness_p99_ms":   whole.Late.Percentile(99),
 	}
 	for _, name := range []string{
-		stormDrain, recovery, certificateBytes, flooderAck, LeaderChanges, MemoryGiB, SetupSeconds, AuditSeconds,
+		stormDrain, recovery, certificateBytes, flooderAck, LeaderChanges, SlowestList,
+		MemoryGiB, SetupSeconds, AuditSeconds,
 	} {
 		m[name] = s.Peaks[name]
 	}

@@ -98,6 +98,7 @@ const (
 	flooderAck       = "flooder_ack_max_ms"
 
 	LeaderChanges       = "leader_changes"
+	SlowestList         = "list_max_ms"
 	MemoryGiB           = "memory_gib"
 	CPUSeconds          = "cpu_s"
 	GeneratorCPUSeconds = "generator_cpu_s"

@@ -101,6 +101,7 @@ func (w *Workload) validateFleet(p *problems) {
 	within(p, "delegation_depth", w.DelegationDepth, 1, math.MaxUint16)
 	within(p, "services", w.Services, 1, maxServices)
 	within(p, "sinks_per_service", w.SinksPerService, 0, maxSinks)
+	within(p, "dead_roots", w.DeadRoots, 0, maxCarriers)
 	within(p, "history_effects", w.HistoryEffects, 0, maxEffects)
 	p.require(w.HistoryEffects == 0 || w.StartCarriers.High > 0, "history_effects needs carriers to make them; raise start_carriers")
 }

@@ -38,6 +38,7 @@ type Workload struct {
 	Services        int       `json:"services"`
 	SinksPerService int       `json:"sinks_per_service"`
 	HistoryEffects  int       `json:"history_effects"`
+	DeadRoots       int       `json:"dead_roots"`
 
 	Duration          Seconds       `json:"duration_s"`
 	EffectsPerSecond  float64       `json:"effects_per_second"`
@@ -195,7 +196,7 @@ var LimitNames = []string{
 	"first_report_p99_ms", "storm_drain_ms", "recovery_ms", "indeterminate_fraction", "live_p99_ms", "live_p99_ratio",
 	"live_failed_fraction", "live_outage_ms", "duplicate_commits", "certificate_bytes", "memory_gib",
 	"flood_p99_ratio", "flooder_ack_max_ms", "overload_loss_fraction", "refusal_p99_ms", "back_to_normal_ms",
-	"leader_changes", "ack_max_ms",
+	"leader_changes", "ack_max_ms", "list_max_ms",
 }
 
 // Slow reports whether the service's stand-in takes time.
@@ -259,6 +260,7 @@ func (w *Workload) Share(i, n int) *Workload {
 	part := *w
 	part.Seed += int64(i)
 	part.Roots, part.HistoryEffects = of(w.Roots), of(w.HistoryEffects)
+	part.DeadRoots = of(w.DeadRoots)
 	part.EffectsPerSecond /= float64(n)
 	part.Storms, part.Surges = slices.Clone(w.Storms), slices.Clone(w.Surges)
 	for k := range part.Storms {
