@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -15,7 +16,7 @@ import (
 // command is a change that waits for the shard's next entry. It has either an entry or a birth.
 type command struct {
 	entry   *pb.ShardEntry
-	applied func(result any)
+	applied func(result)
 
 	birth *pb.Birth
 	born  func(born)
@@ -33,14 +34,14 @@ func (r *role) submitLive(root ident.Root, cost int, c command) {
 
 // submit queues a command about a number of roots or carriers. Such commands go ahead of live work, in order, and
 // are never refused. In a storm of revokes, it waits up to patience for an entry that is made anyway.
-func (r *role) submit(entry *pb.ShardEntry, items int, patience time.Duration, applied func(result any)) {
+func (r *role) submit(entry *pb.ShardEntry, items int, patience time.Duration, applied func(result)) {
 	until := min(r.leader.Now()+patience, r.stormUntil)
 	cost := schedule.Cost(max(items, 1), proto.Size(entry))
 	r.scheduler.AddRequired(cost, until, command{entry: entry, applied: applied})
 }
 
 // submitNow is submit for a command that a revoke waits for.
-func (r *role) submitNow(entry *pb.ShardEntry, items int, applied func(result any)) {
+func (r *role) submitNow(entry *pb.ShardEntry, items int, applied func(result)) {
 	r.submit(entry, items, 0, applied)
 	r.scheduler.Hurry()
 }
@@ -62,15 +63,12 @@ func (r *role) proposeBatch(commands []command, done func()) {
 		TimeMs: r.leader.WallTime().UnixMilli(), ManifestLimit: r.leader.Map().Proto.ManifestLimit,
 		Command: &pb.ShardEntry_Batch{Batch: batch},
 	}
-	r.leader.Propose(store.AppendEncoded([]byte{entryFormat}, entry), func(result any) {
+	replica.Propose(r.leader, store.AppendEncoded([]byte{entryFormat}, entry), func(results []result) {
 		done()
-		results := result.([]any)
-		children, _ := results[len(results)-1].([]born)
+		children := results[len(results)-1].born
 		// Cuts come first: no other callback may meet a root that is cut and has no revoke.
-		for _, result := range results {
-			if roots, cut := result.(cutRoots); cut {
-				r.beginAll(roots)
-			}
+		for i := range results {
+			r.beginAll(results[i].cut)
 		}
 		for _, c := range commands {
 			if c.birth != nil {
@@ -89,7 +87,7 @@ func shedCommands(commands []command) {
 		if c.birth != nil {
 			c.born(born{err: errTooManySpawns})
 		} else {
-			c.applied(errTooManySpawns)
+			c.applied(result{refusal: errTooManySpawns})
 		}
 	}
 }

@@ -81,30 +81,30 @@ func revokedTarget(root ident.Root) error {
 	return reason.Revoked.Errorf("epoch %d of root %q is revoked; rebind to a live root", root.Epoch(), root.Name())
 }
 
-// planAdopt reports whether step 1 of a rebind changes anything, and otherwise returns its result.
-func (m *machine) planAdopt(a *pb.Adopt) (result any, writes bool) {
+// planAdopt reports whether step 1 of a rebind changes anything, and otherwise returns each carrier's refusal.
+func (m *machine) planAdopt(a *pb.Adopt) (errs []error, writes bool) {
 	root := ident.Root(a.Root)
 	record := m.root(root)
 	if record == nil {
-		return m.unknown(root), false
+		return slices.Repeat([]error{m.unknown(root)}, len(a.Carriers)), false
 	}
 	if err := m.mayUse(a, root, record); err != nil {
-		return err, false
+		return slices.Repeat([]error{err}, len(a.Carriers)), false
 	}
-	errs := make([]error, len(a.Carriers))
+	errs = make([]error, len(a.Carriers))
 	for i, adoption := range a.Carriers {
 		var missing bool
 		missing, errs[i] = m.checkAdoption(root, record, adoption)
 		writes = writes || missing || errs[i] == nil && m.isNewIssuer(a, record)
 	}
-	return carrierResults(errs), writes
+	return errs, writes
 }
 
 // adopt is step 1 of a rebind. The new root lists the carrier before it can hold
 // it, so that its fence reaches every partition where the carrier might act.
-func (m *machine) adopt(a *pb.Adopt, timeMs int64) any {
-	if result, writes := m.planAdopt(a); !writes {
-		return result
+func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
+	if errs, writes := m.planAdopt(a); !writes {
+		return errs
 	}
 	root := ident.Root(a.Root)
 	record := m.root(root)
@@ -123,7 +123,7 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) any {
 			m.reserveAdoption(root, adoption, +1)
 		}
 	}
-	return carrierResults(errs)
+	return errs
 }
 
 // checkAdoption reports whether the carrier is to be added to the root's manifest.

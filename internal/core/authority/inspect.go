@@ -16,7 +16,7 @@ const evidenceWait = 750 * time.Millisecond
 
 // takeInspect needs no confirmed leadership for an epoch about which nothing can change any more.
 // That is one that is final, and has no outcome that a person could amend.
-func (r *role) takeInspect(request *pb.Inspect, reply replica.Reply) {
+func (r *role) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Dossier]) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
 	if record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
@@ -35,7 +35,7 @@ func (r *role) takeInspect(request *pb.Inspect, reply replica.Reply) {
 
 // inspect shows only evidence that is committed. Otherwise a carrier that one provisional certificate
 // settles could be indeterminate in the next leader's. No provisional one follows an acknowledgement.
-func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Reply, mayWait bool) {
+func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.Dossier], mayWait bool) {
 	v := r.revokes[root]
 	switch {
 	case v == nil || !request.Evidence:

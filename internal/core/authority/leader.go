@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -69,39 +70,34 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	}
 	switch request := request.(type) {
 	case *pb.Authorize:
-		r.takeAuthorize(request, reply)
+		r.takeAuthorize(request, replica.AnswerTo(request, reply))
 	case *pb.Spawns:
-		r.takeSpawns(request, reply)
+		r.takeSpawns(request, replica.AnswerTo(request, reply))
 	case *pb.Enroll:
-		r.takeEnroll(request, reply)
+		r.takeEnroll(request, replica.AnswerTo(request, reply))
 	case *pb.Rebind:
-		r.takeRebind(request, reply)
+		r.takeRebind(request, replica.AnswerTo(request, reply))
 	case *pb.Adopts:
-		r.takeAdopts(request, reply)
+		r.takeAdopts(request, replica.AnswerTo(request, reply))
 	case *pb.Releases:
-		r.takeReleases(request, reply)
+		r.takeReleases(request, replica.AnswerTo(request, reply))
 	case *pb.Cut:
-		r.takeCut(request, reply)
+		r.takeCut(request, replica.AnswerTo(request, reply))
 	case *pb.Renew:
-		r.renew(request, reply)
+		r.renew(request, replica.AnswerTo(request, reply))
 	case *pb.Delivered:
 		r.gather(request.Leaves)
 		reply(&pb.Empty{}, nil)
 	case *pb.StoreRevisions:
-		r.takeRevisions(request, reply)
+		r.takeRevisions(request, replica.AnswerTo(request, reply))
 	case *pb.ListUnsigned:
-		r.listUnsigned(request, reply)
+		r.listUnsigned(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
 		reply(r.gauges(), nil)
 	case *pb.Pin:
-		if len(request.Roots) > 0 {
-			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: request}}
-			r.submitNow(entry, len(request.Roots)/16, func(result any) { answer(reply, result) })
-			return
-		}
-		r.leader.Read(func() { answer(reply, r.pin(request)) })
+		r.takePin(request, replica.AnswerTo(request, reply))
 	case *pb.Inspect:
-		r.takeInspect(request, reply)
+		r.takeInspect(request, replica.AnswerTo(request, reply))
 	default:
 		r.leader.Read(func() { r.read(request, reply) })
 	}
@@ -174,25 +170,27 @@ func decide[T any](r *role, plan func() (result T, writes bool), done func(T), w
 	})
 }
 
-func answer(reply replica.Reply, result any) {
-	if err, refused := result.(error); refused {
-		reply(nil, err)
-	} else {
-		reply(result.(proto.Message), nil)
+// takePin stores the pin if it has roots, and otherwise only reads.
+func (r *role) takePin(p *pb.Pin, reply replica.Answer[*pb.Pin]) {
+	done := func(res result) { reply(res.pin, res.refusal) }
+	if len(p.Roots) == 0 {
+		r.leader.Read(func() { done(r.pin(p)) })
+		return
 	}
+	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: p}}, len(p.Roots)/16, done)
 }
 
 var errLowOnDisk = reason.Overloaded.Errorf(
 	"a disk of the authority is nearly full; try again once an operator has freed space")
 
-func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Reply) {
-	plan := func() (any, bool) { return r.planAuthorize(a) }
-	decide(r, plan, func(result any) { answer(reply, result) }, func() { r.proposeAuthorize(a, reply) })
+func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
+	plan := func() (result, bool) { return r.planAuthorize(a) }
+	decide(r, plan, func(res result) { reply(res.epoch, res.refusal) }, func() { r.proposeAuthorize(a, reply) })
 }
 
 // proposeAuthorize sends along the routes that the shard lacks, because a replica's
 // own copy of the map may be older than the entry.
-func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Reply) {
+func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
 	if r.leader.LowOnDisk() {
 		reply(nil, errLowOnDisk)
 		return
@@ -222,7 +220,7 @@ func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Reply) {
 		}
 		entry.Routes = append(entry.Routes, route)
 	}
-	c := command{entry: entry, applied: func(result any) { answer(reply, result) }}
+	c := command{entry: entry, applied: func(res result) { reply(res.epoch, res.refusal) }}
 	r.submitLive(ident.NewRoot(a.Root, a.AfterEpoch+1), schedule.Cost(2, proto.Size(a)), c)
 }
 

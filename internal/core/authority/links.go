@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -79,7 +77,7 @@ func (r *role) groupOf(id uint32) *topology.Group {
 
 // renew answers only after a majority has confirmed this leadership, or a
 // deposed leader could vouch for roots that its successor has cut.
-func (r *role) renew(request *pb.Renew, reply replica.Reply) {
+func (r *role) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
 	partition := request.Partition
 	delete(r.lowUntil, partition)
 	if request.LowOnDisk {
@@ -201,8 +199,7 @@ func (r *role) call(
 		request.Wanted = append(request.Wanted, []byte(w.revoke.root))
 	}
 	options.Timeout = callTimeout
-	r.leader.Call(topology.GroupID(l.partition), request, options, func(reply proto.Message, _ error) {
-		delivered, _ := reply.(*pb.Delivered)
+	replica.Call(r.leader, topology.GroupID(l.partition), request, options, func(delivered *pb.Delivered, _ error) {
 		// A deposed leader of the partition may answer with less than is known, and a
 		// partition may have had more from this shard's successor.
 		l.applied = max(l.applied, min(delivered.GetApplied(), l.feed.length()))

@@ -3,8 +3,6 @@ package authority
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -85,8 +83,7 @@ func (r *role) sendQuestions(n *neighbor) {
 		for _, q := range questions {
 			request.Carriers = append(request.Carriers, q.carrier.Key())
 		}
-		r.leader.Call(n.shard, request, options, func(reply proto.Message, _ error) {
-			answer, _ := reply.(*pb.Ended)
+		replica.Call(r.leader, n.shard, request, options, func(answer *pb.Ended, _ error) {
 			for i, q := range questions {
 				if i < len(answer.GetEnded()) {
 					q.answered(livenessOf(answer.Ended[i]))

@@ -130,8 +130,25 @@ func (m *machine) Checkpoint() store.Checkpoint {
 	return all
 }
 
-// Apply returns a command's result or, for a batch, those of its commands. A result is an error
-// with a reason if the command was refused, and changed nothing.
+// result is what one command came to. Each kind of command sets the fields that name it.
+type result struct {
+	// refusal says why an Authorize, a Cut or a Pin changed nothing.
+	refusal error
+	// epoch is the one that an Authorize granted.
+	epoch *apiv1.RootEpoch
+	// born has one element for each of the Births, or one for a Naming.
+	born []born
+	// carrierErrors has an Adopt's or a Hold's refusal of each carrier, or nil.
+	carrierErrors []error
+	// cut has the roots that were live until a Cut.
+	cut []ident.Root
+	// unsigned has the roots that a StoreRevisions found to lack a signature.
+	unsigned []ident.Root
+	// pin is the one that is stored under a Pin's request id.
+	pin *pb.Pin
+}
+
+// Apply returns a []result, with one for each command of the entry.
 func (m *machine) Apply(entry replica.Entry) any {
 	var e pb.ShardEntry
 	if err := store.Decode(entry.Data[1:], &e); err != nil || entry.Data[0] != entryFormat {
@@ -140,16 +157,16 @@ func (m *machine) Apply(entry replica.Entry) any {
 	m.version, m.manifestLimit = entry.Version, int(e.ManifestLimit)
 	batch := e.GetBatch()
 	if batch == nil {
-		return m.run(&e, entry, e.TimeMs)
+		return []result{m.run(&e, entry, e.TimeMs)}
 	}
-	results := make([]any, len(batch.Entries))
+	results := make([]result, len(batch.Entries))
 	for i, command := range batch.Entries {
 		results[i] = m.run(command, entry, e.TimeMs)
 	}
 	return results
 }
 
-func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) any {
+func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) result {
 	m.trim()
 	for _, route := range e.Routes {
 		m.routes.Put(route.Service, route)
@@ -158,23 +175,23 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) any {
 	case *pb.ShardEntry_Authorize:
 		return m.authorize(c.Authorize, timeMs)
 	case *pb.ShardEntry_Births:
-		return m.births(c.Births)
+		return result{born: m.births(c.Births)}
 	case *pb.ShardEntry_Naming:
-		return m.name(c.Naming)
+		return result{born: []born{m.name(c.Naming)}}
 	case *pb.ShardEntry_Adopt:
-		return m.adopt(c.Adopt, timeMs)
+		return result{carrierErrors: m.adopt(c.Adopt, timeMs)}
 	case *pb.ShardEntry_Hold:
-		return m.hold(c.Hold, timeMs)
+		return result{carrierErrors: m.hold(c.Hold, timeMs)}
 	case *pb.ShardEntry_Cut:
 		return m.cut(c.Cut, entry, timeMs)
 	case *pb.ShardEntry_Releases:
 		m.releases(c.Releases)
-		return nil
+		return result{}
 	case *pb.ShardEntry_Progress:
 		m.progress(c.Progress, timeMs)
-		return nil
+		return result{}
 	case *pb.ShardEntry_StoreRevisions:
-		return m.storeRevisions(c.StoreRevisions)
+		return result{unsigned: m.storeRevisions(c.StoreRevisions)}
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)
 	}

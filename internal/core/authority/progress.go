@@ -93,7 +93,7 @@ func (p *progress) submit(then func()) {
 	sent.KeyId, sent.CertificateFormat = r.config.SigningKeyID, certificateFormat
 	r.evidenceBytes += sent.size
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Progress{Progress: sent.Progress}}
-	r.submitNow(entry, len(sent.Roots), func(any) {
+	r.submitNow(entry, len(sent.Roots), func(result) {
 		r.evidenceBytes -= sent.size
 		sent.applied()
 		if then != nil {

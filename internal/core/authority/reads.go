@@ -38,7 +38,7 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 				return
 			}
 		}
-		r.await(roots, request.WaitMs, reply)
+		r.await(roots, request.WaitMs, replica.AnswerTo(request, reply))
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -32,7 +30,7 @@ type rebind struct {
 	adopt *pb.Adopt
 	// errs has each carrier's refusal so far.
 	errs  []error
-	reply replica.Reply
+	reply replica.Answer[*pb.CarrierResults]
 	// undelivered has the partitions that have yet to apply its grants.
 	undelivered []uint32
 	timeout     *timer
@@ -55,7 +53,7 @@ func (r *role) finishRebind(b *rebind) {
 	b.reply = nil
 }
 
-func (r *role) takeRebind(request *pb.Rebind, reply replica.Reply) {
+func (r *role) takeRebind(request *pb.Rebind, reply replica.Answer[*pb.CarrierResults]) {
 	if r.rebinding >= maxRebinding {
 		reply(nil, reason.Overloaded.Errorf("shard %s has too many rebinds under way; try again", r.group.Name))
 		return
@@ -106,12 +104,12 @@ func (r *role) sendAdoptions(n *neighbor) {
 		sent := n.rebinds[:len(request.Adopts)]
 		n.rebinds = n.rebinds[len(sent):]
 		options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-		r.leader.Call(n.shard, request, options, func(reply proto.Message, err error) {
+		replica.Call(r.leader, n.shard, request, options, func(reply *pb.AdoptResults, err error) {
 			for at, b := range sent {
 				for n, i := range b.remaining() {
 					b.errs[i] = err
 					if err == nil {
-						b.errs[i] = reason.FromProto(reply.(*pb.AdoptResults).Results[at].Errors[n])
+						b.errs[i] = reason.FromProto(reply.Results[at].Errors[n])
 					}
 				}
 				r.proposeHold(b)
@@ -142,24 +140,22 @@ func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption
 	}, nil
 }
 
-func (r *role) takeAdopts(request *pb.Adopts, reply replica.Reply) {
+func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.AdoptResults]) {
 	out, left := &pb.AdoptResults{Results: make([]*pb.CarrierResults, len(request.Adopts))}, len(request.Adopts)
 	if left == 0 {
 		reply(out, nil)
 	}
 	for i, a := range request.Adopts {
-		done := func(result any) {
-			if err, refused := result.(error); refused {
-				result = carrierResults(slices.Repeat([]error{err}, len(a.Carriers)))
-			}
-			out.Results[i] = result.(*pb.CarrierResults)
+		done := func(errs []error) {
+			out.Results[i] = carrierResults(errs)
 			left--
 			if left == 0 {
 				reply(out, nil)
 			}
 		}
-		decide(r, func() (any, bool) { return r.planAdopt(a) }, done, func() {
-			r.submit(&pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}, len(a.Carriers), adoptionPatience, done)
+		decide(r, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
+			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
+			r.submit(entry, len(a.Carriers), adoptionPatience, func(res result) { done(res.carrierErrors) })
 		})
 	}
 }
@@ -182,7 +178,7 @@ func (r *role) proposeHold(b *rebind) {
 	}
 	decide(r, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}
-		r.submit(entry, len(hold.Carriers), holdPatience, func(result any) { done(result.([]error)) })
+		r.submit(entry, len(hold.Carriers), holdPatience, func(res result) { done(res.carrierErrors) })
 	})
 }
 

@@ -115,7 +115,7 @@ func (r *role) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)
 }
 
 // takeReleases first asks other shards which of the carriers' holders are live.
-func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
+func (r *role) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Releases]) {
 	var sharedWithOthers []ident.Carrier
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
@@ -130,16 +130,16 @@ func (r *role) takeReleases(request *pb.Releases, reply replica.Reply) {
 	}
 	r.askLiveHolders(sharedWithOthers, func(live [][]byte) {
 		command := r.planReleases(request, live)
-		done := func(any) { reply(r.answeredReleases(request), nil) }
+		done := func(result) { reply(r.answeredReleases(request), nil) }
 		if len(command.Releases) == 0 {
-			done(nil)
+			done(result{})
 			return
 		}
 		r.submitReleases(command, done)
 	})
 }
 
-func (r *role) submitReleases(command *pb.Releases, applied func(any)) {
+func (r *role) submitReleases(command *pb.Releases, applied func(result)) {
 	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: command}}, len(command.Releases), applied)
 }
 

@@ -61,9 +61,6 @@ const (
 	evidenceSubmitted
 )
 
-// cutRoots is the result of a cut: the roots that were live.
-type cutRoots []ident.Root
-
 func (v *revoke) confirmedAt(partition uint32) bool {
 	at, found := slices.BinarySearch(v.partitions, partition)
 	return found && v.confirmed != nil && v.confirmed[at]
@@ -97,10 +94,10 @@ func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
 	return len(leaf.Open)+len(leaf.Abandoned)+len(leaf.Unknown.GetCarriers()) > 0
 }
 
-func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
-	done := func(result any) {
-		if err, refused := result.(error); refused {
-			reply(nil, err)
+func (r *role) takeCut(c *pb.Cut, reply replica.Answer[*pb.Revocations]) {
+	done := func(res result) {
+		if res.refusal != nil {
+			reply(nil, res.refusal)
 			return
 		}
 		roots := make([]ident.Root, len(c.Roots))
@@ -109,7 +106,7 @@ func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
 		}
 		r.await(roots, c.WaitMs, reply)
 	}
-	decide(r, func() (any, bool) { return r.planCut(c) }, done, func() {
+	decide(r, func() (result, bool) { return r.planCut(c) }, done, func() {
 		r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots), done)
 	})
 }
@@ -117,7 +114,7 @@ func (r *role) takeCut(c *pb.Cut, reply replica.Reply) {
 // cutCost is how many spawns take about as long to apply as one root's cut.
 const cutCost = 4
 
-func (r *role) beginAll(roots cutRoots) {
+func (r *role) beginAll(roots []ident.Root) {
 	for _, root := range roots {
 		r.begin(root)
 		r.stormUntil = r.leader.Now() + stormMemory

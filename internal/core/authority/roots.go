@@ -45,7 +45,7 @@ func (m *machine) unknown(root ident.Root) error {
 
 // planAuthorize returns the epoch or a refusal, and reports whether the request changes anything.
 // A call names one epoch, however late it comes, so a retry can never revive a root.
-func (m *machine) planAuthorize(a *pb.Authorize) (result any, writes bool) {
+func (m *machine) planAuthorize(a *pb.Authorize) (_ result, writes bool) {
 	root := ident.NewRoot(a.Root, a.AfterEpoch+1)
 	existing := m.root(root)
 	var err error
@@ -56,9 +56,10 @@ func (m *machine) planAuthorize(a *pb.Authorize) (result any, writes bool) {
 		err = m.checkPrevious(a)
 	}
 	if err != nil {
-		return err, false
+		return result{refusal: err}, false
 	}
-	return &apiv1.RootEpoch{Root: a.Root, Epoch: root.Epoch()}, existing == nil || m.isNewIssuer(a, existing)
+	granted := result{epoch: &apiv1.RootEpoch{Root: a.Root, Epoch: root.Epoch()}}
+	return granted, existing == nil || m.isNewIssuer(a, existing)
 }
 
 func (m *machine) checkRepeat(a *pb.Authorize, root ident.Root, existing *pb.RootRecord) error {
@@ -93,7 +94,7 @@ func (m *machine) checkPrevious(a *pb.Authorize) error {
 }
 
 // authorize starts the epoch after AfterEpoch, or records another key that gets its token.
-func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
+func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	granted, writes := m.planAuthorize(a)
 	if !writes {
 		return granted
@@ -122,24 +123,24 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) any {
 	return granted
 }
 
-// planCut reports whether any of the epochs is live. Its result is a refusal, or the list of no roots.
-func (m *machine) planCut(c *pb.Cut) (result any, writes bool) {
+// planCut reports whether any of the epochs is live. It refuses them all if one is unknown.
+func (m *machine) planCut(c *pb.Cut) (_ result, writes bool) {
 	for _, key := range c.Roots {
 		record := m.root(ident.Root(key))
 		if record == nil {
-			return m.unknown(ident.Root(key)), false
+			return result{refusal: m.unknown(ident.Root(key))}, false
 		}
 		writes = writes || record.Cut == nil
 	}
-	return cutRoots{}, writes
+	return result{}, writes
 }
 
 // cut retires the epochs, and returns those that were live.
-func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
-	if result, writes := m.planCut(c); !writes {
-		return result
+func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
+	if planned, writes := m.planCut(c); !writes {
+		return planned
 	}
-	var fresh cutRoots
+	var fresh []ident.Root
 	for _, key := range c.Roots {
 		root := ident.Root(key)
 		record := m.root(root)
@@ -165,7 +166,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) any {
 		m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
 		fresh = append(fresh, root)
 	}
-	return fresh
+	return result{cut: fresh}
 }
 
 // extent returns the size of a root's manifest, and the partitions that it reaches, ascending.
@@ -183,16 +184,16 @@ func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint3
 }
 
 // pin stores the set of epochs that a request id means, unless it has one.
-func (m *machine) pin(p *pb.Pin) any {
+func (m *machine) pin(p *pb.Pin) result {
 	stored := m.pins.Get(p.RequestId)
 	switch {
 	case stored != nil && !bytes.Equal(stored.Selector, p.Selector):
-		return reason.KeyReused.Errorf(
-			"the request id %q was used to revoke something else; choose a new one", p.RequestId)
+		return result{refusal: reason.KeyReused.Errorf(
+			"the request id %q was used to revoke something else; choose a new one", p.RequestId)}
 	case stored != nil:
-		return stored
+		return result{pin: stored}
 	case len(p.Roots) > 0:
 		m.pins.Put(p.RequestId, p)
 	}
-	return p
+	return result{pin: p}
 }

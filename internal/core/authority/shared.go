@@ -3,8 +3,6 @@ package authority
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -134,7 +132,7 @@ func (m *machine) hasLiveHolder(carrier ident.Carrier, live [][]byte) bool {
 
 // submitOwnReleases asks again for a release whose holder was cut before it was applied.
 func (r *role) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers []*sharedCarrier) {
-	r.submitReleases(&pb.Releases{Releases: requests, Live: v.holders.roots}, func(any) {
+	r.submitReleases(&pb.Releases{Releases: requests, Live: v.holders.roots}, func(result) {
 		for i, c := range carriers {
 			if answer := releaseBy(r.holding(c.Carrier), v.root).GetRelease(); answer != nil {
 				v.addRelease(answer)
@@ -159,14 +157,14 @@ func (r *role) sendReleases(n *neighbor, now replica.Instant) {
 	}
 	n.releasing = true
 	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	r.leader.Call(n.shard, request, options, func(reply proto.Message, err error) {
+	replica.Call(r.leader, n.shard, request, options, func(reply *pb.Releases, err error) {
 		n.releasing = false
 		if err != nil {
 			n.retryAt = now + retryDelay
 			return
 		}
 		n.releases = n.releases[len(sent):]
-		for _, answer := range reply.(*pb.Releases).Releases {
+		for _, answer := range reply.Releases {
 			if v := r.revokes[ident.Root(answer.Root)]; v != nil {
 				v.addRelease(answer.Release)
 				r.touch(v)

@@ -144,7 +144,7 @@ func (m *machine) scanForUnsigned() (found []ident.Root) {
 	return found
 }
 
-func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Reply) {
+func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Answer[*pb.Empty]) {
 	wellFormed := func(v *pb.RootRevision) bool {
 		amendments := v.Revision.GetAmendments()
 		return len(v.Root) > 0 && ident.RootLen(v.Root) == len(v.Root) &&
@@ -160,8 +160,8 @@ func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Reply) {
 
 func (r *role) proposeRevisions(command *pb.StoreRevisions, then func()) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_StoreRevisions{StoreRevisions: command}}
-	r.submit(entry, len(command.Revisions), adoptionPatience, func(result any) {
-		for _, root := range result.([]ident.Root) {
+	r.submit(entry, len(command.Revisions), adoptionPatience, func(res result) {
+		for _, root := range res.unsigned {
 			r.watchlist.add(root, r.leader.Now())
 		}
 		then()
@@ -186,7 +186,7 @@ func (w *watchlist) add(root ident.Root, now replica.Instant) {
 	}
 }
 
-func (r *role) listUnsigned(request *pb.ListUnsigned, reply replica.Reply) {
+func (r *role) listUnsigned(request *pb.ListUnsigned, reply replica.Answer[*pb.UnsignedPage]) {
 	w, now := &r.watchlist, r.leader.Now()
 	if !w.loaded {
 		w.loaded = true

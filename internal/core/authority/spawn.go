@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
@@ -14,7 +12,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-func (r *role) takeSpawns(request *pb.Spawns, reply replica.Reply) {
+func (r *role) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnReplies]) {
 	out := &pb.SpawnReplies{Replies: make([]*pb.SpawnReply, len(request.Spawns))}
 	left := len(request.Spawns)
 	if left == 0 {
@@ -63,7 +61,7 @@ func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
 	})
 }
 
-func (r *role) takeEnroll(e *pb.Enroll, reply replica.Reply) {
+func (r *role) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
 	r.enter(ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, false, func(b born) {
 		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply()}}, nil)
 	})
@@ -99,22 +97,23 @@ func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpe
 		}
 	}
 	shard := r.leader.Map().Shard(ident.Root(holder).Slot())
-	r.leader.Call(shard.ID, enroll, replica.CallOptions{Timeout: callTimeout}, func(reply proto.Message, err error) {
-		var enrolled *pb.SpawnReply
-		if err == nil {
-			enrolled = reply.(*pb.SpawnReplies).Replies[0]
-			err = reason.FromProto(enrolled.Error)
-		}
-		switch {
-		case errors.Is(err, reason.Revoked):
-			found.elsewhere = found.elsewhere[:len(found.elsewhere)-1]
-			r.spawnElsewhere(parent, children, found, done)
-		case err != nil:
-			done(born{err: err})
-		default:
-			r.proposeNaming(enroll, enrolled.Carriers, found.carriers, done)
-		}
-	})
+	replica.Call(r.leader, shard.ID, enroll, replica.CallOptions{Timeout: callTimeout},
+		func(reply *pb.SpawnReplies, err error) {
+			var enrolled *pb.SpawnReply
+			if err == nil {
+				enrolled = reply.Replies[0]
+				err = reason.FromProto(enrolled.Error)
+			}
+			switch {
+			case errors.Is(err, reason.Revoked):
+				found.elsewhere = found.elsewhere[:len(found.elsewhere)-1]
+				r.spawnElsewhere(parent, children, found, done)
+			case err != nil:
+				done(born{err: err})
+			default:
+				r.proposeNaming(enroll, enrolled.Carriers, found.carriers, done)
+			}
+		})
 }
 
 // proposeNaming fills the gaps in carriers with the children that win their names.
@@ -124,8 +123,8 @@ func (r *role) proposeNaming(enroll *pb.Enroll, enrolled, carriers [][]byte, don
 		naming.Children = append(naming.Children, &pb.Child{Carrier: enrolled[i], Spec: spec})
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}
-	r.submit(entry, len(naming.Children), 0, func(result any) {
-		named := result.(born)
+	r.submit(entry, len(naming.Children), 0, func(res result) {
+		named := res.born[0]
 		if named.err != nil {
 			done(named)
 			return

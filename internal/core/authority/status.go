@@ -17,12 +17,12 @@ const maxWaits = 64
 type waiter struct {
 	roots   []ident.Root
 	left    int
-	reply   replica.Reply
+	reply   replica.Answer[*pb.Revocations]
 	timeout *timer
 }
 
 // await answers once all the roots are acknowledged or forced, or after the wait.
-func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Reply) {
+func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Answer[*pb.Revocations]) {
 	w := &waiter{roots: roots, reply: reply}
 	for _, root := range roots {
 		if record := r.root(root); waitMs > 0 && !record.Final && !r.acknowledged(root, record) {

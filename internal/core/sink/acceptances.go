@@ -22,7 +22,7 @@ const (
 	sampleRows = 32
 )
 
-func (r *role) takeListAcceptances(request *pb.ListAcceptances, reply replica.Reply) {
+func (r *role) takeListAcceptances(request *pb.ListAcceptances, reply replica.Answer[*pb.AcceptancePage]) {
 	r.leader.Read(func() { reply(r.packRows(request), nil) })
 }
 

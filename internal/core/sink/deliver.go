@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -28,13 +26,13 @@ type delivery struct {
 	wanted [][]byte
 	out    *pb.Delivered
 	size   int
-	reply  replica.Reply
+	reply  replica.Answer[*pb.Delivered]
 	// urgent says that acknowledgements wait for it.
 	urgent bool
 }
 
 // deliver proposes the items at once, ahead of the effects that are waiting, which then share their sync.
-func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
+func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 	if err := checkFeed(d.Items); err != nil {
 		reply(nil, err)
 		return
@@ -44,9 +42,9 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 		return
 	}
 	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
-	r.leader.Propose(store.AppendEncoded([]byte{entryFeed}, items), func(result any) {
+	replica.Propose(r.leader, store.AppendEncoded([]byte{entryFeed}, items), func(fences newFences) {
 		r.view.catchUp()
-		r.queueDelivery(d, result.(newFences), reply)
+		r.queueDelivery(d, fences, reply)
 	})
 	r.scheduler.Hurry()
 	if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
@@ -55,7 +53,7 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Reply) {
 }
 
 // queueDelivery adds the leaves that nobody asked for, and without which a root cannot be acknowledged.
-func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replica.Reply) {
+func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replica.Answer[*pb.Delivered]) {
 	d := &delivery{
 		wanted: slices.Clip(request.Wanted), reply: reply, urgent: len(request.Items) > 0,
 		out: &pb.Delivered{Applied: r.record.Applied[request.Shard], Confirmed: fences.confirmed},
@@ -120,6 +118,6 @@ func (r *role) reportDrained() {
 		})
 		r.sign(report.Leaves)
 		options := replica.CallOptions{Timeout: reportTimeout, Urgent: true}
-		r.leader.Call(shard.ID, report, options, func(proto.Message, error) {})
+		replica.Call(r.leader, shard.ID, report, options, func(*pb.Empty, error) {})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -18,14 +17,16 @@ import (
 
 func TestAFeedItemOfAnUnknownKindIsNeverConfirmed(t *testing.T) {
 	newer := &pb.FeedItem{}
-	newer.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "suspend"))
+	newer.ProtoReflect().SetUnknown(
+		protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "suspend"))
 	for name, item := range map[string]*pb.FeedItem{"newer": newer, "empty": {}} {
 		t.Run(name, func(t *testing.T) {
 			db := must.Get(store.NewMemory().Open("partition"))
-			m := Open(Config{LedgerMemory: 1 << 20})(&topology.Group{Last: ident.LastSlot, External: true}, db).(*machine)
+			m := Open(Config{LedgerMemory: 1 << 20})(&topology.Group{Last: ident.LastSlot, External: true},
+				db).(*machine)
 			delivery := &pb.Deliver{Shard: 2, Items: []*pb.FeedItem{item}}
 			var refusal error
-			(&role{machine: m}).deliver(delivery, func(_ proto.Message, err error) { refusal = err })
+			(&role{machine: m}).deliver(delivery, func(_ *pb.Delivered, err error) { refusal = err })
 			if !errors.Is(refusal, reason.Unavailable) {
 				t.Errorf("the leader answered %v", refusal)
 			}
@@ -34,7 +35,9 @@ func TestAFeedItemOfAnUnknownKindIsNeverConfirmed(t *testing.T) {
 					t.Error("a replica that found the item in its log went on")
 				}
 			}()
-			m.Apply(replica.Entry{Version: topology.HighestVersion, Data: store.AppendEncoded([]byte{entryFeed}, delivery)})
+			m.Apply(replica.Entry{
+				Version: topology.HighestVersion, Data: store.AppendEncoded([]byte{entryFeed}, delivery),
+			})
 		})
 	}
 }

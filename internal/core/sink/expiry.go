@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -69,7 +67,7 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 		ops = settle.Append(ops)
 	}
 	e.busy = true
-	r.takeOps(&pb.Ops{Data: ops}, func(proto.Message, error) { e.busy = false })
+	r.takeOps(&pb.Ops{Data: ops}, func(*pb.Results, error) { e.busy = false })
 	return e.next
 }
 

@@ -38,15 +38,15 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 func (r *role) Request(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Ops:
-		r.takeOps(request, reply)
+		r.takeOps(request, replica.AnswerTo(request, reply))
 	case *pb.Deliver:
-		r.deliver(request, reply)
+		r.deliver(request, replica.AnswerTo(request, reply))
 	case *pb.ListAcceptances:
-		r.takeListAcceptances(request, reply)
+		r.takeListAcceptances(request, replica.AnswerTo(request, reply))
 	case *pb.ListPermits:
-		r.takeList(request, reply)
+		r.takeList(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:
-		r.takeAwaitFence(request, reply)
+		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:
 		r.leader.Read(func() { reply(r.amendments(request), nil) })
 	case *pb.ListAudit:
@@ -54,7 +54,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.GetGauges:
 		reply(r.gauges(), nil)
 	default:
-		reply(nil, reason.Invalid.Errorf("partition %s does not serve %T; upgrade its nodes", r.names.Group.Name, request))
+		reply(nil,
+			reason.Invalid.Errorf("partition %s does not serve %T; upgrade its nodes", r.names.Group.Name, request))
 	}
 }
 

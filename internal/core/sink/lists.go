@@ -38,12 +38,12 @@ type lists struct {
 
 type waitingResolver struct {
 	until replica.Instant
-	reply replica.Reply
+	reply replica.Answer[*pb.Empty]
 }
 
 type waitingList struct {
 	listQuery
-	reply replica.Reply
+	reply replica.Answer[*pb.PermitPage]
 }
 
 type listQuery struct {
@@ -52,7 +52,7 @@ type listQuery struct {
 	after                 uint64
 }
 
-func (r *role) takeList(request *pb.ListPermits, reply replica.Reply) {
+func (r *role) takeList(request *pb.ListPermits, reply replica.Answer[*pb.PermitPage]) {
 	r.leader.Read(func() {
 		if len(r.lists.waiting) >= maxWaitingLists {
 			reply(nil, r.errTooManyLists())
@@ -67,7 +67,7 @@ func (r *role) errTooManyLists() error {
 	return reason.Overloaded.Errorf("too many lists of permits are waiting at %s; poll less often", r.names.Group.Name)
 }
 
-func (r *role) takeAwaitFence(request *pb.AwaitFence, reply replica.Reply) {
+func (r *role) takeAwaitFence(request *pb.AwaitFence, reply replica.Answer[*pb.Empty]) {
 	if len(r.lists.resolvers) >= maxWaitingLists {
 		reply(nil, r.errTooManyLists())
 		return

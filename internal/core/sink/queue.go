@@ -27,7 +27,7 @@ type waitingOp struct {
 }
 
 // takeOps answers the operations that need no entry, and schedules the rest.
-func (r *role) takeOps(ops *pb.Ops, reply replica.Reply) {
+func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 	now := r.leader.Now()
 	request := &opsRequest{reply: reply, inParts: ops.InParts}
 	at := conditions{
@@ -36,7 +36,8 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Reply) {
 	count, ok := r.countOps(ops.Data)
 	if !ok {
 		reply(nil, reason.Invalid.Errorf(
-			"an operation is malformed, or not for partition %s; check that all nodes share one map", r.names.Group.Name))
+			"an operation is malformed, or not for partition %s; check that all nodes share one map",
+			r.names.Group.Name))
 		return
 	}
 	request.results, request.unanswered = make([][]byte, count), count
@@ -104,9 +105,8 @@ func (r *role) proposeOps(work []waitingOp, done func()) {
 	for i := range work {
 		entry = append(entry, work[i].encoded...)
 	}
-	r.leader.Propose(entry, func(result any) {
+	replica.Propose(r.leader, entry, func(out *applied) {
 		done()
-		out := result.(*applied)
 		r.drained = append(r.drained, out.drained...)
 		view := r.view.current(r.leader.Now())
 		r.answerOps(work, func(i int) []byte {

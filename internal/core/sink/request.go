@@ -7,7 +7,7 @@ import (
 
 // opsRequest collects the results of one request, whose operations may go into different entries.
 type opsRequest struct {
-	reply replica.Reply
+	reply replica.Answer[*pb.Results]
 	// inParts lets results leave as they come, so that a root with a backlog holds up nobody that shares its request.
 	inParts bool
 	// results has, by position, those that are known and not yet sent. There are unsent of them, in unsentBytes.

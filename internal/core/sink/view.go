@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -100,7 +98,7 @@ func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Ins
 	s.asking = true
 	options := replica.CallOptions{Timeout: renewTimeout, Urgent: true}
 	request := &pb.Renew{Partition: uint32(partition), LowOnDisk: v.leader.LowOnDisk()}
-	v.leader.Call(s.shard.ID, request, options, func(reply proto.Message, err error) {
+	replica.Call(v.leader, s.shard.ID, request, options, func(reply *pb.Renewed, err error) {
 		s.asking = false
 		if err != nil {
 			s.nextAsk = askedAt + renewRetry
@@ -109,9 +107,9 @@ func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Ins
 		lease := v.leader.Map().Lease()
 		s.nextAsk = askedAt + lease/renewalsPerLease
 		s.behind = slices.DeleteFunc(s.behind, func(a answer) bool { return a.askedAt+lease <= askedAt })
-		s.behind = append(s.behind, answer{askedAt, reply.(*pb.Renewed).Length})
+		s.behind = append(s.behind, answer{askedAt, reply.Length})
 		v.catchUp()
-		v.updateReserve(uint32(s.shard.ID), reply.(*pb.Renewed).ReserveBytes)
+		v.updateReserve(uint32(s.shard.ID), reply.ReserveBytes)
 	})
 }
 
@@ -130,7 +128,8 @@ func (v *view) current(now replica.Instant) slotRanges {
 	ranges := make(slotRanges, 0, 4*len(v.shards))
 	for _, s := range v.shards {
 		if s.confirmed && now < s.asOf+lease {
-			ranges = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(ranges, uint16(s.shard.First)), uint16(s.shard.Last))
+			ranges = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(ranges, uint16(s.shard.First)),
+				uint16(s.shard.Last))
 		}
 	}
 	return ranges

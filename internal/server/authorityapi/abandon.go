@@ -145,8 +145,8 @@ func (a *Server) openPermits(ctx context.Context, partitions []*topology.Group) 
 	open := map[string]string{}
 	for _, partition := range partitions {
 		for after, more := uint64(0), true; more; more = after != 0 {
-			q := &relay.Request{To: partition, Message: &pb.ListPermits{After: after}}
-			page, err := relay.Ask[*pb.PermitPage](ctx, a.config.Caller, q)
+			call := &relay.Call{To: partition}
+			page, err := relay.Ask(ctx, a.config.Caller, &pb.ListPermits{After: after}, call)
 			if err != nil {
 				return nil, err
 			}

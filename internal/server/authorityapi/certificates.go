@@ -89,7 +89,7 @@ func (a *Server) withAmendments(ctx context.Context, dossier *pb.Dossier) (*pb.D
 			return nil, err
 		}
 		epoch := &apiv1.RootEpoch{Root: dossier.Root.Root, Epoch: dossier.Root.Epoch}
-		_, err = relay.Ask[*pb.Empty](ctx, a.config.Caller, &relay.Request{To: a.shardOf(epoch.Root), Message: command})
+		_, err = relay.Ask(ctx, a.config.Caller, command, &relay.Call{To: a.shardOf(epoch.Root)})
 		if err == nil {
 			dossier, err = a.read(ctx, wholeDossier(epoch))
 		}
@@ -110,8 +110,8 @@ func (a *Server) newAmendments(ctx context.Context, dossier *pb.Dossier) []*pb.P
 	relay.Concurrently(len(requests), func(i int) error {
 		partitions, err := a.groups([]uint32{requests[i].Partition})
 		if err == nil {
-			q := &relay.Request{To: partitions[0], Message: requests[i].Request}
-			replies[i], err = relay.Ask[*pb.PartitionAmendments](ctx, a.config.Caller, q)
+			call := &relay.Call{To: partitions[0]}
+			replies[i], err = relay.Ask(ctx, a.config.Caller, requests[i].Request, call)
 		}
 		return err
 	})

@@ -63,7 +63,7 @@ func (a *Server) ListAcceptances(
 	for len(partitions) > 0 && len(out.Acceptances) < relay.FullPage && proto.Size(out) < relay.FullPageBytes {
 		// Pages double, so that a glance costs a partition little, and a long list few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.Number, Rows: max(relay.FullPage, at.Listed)}
-		page, err := relay.Ask[*pb.AcceptancePage](ctx, a.config.Caller, inBackground(partitions[0], request))
+		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(partitions[0]))
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +80,8 @@ func (a *Server) ListAcceptances(
 func (a *Server) groups(ids []uint32) ([]*topology.Group, error) {
 	m, groups := a.config.Caller.Map(), make([]*topology.Group, len(ids))
 	for i, id := range ids {
-		if groups[i] = m.Group(topology.GroupID(id)); groups[i] == nil {
+		groups[i] = m.Group(topology.GroupID(id))
+		if groups[i] == nil {
 			return nil, reason.Unavailable.Errorf("this node's map does not have group %d yet; try again", id)
 		}
 	}

@@ -36,13 +36,13 @@ func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.Reb
 		for _, carrier := range c.items {
 			request.Carriers = append(request.Carriers, carrier.Key())
 		}
-		q := &relay.Request{To: c.shard, Message: request, Writes: true, Urgent: true, Holds: grantWait}
-		results, err := relay.Ask[*pb.CarrierResults](ctx, a.config.Caller, q)
+		call := &relay.Call{To: c.shard, Writes: true, Urgent: true, Holds: grantWait}
+		results, err := relay.Ask(ctx, a.config.Caller, request, call)
 		err = cmp.Or(err, checkAnswers(c.shard, len(results.GetErrors()), len(c.items)))
 		for i, place := range c.places {
 			failures[place] = err
 			if err == nil {
-				failures[place] = q.Qualify(reason.FromProto(results.Errors[i]))
+				failures[place] = call.Qualify(reason.FromProto(results.Errors[i]))
 			}
 		}
 		return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
@@ -85,24 +86,26 @@ func slice(until time.Time) time.Duration {
 func (a *Server) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
 	wait := slice(until)
 	request := &pb.Cut{Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds())}
-	q := &relay.Request{To: c.shard, Message: request, Writes: true, Holds: wait}
-	return a.revocations(context.Background(), q, len(c.items))
+	call := &relay.Call{To: c.shard, Writes: true, Holds: wait}
+	return a.revocations(context.Background(), request, call, len(c.items))
 }
 
 func (a *Server) await(
 	ctx context.Context, shard *topology.Group, roots []*apiv1.RootEpoch, wait time.Duration,
 ) ([]*apiv1.Revocation, error) {
 	request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds())}
-	return a.revocations(ctx, &relay.Request{To: shard, Message: request, Holds: wait}, len(roots))
+	return a.revocations(ctx, request, &relay.Call{To: shard, Holds: wait}, len(roots))
 }
 
-func (a *Server) revocations(ctx context.Context, q *relay.Request, want int) ([]*apiv1.Revocation, error) {
-	q.Urgent = true
-	reply, err := relay.Ask[*pb.Revocations](ctx, a.config.Caller, q)
+func (a *Server) revocations(
+	ctx context.Context, request replica.Request[*pb.Revocations], call *relay.Call, want int,
+) ([]*apiv1.Revocation, error) {
+	call.Urgent = true
+	reply, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err
 	}
-	return reply.Revocations, checkAnswers(q.To, len(reply.Revocations), want)
+	return reply.Revocations, checkAnswers(call.To, len(reply.Revocations), want)
 }
 
 // follow keeps the chunk's states up to date until all are final or the time is up.

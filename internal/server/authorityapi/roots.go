@@ -56,8 +56,8 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 
 func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
 	request.Rights = a.config.Access.Rights(rpc.Key(ctx))
-	q := &relay.Request{To: a.shardOf(request.Root), Message: request, Writes: true}
-	live, err := relay.Ask[*apiv1.RootEpoch](ctx, a.config.Caller, q)
+	call := &relay.Call{To: a.shardOf(request.Root), Writes: true}
+	live, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (a *Server) inspect(ctx context.Context, request *pb.Inspect) (*pb.Dossier,
 }
 
 func (a *Server) read(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
-	return relay.Ask[*pb.Dossier](ctx, a.config.Caller, &relay.Request{To: a.shardOf(request.Root.Root), Message: request})
+	return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(request.Root.Root)})
 }
 
 func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
@@ -120,8 +120,8 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), relay.FullPage)), &apiv1.ListRootsResponse{}
 	for scans := 0; len(shards) > 0 && len(out.Roots) < size && scans < maxScans; scans++ {
 		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.Key}
-		q := &relay.Request{To: shards[0], Message: request, Background: true}
-		page, err := relay.Ask[*pb.RootPage](ctx, a.config.Caller, q)
+		call := &relay.Call{To: shards[0], Background: true}
+		page, err := relay.Ask(ctx, a.config.Caller, request, call)
 		if err != nil {
 			return nil, err
 		}

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -79,7 +77,7 @@ func (a *Server) signUnasked(ctx context.Context) error {
 func (a *Server) signUnaskedIn(ctx context.Context, shard *topology.Group) error {
 	request := &pb.ListUnsigned{MissingMs: uint32(signUnaskedAfter.Milliseconds())}
 	for a.config.Caller.LeaderOf(shard.ID) == a.config.Self {
-		page, err := relay.Ask[*pb.UnsignedPage](ctx, a.config.Caller, inBackground(shard, request))
+		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(shard))
 		if err != nil {
 			return err
 		}
@@ -99,7 +97,7 @@ func (a *Server) signUnaskedIn(ctx context.Context, shard *topology.Group) error
 
 // signOne fails only if the shard does not answer, so that one bad certificate holds up no other.
 func (a *Server) signOne(ctx context.Context, shard *topology.Group, root ident.Root) error {
-	dossier, err := relay.Ask[*pb.Dossier](ctx, a.config.Caller, inBackground(shard, wholeDossier(epochOf(root))))
+	dossier, err := relay.Ask(ctx, a.config.Caller, wholeDossier(epochOf(root)), inBackground(shard))
 	if err != nil {
 		return err
 	}
@@ -115,7 +113,7 @@ func (a *Server) signOne(ctx context.Context, shard *topology.Group, root ident.
 func (a *Server) storeSignatures(ctx context.Context) error {
 	slotOf := func(r *pb.RootRevision) ident.Slot { return ident.Root(r.Root).Slot() }
 	store := func(c chunk[*pb.RootRevision]) error {
-		_, err := relay.Ask[*pb.Empty](ctx, a.config.Caller, inBackground(c.shard, &pb.StoreRevisions{Revisions: c.items}))
+		_, err := relay.Ask(ctx, a.config.Caller, &pb.StoreRevisions{Revisions: c.items}, inBackground(c.shard))
 		return err
 	}
 	// One entry at a time, so that the signatures of a storm leave room for its revokes.
@@ -127,6 +125,4 @@ func (a *Server) storeSignatures(ctx context.Context) error {
 	return nil
 }
 
-func inBackground(to *topology.Group, request proto.Message) *relay.Request {
-	return &relay.Request{To: to, Message: request, Background: true}
-}
+func inBackground(to *topology.Group) *relay.Call { return &relay.Call{To: to, Background: true} }

@@ -200,8 +200,8 @@ func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
 
 // spawn asks the shard, and mints tokens only for the carriers that it has durably entered.
 func (a *Server) spawn(ctx context.Context, b *shardSpawns) []*apiv1.SpawnAnswer {
-	q := &relay.Request{To: b.shard, Message: &pb.Spawns{Spawns: b.spawns}, Writes: true}
-	reply, err := relay.Ask[*pb.SpawnReplies](ctx, a.config.Caller, q)
+	call := &relay.Call{To: b.shard, Writes: true}
+	reply, err := relay.Ask(ctx, a.config.Caller, &pb.Spawns{Spawns: b.spawns}, call)
 	if err == nil {
 		err = checkAnswers(b.shard, len(reply.Replies), len(b.spawns))
 	}
@@ -226,7 +226,7 @@ func (a *Server) spawn(ctx context.Context, b *shardSpawns) []*apiv1.SpawnAnswer
 			refusal = checkAnswers(b.shard, len(keys), len(children))
 		}
 		if refusal != nil {
-			answer.Error = rpc.Detail(q.Qualify(refusal))
+			answer.Error = rpc.Detail(call.Qualify(refusal))
 			continue
 		}
 		answer.Carriers, spawned = carriers[spawned:spawned+len(keys)], spawned+len(keys)

@@ -135,8 +135,8 @@ func (a *Server) pin(
 		return roots, nil
 	}
 	request := &pb.Pin{RequestId: requestID, Selector: selector, Roots: keysOf(roots)}
-	q := &relay.Request{To: a.shardOf(requestID), Message: request, Writes: len(roots) > 0, Urgent: true}
-	stored, err := relay.Ask[*pb.Pin](ctx, a.config.Caller, q)
+	call := &relay.Call{To: a.shardOf(requestID), Writes: len(roots) > 0, Urgent: true}
+	stored, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +202,7 @@ func (a *Server) matchIn(
 	var roots []ident.Root
 	for after := []byte(nil); ; {
 		request := &pb.SelectRoots{Labels: labels, Issuer: issuer, After: after}
-		page, err := relay.Ask[*pb.RootPage](ctx, a.config.Caller, &relay.Request{To: shard, Message: request, Urgent: true})
+		page, err := relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: shard, Urgent: true})
 		if err != nil {
 			return nil, err
 		}

@@ -64,7 +64,7 @@ func (a *Server) firstPermits(
 	defer cancel()
 	pages := make([]*pb.PermitPage, len(partitions))
 	relay.Concurrently(len(partitions), func(i int) (err error) {
-		pages[i], err = relay.Ask[*pb.PermitPage](ctx, a.config.Caller, &relay.Request{To: partitions[i], Message: request})
+		pages[i], err = relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: partitions[i]})
 		return err
 	})
 	permits := map[string]*apiv1.Permit{}

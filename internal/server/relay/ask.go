@@ -15,17 +15,16 @@ import (
 )
 
 const (
-	// patience is how long a request is retried. It spans several elections.
-	patience = 5 * time.Second
+	// retryFor is how long a request is retried. It spans several elections.
+	retryFor = 5 * time.Second
 	// FirstTimeout is that of the first attempt. The Caller notices a silent leader, so a timeout
 	// means a lost frame or a slow leader. It doubles each time, so that a slow one can finish.
 	FirstTimeout = time.Second
 )
 
-// Request is a request that may be sent any number of times.
-type Request struct {
-	To      *topology.Group
-	Message proto.Message
+// Call says how to send a request that may be repeated, and remembers what its attempts may have done.
+type Call struct {
+	To *topology.Group
 	// Writes says that an attempt without an answer may have changed something.
 	Writes             bool
 	Urgent, Background bool
@@ -36,32 +35,30 @@ type Request struct {
 }
 
 // Qualify keeps a refusal from saying that nothing was done, when an earlier attempt may have done it.
-func (q *Request) Qualify(err error) error {
-	if r := reason.Of(err); q.uncertain && (r.Temporary() || r == reason.OutcomeUnknown) {
-		return reason.OutcomeUnknown.Errorf("%s did not confirm the request (%v); send the same request again", q.To.Name, err)
+func (call *Call) Qualify(err error) error {
+	if r := reason.Of(err); call.uncertain && (r.Temporary() || r == reason.OutcomeUnknown) {
+		return reason.OutcomeUnknown.Errorf("%s did not confirm the request (%v); send the same request again",
+			call.To.Name, err)
 	}
 	return err
 }
 
-// Ask sends the request until a leader answers it, or ctx or patience ends.
-func Ask[Reply proto.Message](ctx context.Context, caller replica.Caller, q *Request) (Reply, error) {
+// Ask sends the request until a leader answers it, or ctx ends or retryFor has passed.
+func Ask[R proto.Message](
+	ctx context.Context, caller replica.Caller, request replica.Request[R], call *Call,
+) (R, error) {
 	type answer struct {
-		message proto.Message
-		err     error
+		reply R
+		err   error
 	}
-	var reply Reply
-	err := Retry(ctx, q, func(timeout time.Duration) error {
+	var reply R
+	err := Retry(ctx, call, func(timeout time.Duration) error {
 		answers := make(chan answer, 1)
-		options := replica.CallOptions{Timeout: timeout, Urgent: q.Urgent, Background: q.Background}
-		caller.Call(q.To.ID, q.Message, options, func(m proto.Message, err error) {
-			answers <- answer{m, err}
-		})
+		options := replica.CallOptions{Timeout: timeout, Urgent: call.Urgent, Background: call.Background}
+		replica.Call(caller, call.To.ID, request, options, func(reply R, err error) { answers <- answer{reply, err} })
 		select {
 		case a := <-answers:
-			var ok bool
-			if reply, ok = a.message.(Reply); !ok && a.err == nil {
-				return reason.OutcomeUnknown.Errorf("%s answered with a %T; check that all nodes run the same version", q.To.Name, a.message)
-			}
+			reply = a.reply
 			return a.err
 		case <-ctx.Done():
 			return reason.OutcomeUnknown.Errorf("the time ran out")
@@ -71,29 +68,31 @@ func Ask[Reply proto.Message](ctx context.Context, caller replica.Caller, q *Req
 }
 
 // Retry makes attempts at the request.
-func Retry(ctx context.Context, q *Request, attempt func(timeout time.Duration) error) error {
-	giveUp := time.Now().Add(patience + q.Holds)
+func Retry(ctx context.Context, call *Call, attempt func(timeout time.Duration) error) error {
+	giveUp := time.Now().Add(retryFor + call.Holds)
 	for failures, timeout := 0, FirstTimeout; ; failures++ {
 		began := time.Now()
-		err := attempt(q.Holds + timeout)
+		err := attempt(call.Holds + timeout)
 		r := reason.Of(err)
-		q.uncertain = q.uncertain || (q.Writes && r == reason.OutcomeUnknown)
+		call.uncertain = call.uncertain || (call.Writes && r == reason.OutcomeUnknown)
 		if r != reason.OutcomeUnknown && !r.Temporary() {
 			return err
 		}
 		// Only urgent work insists on an overloaded group.
-		backOff := r == reason.Overloaded && !q.Urgent
-		if !backOff && time.Now().Before(giveUp) && ctx.Err() == nil && backoff.Wait(ctx, min(failures+1, maxBackoffs)) {
+		backOff := r == reason.Overloaded && !call.Urgent
+		if !backOff && time.Now().Before(giveUp) && ctx.Err() == nil &&
+			backoff.Wait(ctx, min(failures+1, maxBackoffs)) {
 			if time.Since(began) >= timeout {
 				timeout *= 2
 			}
 			timeout = max(min(timeout, time.Until(giveUp)), FirstTimeout/10)
 			continue
 		}
-		if r == reason.OutcomeUnknown && !q.Writes {
-			return reason.Unavailable.Errorf("%s did not answer; try again, and check that most of its nodes are up", q.To.Name)
+		if r == reason.OutcomeUnknown && !call.Writes {
+			return reason.Unavailable.Errorf("%s did not answer; try again, and check that most of its nodes are up",
+				call.To.Name)
 		}
-		return q.Qualify(err)
+		return call.Qualify(err)
 	}
 }
 

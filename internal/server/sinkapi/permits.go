@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -78,7 +76,8 @@ func (s *Server) Permits(
 		s.awaitFence(ctx, partitions, min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait))
 	}
 	list := relay.ListingOf(&apiv1.ListPermitsRequest{
-		Service: r.Service, Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly, HolderPrefix: r.HolderPrefix,
+		Service: r.Service, Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly,
+		HolderPrefix: r.HolderPrefix,
 	})
 	partitions, at, err := list.Resume(r.PageToken, partitions)
 	if err != nil {
@@ -94,8 +93,8 @@ func (s *Server) Permits(
 		if i == 0 {
 			request.After = at.Number
 		}
-		q := &relay.Request{To: partitions[i], Message: request, Urgent: r.DueOnly}
-		pages[i], err = relay.Ask[*pb.PermitPage](ctx, s.config.Caller, q)
+		call := &relay.Call{To: partitions[i], Urgent: r.DueOnly}
+		pages[i], err = relay.Ask(ctx, s.config.Caller, request, call)
 		return err
 	})
 	out := &apiv1.ListPermitsResponse{}
@@ -119,7 +118,7 @@ func (s *Server) awaitFence(ctx context.Context, partitions []*topology.Group, w
 	request := &pb.AwaitFence{WaitMs: uint32(wait.Milliseconds())}
 	options := replica.CallOptions{Timeout: wait + relay.FirstTimeout, Urgent: true}
 	for _, partition := range partitions {
-		s.config.Caller.Call(partition.ID, request, options, func(_ proto.Message, err error) {
+		replica.Call(s.config.Caller, partition.ID, request, options, func(_ *pb.Empty, err error) {
 			if err == nil {
 				wake()
 			}

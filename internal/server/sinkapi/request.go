@@ -3,8 +3,6 @@ package sinkapi
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -76,8 +74,7 @@ func (r *request) send(out *outbox) {
 	options := replica.CallOptions{Timeout: requestTimeout, Urgent: r.urgent}
 	ops := &pb.Ops{Data: r.data, InParts: true}
 	r.data = nil
-	r.server.config.Caller.Call(r.partition.ID, ops, options, func(reply proto.Message, err error) {
-		results, _ := reply.(*pb.Results)
+	replica.Call(r.server.config.Caller, r.partition.ID, ops, options, func(results *pb.Results, err error) {
 		part := relay.Part[*apiv1.SinkAnswer]{Via: r.partition.ID}
 		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return r.unpack(all, results, err) }
 		if !results.GetMore() {

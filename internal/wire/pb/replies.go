@@ -28,12 +28,12 @@ func (*ListUnsigned) ReplyType() *UnsignedPage { return nil }
 
 // Requests to an authority shard, from another group.
 
-func (*Enroll) ReplyType() *SpawnReplies  { return nil }
-func (*Adopt) ReplyType() *CarrierResults { return nil }
-func (*Releases) ReplyType() *Releases    { return nil }
-func (*GetEnded) ReplyType() *Ended       { return nil }
-func (*Renew) ReplyType() *Renewed        { return nil }
-func (*Delivered) ReplyType() *Empty      { return nil }
+func (*Enroll) ReplyType() *SpawnReplies { return nil }
+func (*Adopts) ReplyType() *AdoptResults { return nil }
+func (*Releases) ReplyType() *Releases   { return nil }
+func (*GetEnded) ReplyType() *Ended      { return nil }
+func (*Renew) ReplyType() *Renewed       { return nil }
+func (*Delivered) ReplyType() *Empty     { return nil }
 
 // Requests to a sink partition.
 
