@@ -52,6 +52,7 @@ type Scheduler[T any] struct {
 	// patientCost is that of the work which would rather share an entry. The first of it is due at patientUntil.
 	patientCost  int
 	patientUntil time.Duration
+	forecast     forecast
 
 	inFlight  int
 	overlapAt time.Duration
@@ -65,6 +66,7 @@ func New[T any](propose func(work []T, applied func()), shed func(work []T)) *Sc
 
 // Add queues a root's live work. It returns false if the root has no room, and the work must be refused.
 func (s *Scheduler[T]) Add(root ident.Root, cost int, now time.Duration, work T) bool {
+	s.forecast.noteLive(now)
 	return s.live.add(item[T]{root: root, cost: cost, arrived: now, work: work})
 }
 
@@ -87,8 +89,23 @@ func (s *Scheduler[T]) AddRequired(cost int, until time.Duration, work T) {
 	s.urgent.push(item[T]{cost: cost, work: work})
 }
 
+// AddDeferrable is AddUrgent for work that no revoke waits for yet. While live work comes steadily,
+// it shares the next entry of that, and makes none of its own.
+func (s *Scheduler[T]) AddDeferrable(cost int, now time.Duration, work T) bool {
+	if s.urgent.cost+cost > maxWaitingCost {
+		return false
+	}
+	s.AddRequired(cost, s.forecast.awaitLive(now), work)
+	return true
+}
+
 // Hurry lets the next entry go at once. It is for when a revoke waits for it, or a sync is about to happen anyway.
-func (s *Scheduler[T]) Hurry() { s.overlapAt = 0 }
+func (s *Scheduler[T]) Hurry() {
+	s.overlapAt = 0
+	if s.forecast.awaited {
+		s.patientUntil = 0
+	}
+}
 
 // Step sheds and proposes what is due. It returns when it should run again, if nothing is added or applied before.
 func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
@@ -99,6 +116,7 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 		if due := s.due(); now < due {
 			return min(due, s.live.nextSweep())
 		}
+		s.forecast.noteEntry(now)
 		s.inFlight++
 		s.overlapAt = now + overlapAfter
 		s.propose(s.take(), func() { s.inFlight-- })

@@ -78,8 +78,11 @@ func (r *role) countOps(data []byte) (count int, ok bool) {
 func (r *role) enqueue(op *Op, root ident.Root, now replica.Instant, w waitingOp) bool {
 	cost := schedule.Cost(1, len(w.encoded))
 	if root == "" {
-		if r.standing(op.Carrier).birthFenced {
+		s := r.standing(op.Carrier)
+		if s.birthFenced {
 			r.scheduler.Hurry() // The revoke is probably waiting for this.
+		} else if op.Kind == Settle && len(s.granted) == 0 {
+			return r.scheduler.AddDeferrable(cost, now, w)
 		}
 		return r.scheduler.AddUrgent(cost, w)
 	}
