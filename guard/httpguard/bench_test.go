@@ -13,7 +13,7 @@ import (
 )
 
 // BenchmarkProxy sends POSTs of 64 bytes, each a new effect, to an upstream that answers at once:
-// directly, and through one node of a replicated service. crm-0 is its leader.
+// directly, through the leader of a replicated service, through a follower, and through all three in turn.
 func BenchmarkProxy(b *testing.B) {
 	r := newRig(b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -23,18 +23,26 @@ func BenchmarkProxy(b *testing.B) {
 	for range 16 {
 		tokens = append(tokens, r.root(b).Token)
 	}
-	const callers = 256
-	targets := [][2]string{{"direct", r.upstream.URL}, {"leader", r.proxies[0]}, {"follower", r.proxies[1]}}
+	const callers = 1024
+	targets := []struct {
+		name string
+		urls []string
+	}{
+		{"direct", []string{r.upstream.URL}}, {"leader", r.proxies[:1]}, {"follower", r.proxies[1:2]},
+		{"all-three", r.proxies},
+	}
 	for _, load := range []measure.Load{
 		{Name: "one-caller", Callers: 1},
-		{Name: "10000-a-second", Callers: callers, Gap: 100 * time.Microsecond},
-		{Name: "256-callers", Callers: callers},
+		{Name: "10000-a-second", Callers: 256, Gap: 100 * time.Microsecond},
+		{Name: "1024-callers", Callers: callers},
 	} {
 		for _, target := range targets {
 			web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}}
-			b.Run(load.Name+"/"+target[0], func(b *testing.B) {
+			b.Run(load.Name+"/"+target.name, func(b *testing.B) {
 				before := r.cpuSeconds(b)
-				load.Run(b, func(i int) bool { return post(web, target[1], tokens[i%len(tokens)]) == nil })
+				load.Run(b, func(i int) bool {
+					return post(web, target.urls[i%len(target.urls)], tokens[i%len(tokens)]) == nil
+				})
 				b.ReportMetric((r.cpuSeconds(b)-before)*1e6/float64(b.N), "cpu-us/request")
 			})
 			web.CloseIdleConnections()

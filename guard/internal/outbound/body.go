@@ -1,8 +1,11 @@
 package outbound
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 )
 
 // MaxAnswer is the longest answer that is held in memory, in bytes.
@@ -10,22 +13,39 @@ const MaxAnswer = 8 << 20
 
 // body hides the causes of its errors, and gives its connection back when it is closed.
 type body struct {
-	io.ReadCloser
 	upstream *Upstream
-	release  func()
+	ctx      context.Context
+	conn     *conn
+	// stopWatching reports false if ctx has aborted the connection.
+	stopWatching func() bool
+	content      io.Reader
+	// keepAlive says that the connection may be used again if the content is read to its end.
+	keepAlive     bool
+	ended, closed atomic.Bool
 }
 
 func (b *body) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = b.upstream.hide(ErrNoAnswer, err)
+	n, err := b.content.Read(p)
+	if errors.Is(err, io.EOF) {
+		b.ended.Store(true)
+	} else if err != nil {
+		err = b.upstream.hide(ErrNoAnswer, cmp.Or(b.ctx.Err(), err))
 	}
 	return n, err
 }
 
+// Close may be called during a Read, which it ends.
 func (b *body) Close() error {
-	defer b.release()
-	return b.ReadCloser.Close()
+	if b.closed.Swap(true) {
+		return nil
+	}
+	intact := b.stopWatching()
+	if b.conn.finishWriting() && intact && b.keepAlive && b.ended.Load() {
+		b.upstream.keep(b.conn)
+	} else {
+		b.conn.abort()
+	}
+	return nil
 }
 
 // ReadAnswer reads a body to its end, since only that shows the upstream to be done.

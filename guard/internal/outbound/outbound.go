@@ -8,7 +8,9 @@ package outbound
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -18,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/time/rate"
 )
 
@@ -45,19 +48,14 @@ type Upstream struct {
 	*Credential
 
 	address string
-	dialer  *http.Transport
+	// tls is nil for plain HTTP.
+	tls     *tls.Config
 	log     *slog.Logger
 	logging rate.Sometimes
 
 	mu sync.Mutex
 	// idle has the most recently used connection last.
-	idle []*idleConn
-}
-
-type idleConn struct {
-	*http.ClientConn
-	since  time.Time
-	expiry *time.Timer
+	idle []*conn
 }
 
 // ParseURL takes an http or https URL. Its error does not quote the text, which may hold a password.
@@ -80,15 +78,14 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 		return nil, err
 	}
 	target.User = nil
-	dialer := &http.Transport{
-		Protocols: new(http.Protocols), DialContext: dial, DisableCompression: true,
-		MaxResponseHeaderBytes: maxHeaderBytes,
-	}
-	dialer.Protocols.SetHTTP1(true)
-	return &Upstream{
-		URL: target, Credential: credential, dialer: dialer, address: Address(target),
+	u := &Upstream{
+		URL: target, Credential: credential, address: Address(target),
 		log: cmp.Or(log, slog.Default()), logging: rate.Sometimes{Interval: time.Second},
-	}, nil
+	}
+	if target.Scheme == "https" {
+		u.tls = &tls.Config{ServerName: target.Hostname()}
+	}
+	return u, nil
 }
 
 // Address returns the host and the port of an http or https URL.
@@ -101,22 +98,46 @@ func Address(u *url.URL) string {
 }
 
 // RoundTrip adds the credential to the request's headers, and sends it to the upstream whatever its URL's host is.
+// Nothing more is sent once it has failed, or the answer's Body is closed.
+//
+// An answer to HEAD has no body whose end would show that its handler has returned, and a handler may send its
+// headers first. So the server is asked to close the connection when it is done, and the empty Body ends only then.
 func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 	maps.Copy(request.Header, u.header)
-	if request.Method == http.MethodHead {
-		return u.head(request)
+	if err := checkHeader(request.Header); err != nil {
+		return nil, u.hide(ErrNotSent, err)
 	}
-	conn, err := u.connect(request.Context())
+	ctx, isHead := request.Context(), request.Method == http.MethodHead
+	c, err := u.connect(ctx)
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
-	response, err := conn.RoundTrip(request)
+	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort)}
+	request.Close = request.Close || isHead
+	response, err := c.exchange(request)
 	if err != nil {
-		conn.Close()
-		return nil, u.hide(ErrNoAnswer, err)
+		b.Close()
+		return nil, u.hide(ErrNoAnswer, cmp.Or(ctx.Err(), err))
 	}
-	response.Body = &body{response.Body, u, sync.OnceFunc(func() { u.keep(conn) })}
+	b.content = response.Body
+	if isHead {
+		b.content = untilClosed{c.reader}
+	}
+	b.keepAlive = !request.Close && !response.Close && response.StatusCode >= http.StatusOK
+	b.ended.Store(b.content == http.NoBody)
+	response.Body = b
 	return response, nil
+}
+
+// checkHeader refuses what Request.Write would change or leave out.
+func checkHeader(header http.Header) error {
+	for name, values := range header {
+		invalid := func(value string) bool { return !httpguts.ValidHeaderFieldValue(value) }
+		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, invalid) {
+			return fmt.Errorf("the header %q cannot be sent as it is", name)
+		}
+	}
+	return nil
 }
 
 func (u *Upstream) hide(shown, cause error) error {
@@ -128,51 +149,45 @@ func (u *Upstream) hide(shown, cause error) error {
 }
 
 // connect returns a connection that is reserved for one request.
-func (u *Upstream) connect(ctx context.Context) (*http.ClientConn, error) {
+func (u *Upstream) connect(ctx context.Context) (*conn, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	for conn := u.takeIdle(); conn != nil; conn = u.takeIdle() {
+	for c := u.takeIdle(); c != nil; c = u.takeIdle() {
 		// The age is checked too, since a process that was paused runs its timers late.
-		if conn.expiry.Stop() && time.Since(conn.since) < maxIdleTime && conn.Reserve() == nil {
-			return conn.ClientConn, nil
+		if c.expiry.Stop() && time.Since(c.idleSince) < maxIdleTime && c.isQuiet() {
+			return c, nil
 		}
-		conn.Close()
+		c.abort()
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	conn, err := u.dialer.NewClientConn(ctx, u.URL.Scheme, u.address)
-	if err != nil {
-		return nil, err
-	}
-	return conn, conn.Reserve()
+	return dial(ctx, u.address, u.tls)
 }
 
-func (u *Upstream) takeIdle() *idleConn {
+func (u *Upstream) takeIdle() *conn {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	last := len(u.idle) - 1
 	if last < 0 {
 		return nil
 	}
-	conn := u.idle[last]
+	c := u.idle[last]
 	u.idle = slices.Delete(u.idle, last, last+1)
-	return conn
+	return c
 }
 
-func (u *Upstream) keep(conn *http.ClientConn) {
-	if conn.Available() == 0 {
-		conn.Close()
-		return
-	}
-	idle := &idleConn{ClientConn: conn, since: time.Now()}
+func (u *Upstream) keep(c *conn) {
+	c.idleSince = time.Now()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.idle = append(u.idle, idle)
-	idle.expiry = time.AfterFunc(maxIdleTime, func() {
-		conn.Close()
+	u.idle = append(u.idle, c)
+	if c.expiry != nil {
+		c.expiry.Reset(maxIdleTime)
+		return
+	}
+	c.expiry = time.AfterFunc(maxIdleTime, func() {
+		c.stream.Close()
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		u.idle = slices.DeleteFunc(u.idle, func(other *idleConn) bool { return other == idle })
+		u.idle = slices.DeleteFunc(u.idle, func(other *conn) bool { return other == c })
 	})
 }

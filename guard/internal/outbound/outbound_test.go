@@ -91,7 +91,7 @@ func TestATrustedServerIsCalledOverTLS(t *testing.T) {
 	}))
 	defer server.Close()
 	upstream := newUpstream(t, server.URL)
-	upstream.dialer.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+	upstream.tls.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 	if err := send(upstream, "POST", server.URL, "body"); err != nil || protocol.Load() != "HTTP/1.1" {
 		t.Errorf("got %v over %v", err, protocol.Load())
 	}

@@ -1,0 +1,118 @@
+package outbound
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// scripted returns an upstream whose server gives each request's connection to answer.
+func scripted(t *testing.T, secure bool, answer func(net.Conn)) (upstream *Upstream, connections *atomic.Int32) {
+	connections = new(atomic.Int32)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		connections.Add(1)
+		c, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer c.Close()
+		for requests := bufio.NewReader(c); err == nil; _, err = http.ReadRequest(requests) {
+			answer(c)
+		}
+	}))
+	t.Cleanup(server.Close)
+	if !secure {
+		server.Start()
+		return newUpstream(t, server.URL), connections
+	}
+	server.StartTLS()
+	upstream = newUpstream(t, server.URL)
+	upstream.tls.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	return upstream, connections
+}
+
+func get(t *testing.T, upstream *Upstream) string {
+	t.Helper()
+	response := must.Get(upstream.RoundTrip(must.Get(http.NewRequest(http.MethodGet, upstream.URL.String(), nil))))
+	defer response.Body.Close()
+	return string(must.Get(io.ReadAll(response.Body)))
+}
+
+func answerWith(text string) string {
+	return fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(text), text)
+}
+
+// A large first answer leaves the second in TLS's buffer, and not in the reader's.
+func TestAnAnswerThatNobodyAskedForGoesToNobody(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		for _, asked := range []string{"asked", strings.Repeat("asked", 2000)} {
+			upstream, _ := scripted(t, secure, func(c net.Conn) {
+				_, _ = io.WriteString(c, answerWith(asked)+answerWith("unasked"))
+			})
+			for range 10 {
+				if got := get(t, upstream); got != asked {
+					t.Fatalf("with TLS %v, a request got %.20q", secure, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAConnectionThatItsServerClosedIsNotUsed(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		answered := make(chan net.Conn, 1)
+		upstream, _ := scripted(t, secure, func(c net.Conn) {
+			_, _ = io.WriteString(c, answerWith("ok"))
+			answered <- c
+		})
+		for range 3 {
+			if got := get(t, upstream); got != "ok" {
+				t.Fatalf("got %q", got)
+			}
+			c := <-answered
+			if secured, ok := c.(*tls.Conn); ok {
+				c = secured.NetConn()
+			}
+			// On loopback the end has arrived when this returns.
+			must.Do(t, c.(*net.TCPConn).CloseWrite())
+		}
+	}
+}
+
+func TestAQuietConnectionIsUsedAgain(t *testing.T) {
+	const requests = 50
+	for _, secure := range []bool{false, true} {
+		upstream, connections := scripted(t, secure, func(c net.Conn) {
+			_, _ = io.WriteString(c, "HTTP/1.1 103 Early Hints\r\n\r\n"+answerWith("ok"))
+		})
+		for range requests {
+			if got := get(t, upstream); got != "ok" {
+				t.Fatalf("got %q", got)
+			}
+		}
+		if connections.Load() > requests/2 {
+			t.Errorf("with TLS %v, %d requests took %d connections", secure, requests, connections.Load())
+		}
+	}
+}
+
+func TestAHeaderIsSentAsItIsOrNotAtAll(t *testing.T) {
+	upstream, connections := scripted(t, false, func(c net.Conn) { _, _ = io.WriteString(c, answerWith("ok")) })
+	request := must.Get(http.NewRequest(http.MethodGet, upstream.URL.String(), nil))
+	request.Header.Set("X-Name", "two\r\nlines")
+	//nolint:bodyclose // There is no answer.
+	if _, err := upstream.RoundTrip(request); !errors.Is(err, ErrNotSent) || connections.Load() != 0 {
+		t.Errorf("got %v, after %d connections", err, connections.Load())
+	}
+}
