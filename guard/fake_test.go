@@ -162,7 +162,8 @@ func (s *fakeSink) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer))
 		if call.Admit != nil {
 			admitted, err := s.Admit(context.Background(), call.Admit)
 			answer.Permit, answer.AttemptId = admitted.GetPermit(), admitted.GetAttemptId()
-			answer.Proceed, answer.Receipt, answer.Error = admitted.GetProceed(), admitted.GetReceipt(), reason.ToProto(err)
+			answer.Proceed, answer.Receipt, answer.Error = admitted.GetProceed(), admitted.GetReceipt(),
+				reason.ToProto(err)
 		} else if settled, err := s.Settle(context.Background(), call.Settle); err != nil {
 			answer.Error = reason.ToProto(err)
 		} else {
@@ -181,7 +182,8 @@ func (s *fakeSink) ListPermits(_ context.Context, r *apiv1.ListPermitsRequest) (
 		for _, a := range s.attempts[first:end] {
 			if a.receipt == nil {
 				page.Permits = append(page.Permits, &apiv1.Permit{
-					Permit: a.id, AttemptId: a.id, Carrier: carrier.String(), Key: a.key, Holder: a.holder, Voidable: a.voidable,
+					Permit: a.id, AttemptId: a.id, Carrier: carrier.String(), Key: a.key, Holder: a.holder,
+					Voidable: a.voidable,
 				})
 			}
 		}

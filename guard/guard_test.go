@@ -154,7 +154,8 @@ func testRaces(t *testing.T, w way) {
 			want:  "OUTCOME_UNKNOWN", acts: 1, ledger: []string{"open"},
 		},
 		{
-			name: "a resolver voided first", act: func(r *race) error { r.resolve("failed"); return guard.NotDone(io.EOF) },
+			name: "a resolver voided first",
+			act:  func(r *race) error { r.resolve("failed"); return guard.NotDone(io.EOF) },
 			want: "UNAVAILABLE", acts: 1, ledger: []string{"failed"},
 		},
 		{
@@ -193,14 +194,16 @@ func testRaces(t *testing.T, w way) {
 				response, err := w.do(ctx, g, r.sink, guard.Func(func(
 					context.Context, guard.Attempt, []byte,
 				) (guard.Result, error) {
-					if acts++; test.act != nil {
+					acts++
+					if test.act != nil {
 						return guard.Result{}, test.act(r)
 					}
 					return guard.Result{}, nil
 				}))
 				closeGuard(t, g)
 				got := response.GetReceipt().GetOutcome() + string(reason.Of(err))
-				if ledger := r.sink.outcomes(); got != test.want || acts != test.acts || !slices.Equal(ledger, test.ledger) {
+				ledger := r.sink.outcomes()
+				if got != test.want || acts != test.acts || !slices.Equal(ledger, test.ledger) {
 					t.Errorf("got %s (%v), %d acts and %v; want %s, %d and %v",
 						got, err, acts, ledger, test.want, test.acts, test.ledger)
 				}
@@ -240,7 +243,8 @@ func TestAReplayGetsTheFirstResultEvenAfterTheFence(t *testing.T) {
 func TestAPanicLeavesThePermitOpen(t *testing.T) {
 	sink := &fakeSink{}
 	defer func() {
-		if recovered, ledger := recover(), sink.outcomes(); recovered != "boom" || !slices.Equal(ledger, []string{"open"}) {
+		recovered, ledger := recover(), sink.outcomes()
+		if recovered != "boom" || !slices.Equal(ledger, []string{"open"}) {
 			t.Errorf("recovered %v, with the ledger %v", recovered, ledger)
 		}
 	}()
@@ -272,7 +276,8 @@ func TestASlowActShowsSignsOfLifeUntilItEnds(t *testing.T) {
 		time.Sleep(time.Minute)
 		sink.change(func() {
 			if !errors.Is(err, io.EOF) || longestSilence > 600*time.Millisecond || lastCheck.After(ended) {
-				t.Errorf("got %v, a silence of %v, and a check %v after the end", err, longestSilence, lastCheck.Sub(ended))
+				t.Errorf("got %v, a silence of %v, and a check %v after the end",
+					err, longestSilence, lastCheck.Sub(ended))
 			}
 		})
 	})
@@ -316,7 +321,8 @@ func TestCloseReportsASettlementThatNeverArrived(t *testing.T) {
 			}
 			return apply()
 		}})
-		if _, err := g.Do(t.Context(), effect, returning(guard.Result{}, nil)); reason.Of(err) != reason.OutcomeUnknown {
+		_, err := g.Do(t.Context(), effect, returning(guard.Result{}, nil))
+		if reason.Of(err) != reason.OutcomeUnknown {
 			t.Errorf("Do got %v", err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

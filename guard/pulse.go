@@ -61,7 +61,8 @@ func (p *pulse) remove(a *slowAct) {
 func (p *pulse) beat() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.armed = len(p.acts) > 0 && p.life.Err() == nil; !p.armed {
+	p.armed = len(p.acts) > 0 && p.life.Err() == nil
+	if !p.armed {
 		return
 	}
 	time.AfterFunc(pulseInterval, p.beat)

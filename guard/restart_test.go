@@ -50,7 +50,8 @@ func TestOnlyEarlierHoldersOfTheSameLockAreReportedAsStopped(t *testing.T) {
 	// This sink never shows a holder as stopped, so each search reports the same again.
 	for range 3 {
 		if r := <-watched.settled; r.Permit != "3" || r.Outcome != "open" {
-			t.Fatalf("it settled attempt %s as %s; only attempt 3 had an earlier holder of its lock", r.Permit, r.Outcome)
+			t.Fatalf("it settled attempt %s as %s; only attempt 3 had an earlier holder of its lock",
+				r.Permit, r.Outcome)
 		}
 	}
 }
@@ -66,17 +67,18 @@ func TestAResolverIsGivenOnlyVoidableAttemptsAndMayWait(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		resolving.RunResolver(ctx, resolverFunc(func(_ context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-			if attempt.Key != "voidable" {
-				t.Errorf("the resolver was given %q", attempt.Key)
-				return guard.Resolution{}, errors.New("not mine")
-			}
-			asked++
-			if asked == 1 {
-				return guard.Resolution{Outcome: ident.Open}, nil
-			}
-			return guard.Resolution{Outcome: ident.Refused}, nil
-		}))
+		resolving.RunResolver(ctx,
+			resolverFunc(func(_ context.Context, attempt guard.Attempt) (guard.Resolution, error) {
+				if attempt.Key != "voidable" {
+					t.Errorf("the resolver was given %q", attempt.Key)
+					return guard.Resolution{}, errors.New("not mine")
+				}
+				asked++
+				if asked == 1 {
+					return guard.Resolution{Outcome: ident.Open}, nil
+				}
+				return guard.Resolution{Outcome: ident.Refused}, nil
+			}))
 	}()
 	settled := <-watched.settled
 	stop()

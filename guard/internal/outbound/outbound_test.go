@@ -43,7 +43,8 @@ func arrivals(transport func(url string) http.RoundTripper, method, body string)
 	var count atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, reused := used.LoadOrStore(r.RemoteAddr, true)
-		if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path == "/effect" && (reused || count.Load() > 0) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.URL.Path == "/effect" && (reused || count.Load() > 0) {
 			count.Add(1)
 			panic(http.ErrAbortHandler)
 		}

@@ -178,7 +178,8 @@ func (c *caller) connect() error {
 		return c.dialErr
 	}
 	conn, err := dial(c.open, c.address, helloCalls)
-	if c.dialErr, c.dialedAt = err, c.now(); err != nil {
+	c.dialErr, c.dialedAt = err, c.now()
+	if err != nil {
 		return err
 	}
 	l := &connection{conn: conn, requests: newOutbox[request](), waiting: map[uint64]waiter{}, heardAt: c.dialedAt}
@@ -239,5 +240,6 @@ func dial(ctx context.Context, address, hello string) (net.Conn, error) {
 		}
 		conn.Close()
 	}
-	return nil, fmt.Errorf("the upstream cannot be reached (%w); check that rootfence upstream listens on %s", err, address)
+	return nil, fmt.Errorf("the upstream cannot be reached (%w); check that rootfence upstream listens on %s",
+		err, address)
 }

@@ -88,7 +88,9 @@ func (o *Outbox[Answer]) Post(p Part[Answer]) {
 func (o *Outbox[Answer]) Give(answers []Answer) {
 	if len(answers) > 0 {
 		o.Owe(len(answers))
-		o.Post(Part[Answer]{Weight: len(answers), Unpack: func(all []Answer) []Answer { return append(all, answers...) }})
+		o.Post(Part[Answer]{
+			Weight: len(answers), Unpack: func(all []Answer) []Answer { return append(all, answers...) },
+		})
 	}
 }
 
@@ -181,7 +183,8 @@ func (s Stream[Batch, Answer]) Serve(life context.Context, caller replica.Caller
 		}
 		var leaders map[uint32]uint64
 		for _, p := range parts {
-			if answers = p.Unpack(answers); p.Via != 0 {
+			answers = p.Unpack(answers)
+			if p.Via != 0 {
 				noteLeader(caller, self, &leaders, p.Via)
 			}
 		}

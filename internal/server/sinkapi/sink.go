@@ -94,7 +94,8 @@ func (s *Server) hostedService(name string) (*hosted, error) {
 func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 	h, err := g.fixed, g.err
 	if err == nil && count(call.Commit != nil, call.Admit != nil, call.Check != nil, call.Settle != nil) != 1 {
-		err = reason.Invalid.Errorf("a call has no request, or several; set exactly one of commit, admit, check and settle")
+		err = reason.Invalid.Errorf(
+			"a call has no request, or several; set exactly one of commit, admit, check and settle")
 	}
 	if err == nil && h == nil {
 		h, err = g.server.inferService(call)
