@@ -119,6 +119,21 @@ func TestAResolverEndsTheWait(t *testing.T) {
 	}
 }
 
+func TestAVoidedAttemptStillGetsTheAPIsAnswer(t *testing.T) {
+	t.Parallel()
+	upstream, holds := newShop(), newHolds(t)
+	upstream.before = holds.hold
+	r := newRig(t, upstream, true)
+	root := r.root(t)
+	release, answer := holds.begin(t.Context(), root, r.proxies[0])
+	root.Revoke()
+	release()
+	if a := <-answer; a.status != http.StatusServiceUnavailable || a.reason() != "" || a.outcome() != "failed" {
+		t.Errorf("got %v", a)
+	}
+	root.CheckCertified(0)
+}
+
 // traffic is agents that each repeat an order, on one proxy after another, until it has a final answer.
 type traffic struct {
 	upstream *shop
@@ -136,9 +151,9 @@ func (f *traffic) run(t *testing.T, r *rig, root *guardtest.Root, agent int) {
 				return
 			}
 			n++
-		case a.status == http.StatusServiceUnavailable && a.outcome() == "open" &&
+		case a.status == http.StatusServiceUnavailable && (a.outcome() == "open" || a.outcome() == "failed") &&
 			f.upstream.isVoid(a.header.Get("Rootfence-Attempt")):
-			// The shop's own answer to an attempt that its resolver has voided, before the sink has been told.
+			// The shop's own answer to an attempt that its resolver has voided.
 		case a.status != 0 && !a.reason().Temporary() && !a.reason().Uncertain():
 			t.Errorf("%s got %v", q.body, a)
 			return

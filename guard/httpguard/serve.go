@@ -46,8 +46,11 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	done, err := x.run(r)
 	if err != nil && x.mustGiveAnswer(err) {
-		// The guard goes on trying to settle it.
-		done = &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Outcome: ident.Open.String(), AttemptId: x.attempt}}
+		outcome := ident.Open // The guard goes on trying to settle it.
+		if errors.Is(err, guard.ErrVoided) {
+			outcome = ident.Failed
+		}
+		done = &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Outcome: outcome.String(), AttemptId: x.attempt}}
 	}
 	c.body.Forget()
 	given := x.answer
@@ -85,8 +88,11 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 }
 
 // mustGiveAnswer reports whether the agent gets the answer that this exchange read. It does even if
-// the sink has not confirmed the settlement, but not if a resolver has voided the attempt.
+// the sink has not confirmed the settlement, but a voided attempt must not look like a success.
 func (x *exchange) mustGiveAnswer(err error) bool {
+	if x.ended && errors.Is(err, guard.ErrVoided) {
+		return x.answer.status >= http.StatusMultipleChoices
+	}
 	return x.ended && (err == nil || reason.Of(err) == reason.OutcomeUnknown)
 }
 
