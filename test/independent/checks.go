@@ -39,6 +39,16 @@ const (
 	revokesHitTheirSet
 	revocationsOnlyAdvance
 	progressAfterHealing
+	outcomesFollowTheTable
+	agentsGetTheAnswer
+	groundsAreTrue
+	amendmentsFollow
+	exportsAreCovered
+	certificatesAreSmall
+	survivorsAreShown
+	rotatedKeysEnd
+	issuersStayApart
+	enoughTraffic
 	checkCount
 )
 
@@ -70,6 +80,17 @@ var promises = [checkCount]string{
 	revokesHitTheirSet:          "a revoke cuts its set alone, a request id keeps its set, and a late retry revives nothing",
 	revocationsOnlyAdvance:      "an epoch goes from live to cut to acknowledged or forced, and never back, on any node",
 	progressAfterHealing:        "no node ends by itself; after healing each is ready, and every call and revoke finishes",
+
+	outcomesFollowTheTable: "the proxy, the gateway and River settle each result as their guides' tables say",
+	agentsGetTheAnswer:     "an agent gets the upstream's own answer, and the same key gets what the table says",
+	groundsAreTrue:         "a declaration or a person's word counts only if given, and the certificate names it",
+	amendmentsFollow:       "an amendment makes a revision that names the last, and changes only its row's carrier",
+	exportsAreCovered:      "no export has an upstream's answer, and `rootfence verify` finds any changed field",
+	certificatesAreSmall:   "300 carriers that each acted at 12 services need at most 100 KB",
+	survivorsAreShown:      "a final revoke's answer has the certificate's rebound and indeterminate carriers",
+	rotatedKeysEnd:         "a token or key works until it is retired or revoked, and never afterwards",
+	issuersStayApart:       "an issuer can use only its own roots, and those of the key that it replaces",
+	enoughTraffic:          "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

@@ -41,6 +41,7 @@ func (b *blow) failSync() error {
 func (b *blow) damage(change func(dir string) error) error {
 	down := append([]*node{b.victim}, b.others[:pick(b.random, []int{0, 0, 0, 1, 2})]...)
 	b.kill(down...)
+	b.tier.damaged.Store(now())
 	return errors.Join(change(b.victim.dataDir), b.run(down...))
 }
 
@@ -176,6 +177,7 @@ func (b *blow) addNode() (*node, error) {
 		output, err := b.command(b.ctx, "node", "add", name, "--like", b.victim.name, "--port", strconv.Itoa(ports.First))
 		return err == nil && json.Unmarshal(output, &added) == nil, err
 	})
-	n := &node{name: name, url: added.URL, config: added.Config, dataDir: filepath.Join(filepath.Dir(b.victim.dataDir), name)}
+	n := &node{name: name, url: added.URL, argv: b.serve(added.Config)}
+	n.dataDir = filepath.Join(filepath.Dir(b.victim.dataDir), name)
 	return n, b.run(n)
 }

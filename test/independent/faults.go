@@ -34,7 +34,8 @@ type faultKind struct {
 
 const everyNodeLosesPower = "every node loses power"
 
-var faultKinds = []faultKind{
+// nodeFaults strike every cluster.
+var nodeFaults = []faultKind{
 	{"kill", 4, func(b *blow) error { return b.down(b.moment(), b.victim) }},
 	{"kill two of three", 1, func(b *blow) error { return b.down(b.moment()/2, b.victim, b.others[0]) }},
 	{"a tier is down for over a lease", 1, (*blow).tierDown},
@@ -57,6 +58,10 @@ var faultKinds = []faultKind{
 	{"wipe", 2, (*blow).wipe},
 	{"rollback", 3, (*blow).rollBack},
 	{"corrupt files", 3, (*blow).corrupt},
+}
+
+// sinkFaults strike only the clusters whose clients call the sinks themselves.
+var sinkFaults = []faultKind{
 	{"replace a node", 1, (*blow).replace},
 	{"pause the upstream", 1, (*blow).pauseUpstream},
 }
@@ -65,6 +70,7 @@ const overLease = time.Duration(lease) + time.Second
 
 // deck deals every kind of fault before it repeats the pack.
 type deck struct {
+	kinds []faultKind
 	mu    sync.Mutex
 	cards []faultKind
 }
@@ -73,7 +79,7 @@ func (d *deck) deal(random *dice) faultKind {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.cards) == 0 {
-		for _, kind := range faultKinds {
+		for _, kind := range d.kinds {
 			d.cards = append(d.cards, slices.Repeat([]faultKind{kind}, kind.weight)...)
 		}
 	}
@@ -91,9 +97,18 @@ func (s *site) injectFaults(ctx context.Context, cards *deck, log func(string, .
 	errs := make([]error, len(s.tiers))
 	for i, t := range s.tiers {
 		random := newDice(s.seed, 1<<32+uint64(i))
+		limit := 1500 * time.Millisecond
+		if slices.Contains(t.roles, authority) {
+			limit *= 2
+		}
 		tiers.Go(func() {
-			for errs[i] == nil && s.rest(t, random) {
-				kind, turn := cards.deal(random), everywhere.RLocker()
+			for keys := int32(0); errs[i] == nil && s.rest(limit, random); {
+				kind, turn := newKeys, everywhere.RLocker()
+				if steps := s.rotation.stepsTaken(); steps > keys {
+					keys = steps
+				} else {
+					kind = cards.deal(random)
+				}
 				if kind.name == everyNodeLosesPower {
 					turn = &everywhere
 				}
@@ -108,16 +123,12 @@ func (s *site) injectFaults(ctx context.Context, cards *deck, log func(string, .
 }
 
 // rest waits between faults, and reports whether there is time for another.
-func (s *site) rest(t *tier, random *dice) bool {
-	limit := 1500 * time.Millisecond
-	if slices.Contains(t.roles, authority) {
-		limit *= 2
-	}
+func (s *site) rest(limit time.Duration, random *dice) bool {
 	select {
 	case <-s.closing:
 		return false
 	case <-time.After(random.upTo(limit) + limit/10):
-		return s.violations() == 0
+		return true
 	}
 }
 
@@ -237,7 +248,7 @@ func (b *blow) sitOutOutage() {
 	sleep(b.ctx, overLease)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, service := range services {
+	for _, service := range b.services {
 		if slices.Contains(b.tier.roles, service) || slices.Contains(b.tier.roles, authority) {
 			b.outages = append(b.outages, outage{service, from, now()})
 		}

@@ -37,11 +37,15 @@ var services = []string{tickets, payments, storage, mail, vault}
 func isExternal(service string) bool { return service == mail || service == vault }
 
 const (
-	committed = "committed"
-	declined  = "declined"
-	failed    = "failed"
-	unknown   = "unknown"
-	abandoned = "abandoned"
+	committed    = "committed"
+	declined     = "declined"
+	refused      = "refused"
+	read         = "read"
+	notProcessed = "not_processed"
+	open         = "open"
+	failed       = "failed"
+	unknown      = "unknown"
+	abandoned    = "abandoned"
 )
 
 // history is all that the clients of one story sent and got back. Stories share
@@ -59,10 +63,16 @@ type epoch struct {
 	number uint32
 	token  string
 	// cutSent is the start of the first revoke that may have taken effect.
-	cutSent      instant
-	sightings    []sighting
-	certificates []*statement
-	ledger       []*apiv1.Receipt
+	cutSent   instant
+	sightings []sighting
+	// issuer is the name of the key that created it.
+	issuer string
+	// shown has the answers that called its revoke final, and lastShown the one that came after the newest certificate.
+	shown     []*apiv1.Revocation
+	lastShown *apiv1.Revocation
+	// certificates has those without amendments, and revisions the others.
+	certificates, revisions []*statement
+	ledger                  []*apiv1.Receipt
 }
 
 func (e *epoch) String() string { return fmt.Sprintf("%s/%d", e.root, e.number) }
@@ -104,6 +114,10 @@ type carrier struct {
 	holds []*epoch
 	// mayHold has the start of the first rebind to each epoch that may have taken effect, and refused the end of the first that was REVOKED.
 	mayHold, refused firstTimes
+	// heldSince has the end of the first rebind to each epoch that was confirmed.
+	heldSince firstTimes
+	// minted is a time by which its token existed.
+	minted instant
 }
 
 func (c *carrier) mayBeUnder(e *epoch) bool {
@@ -133,6 +147,7 @@ func (c *carrier) noteRebind(to *epoch, sent, got instant, err error) {
 	switch a := answerTo(err); {
 	case err == nil, failure != nil && slices.Contains(failure.Rebound, c.id):
 		addOnce(&c.holds, to)
+		c.heldSince.note(to, got)
 		c.mayHold.note(to, sent)
 	case a == gotMaybe:
 		c.mayHold.note(to, sent)
@@ -151,7 +166,11 @@ type spawn struct {
 	// firstSent is the start of the first attempt that may have taken effect, and revokedAt the end of the first that was REVOKED.
 	firstSent, revokedAt instant
 	ids                  []string
+	// given has the calls that were answered with the child's token.
+	given []interval
 }
+
+type interval struct{ from, to instant }
 
 // lane is the calls of one carrier at one service. Every lane numbers its keys from 0, so all use the same ones.
 type lane struct {

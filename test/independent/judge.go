@@ -33,25 +33,38 @@ type row struct {
 	under *epoch
 }
 
-func judge(h *history, outages []outage, f *findings) {
-	j := &judgement{history: h, findings: f, outages: outages, ends: map[*epoch]instant{}, lastActive: map[*carrier]instant{}}
+func newJudgement(h *history, outages []outage, f *findings) *judgement {
+	j := &judgement{history: h, findings: f, outages: outages}
+	j.ends, j.lastActive = map[*epoch]instant{}, map[*carrier]instant{}
 	for _, e := range h.epochs {
 		j.ends[e] = e.ended()
-		j.judgeSightings(e)
 	}
+	return j
+}
+
+func judge(h *history, outages []outage, f *findings) {
+	j := newJudgement(h, outages, f)
 	rows := j.fileRows()
 	for _, c := range h.carriers {
-		j.judgeRebinds(c)
 		for _, l := range c.lanes {
 			j.judgeLane(l, rows[l])
 		}
 	}
 	j.judgeServiceState(rows)
 	j.judgeHolders()
-	for _, s := range h.spawns {
+	j.judgeAuthority()
+}
+
+// judgeAuthority comes after the effects are judged, since it needs to know when each carrier last acted.
+func (j *judgement) judgeAuthority() {
+	for _, c := range j.carriers {
+		j.judgeRebinds(c)
+	}
+	for _, s := range j.spawns {
 		j.judgeSpawn(s)
 	}
-	for _, e := range h.epochs {
+	for _, e := range j.epochs {
+		j.judgeSightings(e)
 		j.judgeCertificates(e)
 	}
 }

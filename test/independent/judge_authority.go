@@ -54,20 +54,57 @@ func (j *judgement) judgeSpawn(s *spawn) {
 	if len(s.ids) > 1 {
 		j.flag(spawnsMakeNoTwins, "the name %s gave %v", s.name, s.ids)
 	}
-	if s.revokedAt != never {
+	child := j.carrier(s.ids[0])
+	if s.revokedAt != never && !j.mayRunOn(child, s.revokedAt) {
 		j.flag(revokedIsFinal, "the spawn of %s was REVOKED at %s, and gave %v", s.name, clock(s.revokedAt), s.ids)
 	}
-	child := j.carrier(s.ids[0])
 	if child == nil || s.parent == nil && child.birth != s.under || s.parent != nil && !s.parent.mayBeUnder(child.birth) {
 		j.flag(onlyHoldersAuthorize, "%s was born under an epoch that does not hold its parent", s.ids[0])
 		return
 	}
+	j.judgeTokensGiven(s, child)
 	if s.parent != nil {
 		j.lastActive[s.parent] = max(j.lastActive[s.parent], s.firstSent)
 		if child.birth != s.parent.birth {
 			j.count("children of rebound parents", 1)
 		}
 	}
+}
+
+// mayRunOn reports whether a child may have been rebound by then. A revoked parent gets REVOKED for no other child.
+func (j *judgement) mayRunOn(child *carrier, at instant) bool {
+	return child != nil && slices.ContainsFunc(j.epochs, func(e *epoch) bool {
+		return e != child.birth && child.mayBeUnder(e) && child.mayHold.of(e) < at
+	})
+}
+
+// judgeTokensGiven finds a parent whose roots had all ended, and which got the token of a child that ran on.
+func (j *judgement) judgeTokensGiven(s *spawn, child *carrier) {
+	parentEnded := j.ends[s.under]
+	if s.parent != nil {
+		parentEnded = j.lastEnd(s.parent)
+	}
+	for _, call := range s.given {
+		for e, since := range child.heldSince {
+			if parentEnded < call.from && since < call.from && call.to < e.cutSent {
+				j.flag(onlyHoldersAuthorize, "a revoked parent got the token of %s at %s, while %s held it",
+					child.id, clock(call.to), e)
+			}
+		}
+	}
+	if s.revokedAt != never {
+		j.count(reboundChildCount, 1)
+	}
+}
+
+// lastEnd returns when every epoch that may have held the carrier had ended.
+func (j *judgement) lastEnd(c *carrier) (last instant) {
+	for _, e := range j.epochs {
+		if c.mayBeUnder(e) {
+			last = max(last, j.ends[e])
+		}
+	}
+	return last
 }
 
 func (j *judgement) judgeHolders() {

@@ -1,12 +1,8 @@
 package main
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"hash"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -18,85 +14,6 @@ const (
 	bucketRebound       = "rebound"
 	bucketIndeterminate = "indeterminate"
 )
-
-type counts struct{ Accepted, Refused, Read, NotProcessed, Unknown, Abandoned uint64 }
-
-// tally sums up a ledger as docs/certificate.md says: counts by carrier, and a digest for each partition.
-func tally(ledger []*apiv1.Receipt) (map[string]counts, map[string][32]byte) {
-	sums, hashes := map[string]counts{}, map[string]hash.Hash{}
-	var text []byte
-	for _, r := range ledger {
-		sum, code := sums[r.Carrier], byte(0)
-		switch r.Outcome {
-		case committed:
-			sum.Accepted, code = sum.Accepted+1, 1
-		case unknown:
-			sum.Unknown, code = sum.Unknown+1, 4
-		case abandoned:
-			sum.Abandoned, code = sum.Abandoned+1, 5
-		case "refused":
-			sum.Refused, code = sum.Refused+1, 6
-		case "read":
-			sum.Read, code = sum.Read+1, 7
-		case "not_processed":
-			sum.NotProcessed, code = sum.NotProcessed+1, 8
-		}
-		partition, _ := splitID(r.Id)
-		if hashes[partition] == nil {
-			hashes[partition] = sha256.New()
-		}
-		text = appendRow(text[:0], r, code)
-		hashes[partition].Write(text)
-		sums[r.Carrier] = sum
-	}
-	digests := map[string][32]byte{}
-	for partition, h := range hashes {
-		digests[partition] = [32]byte(h.Sum(nil))
-	}
-	return sums, digests
-}
-
-func appendRow(b []byte, r *apiv1.Receipt, outcome byte) []byte {
-	field := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
-	number := func(n uint64) { b = binary.AppendUvarint(b, n) }
-	_, sequence := splitID(r.Id)
-	birth, ordinal := splitNumber(r.Carrier)
-	b = append(b, r.PayloadDigest...)
-	field(r.Key)
-	number(sequence)
-	number(uint64(r.TimeMs))
-	b = append(b, outcome)
-	number(ordinal)
-	if id, epoch := splitNumber(birth); id == r.Root && epoch == uint64(r.Epoch) {
-		field("")
-	} else {
-		slot := sha256.Sum256([]byte(id))
-		field(string(binary.BigEndian.AppendUint32(append([]byte{slot[0], slot[1], byte(len(id))}, id...), uint32(epoch))))
-	}
-	number(uint64(len(r.Result)))
-	if len(r.Result) > sha256.Size {
-		sum := sha256.Sum256(r.Result)
-		b = append(b, sum[:]...)
-	} else {
-		b = append(b, r.Result...)
-	}
-	if r.AttemptId == "" {
-		return append(b, 0)
-	}
-	_, attempt := splitID(r.AttemptId)
-	number(attempt)
-	for _, text := range []string{r.Operation, r.ExternalRef, r.Declaration, r.SettledBy, r.Note} {
-		field(text)
-	}
-	return b
-}
-
-// splitNumber splits a carrier's id, or an epoch's, at its last slash.
-func splitNumber(id string) (rest string, number uint64) {
-	at := strings.LastIndexByte(id, '/')
-	number, _ = strconv.ParseUint(id[at+1:], 10, 64)
-	return id[:max(at, 0)], number
-}
 
 func (e *epoch) final() *statement {
 	if at := slices.IndexFunc(e.certificates, func(s *statement) bool { return s.Final }); at >= 0 {
@@ -114,6 +31,10 @@ func (j *judgement) judgeCertificates(e *epoch) {
 	j.count("final certificates: "+final.Verdict, 1)
 	j.judgeManifest(e, final)
 	j.judgeFinal(e, final)
+	j.judgeSurvivors(e)
+	if final.Issuer != e.issuer {
+		j.flag(issuersStayApart, "%s was created by %s, and its certificate says %s", e, e.issuer, final.Issuer)
+	}
 	for _, s := range e.certificates {
 		known := min(s.got, j.ends[e])
 		if !s.Final {
@@ -151,6 +72,8 @@ func (j *judgement) judgeSettled(e *epoch, c *carrier, at instant) {
 func (j *judgement) judgeManifest(e *epoch, s *statement) {
 	listed := map[string]entry{}
 	for _, entry := range s.Carriers {
+		// River adds a digest to the name that it was given.
+		entry.Name, _, _ = strings.Cut(entry.Name, "#")
 		listed[entry.ID] = entry
 		if asked := j.spawns[entry.Name]; asked == nil || asked.firstSent == never && asked.revokedAt == never {
 			j.flag(refusalsDidNothing, "%s lists %s as %q, which no spawn can have made", e, entry.ID, entry.Name)
@@ -238,4 +161,42 @@ func (j *judgement) everAbandoned(id string) bool {
 		}
 	}
 	return false
+}
+
+// judgeSurvivors holds each answer that called the revoke final against the certificate, in any revision.
+func (j *judgement) judgeSurvivors(e *epoch) {
+	all := append([]*statement{e.final()}, e.revisions...)
+	for _, state := range e.shown {
+		if !slices.ContainsFunc(all, func(s *statement) bool { return showsSurvivors(state, s) }) {
+			j.flag(survivorsAreShown, "%s has the counts %+v, and an answer was %v", e, e.final().Counts, state)
+		}
+		if len(state.Survivors) > 0 {
+			j.count(survivorsCount, 1)
+		}
+	}
+	if e.lastShown != nil && !showsSurvivors(e.lastShown, e.newest()) {
+		j.flag(survivorsAreShown, "%s has the counts %+v at last, and then %v", e, e.newest().Counts, e.lastShown)
+	}
+}
+
+func showsSurvivors(state *apiv1.Revocation, s *statement) bool {
+	const namedOfEach = 10
+	placed, named, byID := map[string]int{}, map[string]int{}, map[string]entry{}
+	for _, entry := range s.Carriers {
+		placed[entry.Bucket]++
+		byID[entry.ID] = entry
+	}
+	for _, shown := range state.Survivors {
+		entry := byID[shown.Carrier]
+		sameHolder := entry.ReboundTo == shown.ReboundTo && entry.ReboundToEpoch == shown.ReboundToEpoch
+		if entry.Bucket != shown.Bucket || entry.Name != shown.Name || entry.Bucket == bucketRebound && !sameHolder {
+			return false
+		}
+		named[shown.Bucket]++
+		delete(byID, shown.Carrier)
+	}
+	fits := func(bucket string, n uint32) bool {
+		return placed[bucket] == int(n) && named[bucket] == min(int(n), namedOfEach)
+	}
+	return fits(bucketRebound, state.Rebound) && fits(bucketIndeterminate, state.Indeterminate)
 }

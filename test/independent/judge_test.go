@@ -196,7 +196,7 @@ func TestACertificateNeedsEverySignature(t *testing.T) {
 		t.Fatalf("got %+v, %v", read, err)
 	}
 	for _, signer := range []string{authority, payments} {
-		fewer := trust{slices.DeleteFunc(slices.Clone(keys.Keys), func(k trustedKey) bool { return k.Signer == signer })}
+		fewer := trust{keys.Cluster, slices.DeleteFunc(slices.Clone(keys.Keys), func(k trustedKey) bool { return k.Signer == signer })}
 		if _, err := fewer.open(string(envelope)); err == nil {
 			t.Errorf("it passed without the key of %s", signer)
 		}

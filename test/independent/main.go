@@ -2,7 +2,8 @@
 //
 // It shares no logic with the drill, the simulator or the verifier. It judges only from what its
 // clients sent and got back, the upstreams' own records, certificates and the exported ledger.
-// It runs one fresh cluster after another, until it has its faults and effects, or a violation.
+// It runs one fresh cluster after another: first those whose agents use the proxy, the MCP gateway and River,
+// and then those whose clients call the sinks, until it has its faults and effects, or a violation.
 package main
 
 import (
@@ -15,33 +16,55 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/dev/local"
 )
 
 // patience is how long a cluster gets to heal and finish its work, and again for its audit.
 const patience = 3 * time.Minute
 
+// The program runs itself in these roles, as processes that faults can strike.
+const (
+	stdioRole  = "stdio-server"
+	workerRole = "river-worker"
+)
+
 type settings struct {
-	duration                        time.Duration
-	rate, faults, effects, clusters int
-	seed                            uint64
-	binary                          string
+	duration                                  time.Duration
+	rate, faults, effects, clusters, adapters int
+	seed                                      uint64
+	binary                                    string
 }
 
 func main() {
 	var s settings
 	flag.DurationVar(&s.duration, "duration", 50*time.Second, "how long each cluster is under load and faults")
-	flag.IntVar(&s.rate, "rate", 600_000, "the most calls to send in a second")
-	flag.IntVar(&s.faults, "faults", 200, "go on until this many faults have been injected")
+	flag.IntVar(&s.rate, "rate", 600_000, "the most calls to send to the sinks in a second")
+	flag.IntVar(&s.faults, "faults", 200, "go on until this many faults have struck clusters without adapters")
 	flag.IntVar(&s.effects, "effects", 100_000_000, "go on until this many effects have been committed and checked")
-	flag.IntVar(&s.clusters, "clusters", 2, "go on until this many clusters have run")
-	flag.Uint64Var(&s.seed, "seed", 1, "the first cluster's seed, which rises by one for each; a cluster with an even seed is colocated")
+	flag.IntVar(&s.clusters, "clusters", 2, "run at least this many clusters without adapters")
+	flag.IntVar(&s.adapters, "adapters", 2, "run this many clusters with adapters, which need PostgreSQL")
+	flag.Uint64Var(&s.seed, "seed", 1, "the seed of the first cluster of each kind. It rises by one for each, "+
+		"and a cluster with an even seed is colocated")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
 	flag.Parse()
-	// The records hold no pointers, so a larger heap saves collections at little cost.
-	debug.SetGCPercent(300)
-	if err := s.run(); err != nil {
+	var err error
+	switch args := flag.Args(); {
+	case len(args) == 2 && args[0] == stdioRole:
+		relayStdio(args[1], os.Stdin, os.Stdout)
+	case len(args) == 4 && args[0] == workerRole:
+		err = runWorker(args[1], args[2], args[3])
+	case len(args) > 0:
+		err = fmt.Errorf("it takes only flags, and got %q; see -help", args)
+	default:
+		// The records hold no pointers, so a larger heap saves collections at little cost.
+		debug.SetGCPercent(300)
+		err = s.run()
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "FAILED:", err)
 		os.Exit(1)
 	}
@@ -57,68 +80,131 @@ func (s *settings) run() error {
 	}
 	if s.binary == "" {
 		s.binary = filepath.Join(dir, "rootfence")
-		if output, err := exec.Command("go", "build", "-tags", "faults", "-o", s.binary, "github.com/rootfence/rootfence/cmd/rootfence").CombinedOutput(); err != nil {
+		const program = "github.com/rootfence/rootfence/cmd/rootfence"
+		output, err := exec.Command("go", "build", "-tags", "faults", "-o", s.binary, program).CombinedOutput()
+		if err != nil {
 			return errors.Join(fmt.Errorf("building: %w: %s", err, output), os.RemoveAll(dir))
 		}
 	}
-	found, began, ran := &findings{live: os.Stdout}, time.Now(), 0
-	// Each layout has its own deck, so that it meets every kind of fault.
-	var decks [2]deck
-	for ; err == nil && found.violations() == 0 && (ran < s.clusters || found.counted(faultsCount) < s.faults || found.counted(effectsCount) < s.effects); ran++ {
-		seed := s.seed + uint64(ran)
-		at := &site{findings: found, binary: s.binary, seed: seed, dir: filepath.Join(dir, fmt.Sprint("seed-", seed)), closing: make(chan struct{})}
-		if err = errors.Join(s.check(at, &decks[seed%2]), at.stop()); err == nil && found.violations() == 0 {
-			err = os.RemoveAll(at.dir)
-		}
-	}
-	found.write(os.Stdout)
-	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n",
-		found.violations(), found.counted(faultsCount), found.counted(effectsCount), ran, time.Since(began).Seconds())
-	if err != nil || found.violations() > 0 {
-		return errors.Join(err, fmt.Errorf("the cluster, its logs and faults.log are kept in %s; repeat it with -seed %d", dir, s.seed+uint64(ran)-1))
+	r, began := &run{settings: s, dir: dir, found: &findings{live: os.Stdout}}, time.Now()
+	err = r.checkAll()
+	r.found.write(os.Stdout)
+	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n", r.found.violations(),
+		r.found.counted(faultsCount), r.found.counted(effectsCount), r.ran, time.Since(began).Seconds())
+	if err != nil {
+		return err
 	}
 	return os.RemoveAll(dir)
 }
 
-func (s *settings) check(at *site, cards *deck) error {
-	ctx, cancel := context.WithTimeout(context.Background(), s.duration+patience)
-	defer cancel()
-	colocate, began := at.seed%2 == 0, time.Now()
-	if err := at.start(ctx, colocate); err != nil {
-		return err
-	}
-	faultLog, err := os.Create(filepath.Join(at.dir, "faults.log"))
-	if err != nil {
-		return err
-	}
-	defer faultLog.Close()
-	faults, effects := at.counted(faultsCount), at.counted(effectsCount)
-	time.AfterFunc(s.duration, func() { close(at.closing) })
-	injected := make(chan error)
-	go func() { injected <- at.injectFaults(ctx, cards, log.New(faultLog, "", 0).Printf) }()
-	stories := at.playStories(ctx, s.rate)
-	if err := errors.Join(<-injected, ctx.Err()); err != nil {
-		return err
-	}
+// run is the clusters of one run.
+type run struct {
+	*settings
+	dir   string
+	found *findings
+	ran   int
+}
 
-	auditing, cancelAudit := context.WithTimeout(context.Background(), patience)
-	defer cancelAudit()
-	played := time.Now()
-	if err := at.audit(auditing, stories); err != nil {
+func (r *run) checkAll() error {
+	if err := r.onCluster("size", r.seed, (*site).checkSize); err != nil {
 		return err
 	}
-	faults, effects = at.counted(faultsCount)-faults, at.counted(effectsCount)-effects
-	fmt.Printf("seed %d, %d nodes: %d stories, %d faults and %d effects in %.0f s, audited in %.0f s\n",
-		at.seed, len(at.allNodes()), len(stories), faults, effects, played.Sub(began).Seconds(), time.Since(played).Seconds())
-	if effects == 0 {
-		at.flag(progressAfterHealing, "the cluster committed nothing")
+	// Each layout has its own deck, so that it meets every kind of fault.
+	decks := [2]deck{{kinds: nodeFaults}, {kinds: nodeFaults}}
+	for seed := r.seed; seed < r.seed+uint64(r.adapters); seed++ {
+		err := r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {
+			return at.checkAdapters(ctx, r.duration, &decks[seed%2])
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if r.adapters > 0 {
+		r.found.requireTraffic()
+	}
+	all := slices.Concat(nodeFaults, sinkFaults)
+	decks = [2]deck{{kinds: all}, {kinds: all}}
+	faults := r.found.counted(faultsCount) + r.faults
+	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults || r.found.counted(effectsCount) < r.effects; i++ {
+		seed := r.seed + uint64(i)
+		err := r.onCluster("sinks", seed, func(at *site, ctx context.Context) error {
+			return at.checkSinks(ctx, r.settings, &decks[seed%2])
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if r.found.broken[enoughTraffic] > 0 {
+		return errors.New("the run was too thin; give a longer -duration")
 	}
 	return nil
 }
 
-// playStories keeps enough stories going to offer the rate, until the site is closing. It returns when all have ended.
-func (s *site) playStories(ctx context.Context, rate int) (stories []*story) {
-	places := make(chan struct{}, min(max(rate/2500, 24), 160))
+// onCluster runs a check on a fresh cluster, whose directory it keeps after a failure.
+func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), r.duration+patience)
+	defer cancel()
+	at := &site{findings: r.found, binary: r.binary, seed: seed, closing: make(chan struct{})}
+	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
+	before, faults, effects := r.found.violations(), at.counted(faultsCount), at.counted(effectsCount)
+	began := time.Now()
+	err := errors.Join(check(at, ctx), at.stop())
+	r.ran++
+	fmt.Printf("%s, seed %d, %d nodes: %d faults and %d effects in %.0f s\n", kind, seed, len(at.allNodes()),
+		at.counted(faultsCount)-faults, at.counted(effectsCount)-effects, time.Since(began).Seconds())
+	if err != nil || r.found.violations() > before {
+		kept := fmt.Errorf("the cluster, its logs and faults.log are kept in %s; repeat it with -seed %d", at.dir, seed)
+		return errors.Join(err, kept)
+	}
+	return os.RemoveAll(at.dir)
+}
+
+func (s *site) openFaultLog() (printf func(string, ...any), err error) {
+	file, err := os.Create(filepath.Join(s.dir, "faults.log"))
+	if err != nil {
+		return nil, err
+	}
+	s.held = append(s.held, file)
+	return log.New(file, "", 0).Printf, nil
+}
+
+func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
+	spec := local.Spec{Shards: 3, Partitions: 3, Colocate: s.seed%2 == 0}
+	for _, name := range services {
+		spec.Services = append(spec.Services, local.StandIn(name))
+	}
+	if err := s.start(ctx, spec); err != nil {
+		return err
+	}
+	log, err := s.openFaultLog()
+	if err := errors.Join(err, s.slowUpstream(ctx)); err != nil {
+		return err
+	}
+	effects := s.counted(effectsCount)
+	time.AfterFunc(given.duration, func() { close(s.closing) })
+	injected := make(chan error)
+	go func() { injected <- s.injectFaults(ctx, cards, log) }()
+	atOnce := min(max(given.rate/2500, 24), 160)
+	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
+		st.play(ctx, given.rate/atOnce, handOver)
+	})
+	if err := errors.Join(<-injected, ctx.Err()); err != nil {
+		return err
+	}
+	auditing, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if err := s.audit(auditing, stories); err != nil {
+		return err
+	}
+	if s.counted(effectsCount) == effects {
+		s.flag(progressAfterHealing, "the cluster committed nothing")
+	}
+	return nil
+}
+
+// playUntilClosing starts a story whenever another hands over. It returns when all have ended.
+func playUntilClosing[T any](s *site, atOnce int, create func(int) T, play func(st T, handOver func())) (stories []T) {
+	places := make(chan struct{}, atOnce)
 	var playing sync.WaitGroup
 	defer playing.Wait()
 	for {
@@ -127,8 +213,8 @@ func (s *site) playStories(ctx context.Context, rate int) (stories []*story) {
 			return stories
 		case places <- struct{}{}:
 		}
-		st := s.newStory(len(stories))
+		st := create(len(stories))
 		stories = append(stories, st)
-		playing.Go(func() { st.play(ctx, rate/cap(places), func() { <-places }) })
+		playing.Go(func() { play(st, func() { <-places }) })
 	}
 }

@@ -18,7 +18,7 @@ import (
 const revokeReason = "independent check"
 
 func (s *story) newEpoch(ctx context.Context, root string, number uint32, grant func() (*apiv1.RootGrant, error)) *epoch {
-	e := &epoch{root: root, number: number, cutSent: never}
+	e := &epoch{root: root, number: number, cutSent: never, issuer: "operator"}
 	s.insist(ctx, "starting "+e.String(), func() error {
 		got, err := grant()
 		if e.token = got.GetToken(); err == nil && got.Epoch != number {
@@ -31,7 +31,7 @@ func (s *story) newEpoch(ctx context.Context, root string, number uint32, grant 
 }
 
 func (s *story) create(ctx context.Context, suffix, wave string) *epoch {
-	request := &apiv1.CreateRootRequest{Root: s.name + "/" + suffix, Services: services, Labels: map[string]string{"story": s.name, "wave": wave}}
+	request := &apiv1.CreateRootRequest{Root: s.name + "/" + suffix, Services: s.services, Labels: map[string]string{"story": s.name, "wave": wave}}
 	return s.newEpoch(ctx, request.Root, 1, func() (*apiv1.RootGrant, error) { return s.client.CreateRoot(ctx, request) })
 }
 
@@ -42,7 +42,7 @@ func (s *story) reauthorize(ctx context.Context, after *epoch) *epoch {
 
 // plan names a new child, of an epoch itself or of a carrier.
 func (s *story) plan(under *epoch, parent *carrier) *spawn {
-	child := &spawn{under: under, parent: parent, services: services, firstSent: never, revokedAt: never}
+	child := &spawn{under: under, parent: parent, services: s.services, firstSent: never, revokedAt: never}
 	if parent != nil {
 		child.services = slices.Clone(parent.origin.services)
 		for len(child.services) > 1 && s.random.oneIn(2) {
@@ -90,14 +90,16 @@ func (s *story) spawnOnce(ctx context.Context, child *spawn) (*carrier, error) {
 	defer s.mu.Unlock()
 	switch answerTo(err) {
 	case gotFirst:
-		child.firstSent = min(child.firstSent, sent)
+		child.firstSent, child.given = min(child.firstSent, sent), append(child.given, interval{sent, now()})
 		return s.noteBirth(child, reply.Carriers[0]), nil
 	case gotMaybe:
 		child.firstSent = min(child.firstSent, sent)
 	case gotRevoked:
 		child.revokedAt = min(child.revokedAt, now())
 	case gotBlamed, gotKeyReused:
-		s.flag(reasonsFit, "spawning %s: %v", child.name, err)
+		if !errors.Is(err, reason.Unauthenticated) || !s.rotation.record().mayRefuse(s.began, now()) {
+			s.flag(reasonsFit, "spawning %s: %v", child.name, err)
+		}
 	}
 	return nil, err
 }
@@ -114,7 +116,7 @@ func (s *story) noteBirth(child *spawn, born *apiv1.SpawnedCarrier) *carrier {
 	if at < 0 {
 		return nil
 	}
-	c := &carrier{id: born.Id, token: born.Token, birth: s.epochs[at], origin: child}
+	c := &carrier{id: born.Id, token: born.Token, birth: s.epochs[at], origin: child, minted: now()}
 	for _, service := range child.services {
 		c.lanes = append(c.lanes, &lane{carrier: c, service: service})
 	}
@@ -205,7 +207,7 @@ func (s *story) noteRevoke(o *order, sent instant, states []*apiv1.Revocation, s
 			continue
 		}
 		addOnce(&named, e)
-		e.sightings = append(e.sightings, sighting{sent, now(), stage})
+		e.noteState(sent, state)
 		if stage == stageCut {
 			fits = reason.Pending
 		} else if stage == stageForced && fits == "" {
@@ -232,7 +234,14 @@ func stageOf(state *apiv1.Revocation) stage {
 func (s *story) look(ctx context.Context, e *epoch) {
 	sent, state := now(), &apiv1.Revocation{}
 	if s.askAuthority(ctx, "GetRevocation", e.ref(), state) == nil {
-		s.locked(func() { e.sightings = append(e.sightings, sighting{sent, now(), stageOf(state)}) })
+		s.locked(func() { e.noteState(sent, state) })
+	}
+}
+
+func (e *epoch) noteState(sent instant, state *apiv1.Revocation) {
+	e.sightings = append(e.sightings, sighting{sent, now(), stageOf(state)})
+	if stageOf(state) >= stageAcknowledged {
+		e.shown = append(e.shown, state)
 	}
 }
 
@@ -271,53 +280,23 @@ func (s *story) expectRefusal(what string, e *epoch, want answer, err error) {
 
 // sendBadInput makes calls that must change nothing. The rest of the history shows whether they did.
 func (s *story) sendBadInput(ctx context.Context, e *epoch) {
-	refused := func(what string, err error) { s.expectRefusal(what, e, gotBlamed, err) }
+	blamed := func(what string, err error) { s.expectRefusal(what, e, gotBlamed, err) }
 	misspelt := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{e.ref(), {Root: e.root + "?", Epoch: 1}}}
-	refused("a revoke with a misspelt root", s.askAuthority(ctx, "Revoke", misspelt, &apiv1.RevokeResponse{}))
+	blamed("a revoke with a misspelt root", s.askAuthority(ctx, "Revoke", misspelt, &apiv1.RevokeResponse{}))
 	_, err := s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: e.token, Key: "bad"})
-	refused("an effect with the root's own token", err)
+	blamed("an effect with the root's own token", err)
 	empty := &apiv1.RevokeRequest{RequestId: "empty " + e.String(), Reason: revokeReason}
-	refused("a revoke with no selector", s.askAuthority(ctx, "Revoke", empty, &apiv1.RevokeResponse{}))
+	blamed("a revoke with no selector", s.askAuthority(ctx, "Revoke", empty, &apiv1.RevokeResponse{}))
 	if born := s.bornUnder(e); len(born) > 0 {
 		c := born[0]
 		_, err = s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: c.token[:len(c.token)/2], Key: "bad"})
-		refused("an effect with half a token", err)
+		blamed("an effect with half a token", err)
 		unborn := &apiv1.RebindRequest{Carriers: []string{c.id}, ToRoot: e.root, ToEpoch: e.number + 9}
-		refused("a rebind to an unknown epoch", s.askAuthority(ctx, "Rebind", unborn, &apiv1.RebindResponse{}))
+		blamed("a rebind to an unknown epoch", s.askAuthority(ctx, "Rebind", unborn, &apiv1.RebindResponse{}))
 		renamed := &apiv1.SpawnRequest{Token: e.token, Carriers: []*apiv1.CarrierSpec{{Name: c.origin.name, Kind: "job", Services: c.origin.services}}}
 		s.expectRefusal("a name with another kind", e, gotKeyReused, s.askAuthority(ctx, "Spawn", renamed, &apiv1.SpawnResponse{}))
 	}
 	s.look(ctx, e)
-}
-
-// readCertificate asks any node once, and returns the envelope if it is final.
-func (s *story) readCertificate(ctx context.Context, e *epoch) (envelope string, err error) {
-	sent, reply := now(), &apiv1.GetCertificateResponse{}
-	if err := s.askAuthority(ctx, "GetCertificate", e.ref(), reply); err != nil {
-		return "", err
-	}
-	got := now()
-	read, err := s.trust.open(reply.Envelope)
-	if err != nil || read.Root != e.root || read.Epoch != e.number || read.Final != reply.Final || read.Reason != revokeReason || read.RevokedBy != "operator" {
-		s.flag(certificatesVerify, "%s: %v: %+v", e, err, read)
-		return reply.Envelope, nil
-	}
-	seen := sighting{sent, got, stageCut}
-	if read.got = got; read.Forced {
-		seen.stage, envelope = stageForced, reply.Envelope
-	} else if read.Final {
-		seen.stage, envelope = stageAcknowledged, reply.Envelope
-	}
-	s.locked(func() { e.sightings, e.certificates = append(e.sightings, seen), append(e.certificates, read) })
-	return envelope, nil
-}
-
-func (s *story) finalCertificate(ctx context.Context, e *epoch) (envelope string) {
-	s.persist(ctx, "certifying "+e.String(), func() (done bool, err error) {
-		envelope, err = s.readCertificate(ctx, e)
-		return envelope != "", err
-	})
-	return envelope
 }
 
 const callTimeout = 4 * time.Second

@@ -27,12 +27,14 @@ type site struct {
 	*findings
 	binary, dir string
 	seed        uint64
-	cluster     *local.Cluster
-	network     *network
-	upstream    *standin.Control
-	trust       trust
-	web         *http.Client
-	clients     []*client.Client
+	services    []string
+	// rotation is nil where no key is rotated.
+	rotation   *rotation
+	cluster    *local.Cluster
+	network    *network
+	mailServer *standin.Control
+	web        *http.Client
+	clients    []*client.Client
 	// processGroup is killed when this program ends, however it ends.
 	processGroup int
 	tiers        []*tier
@@ -53,6 +55,8 @@ type tier struct {
 	nodes atomic.Pointer[[]*node]
 	// spoiled may have damage that nothing has read yet, so no other node of the tier is corrupted.
 	spoiled *node
+	// damaged is when a node's disk was last emptied, rolled back or corrupted.
+	damaged atomic.Int64
 }
 
 func (t *tier) members() []*node { return *t.nodes.Load() }
@@ -68,25 +72,28 @@ func (s *site) allNodes() (nodes []*node) {
 
 // node is a process that this program runs itself, so that one which joins later is like the others.
 type node struct {
-	name, url, dataDir, config string
-	process                    *os.Process
-	exited                     chan struct{}
+	name, url, dataDir string
+	argv               []string
+	process            *os.Process
+	exited             chan struct{}
 }
 
-func (s *site) start(ctx context.Context, colocate bool) (err error) {
+func (s *site) serve(config string) []string { return []string{s.binary, "serve", "--config", config} }
+
+func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	if s.network, err = startNetwork(); err != nil {
 		return err
 	}
 	s.held = append(s.held, s.network.listener)
-	spec := local.Spec{Dir: s.dir, Binary: s.binary, Shards: 3, Partitions: 3, Colocate: colocate, PeerProxy: s.network.listener.Addr().String()}
-	for _, name := range services {
-		spec.Services = append(spec.Services, local.StandIn(name))
+	spec.Dir, spec.Binary, spec.PeerProxy = s.dir, s.binary, s.network.listener.Addr().String()
+	for _, service := range spec.Services {
+		s.services = append(s.services, service.Name)
 	}
 	if s.cluster, err = local.Start(ctx, spec); err != nil {
 		return err
 	}
 	s.web = &http.Client{Timeout: callTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 512}}
-	if err := errors.Join(readJSON(s.cluster.File.TrustFile, &s.trust), s.takeOver(), s.slowUpstream(ctx)); err != nil {
+	if err := s.takeOver(); err != nil {
 		return err
 	}
 	s.awaitReady(ctx, s.allNodes())
@@ -110,12 +117,12 @@ func readJSON(path string, into any) error {
 
 // takeOver sorts the nodes into tiers, and starts each again as a child of its own.
 func (s *site) takeOver() (err error) {
-	if s.processGroup, err = syscall.Getpgid(s.cluster.File.Upstreams[0].PID); err != nil {
+	if s.processGroup, err = syscall.Getpgid(s.cluster.File.Nodes[0].PID); err != nil {
 		return err
 	}
 	s.tierOf = map[string]*tier{}
 	for _, listed := range s.cluster.File.Nodes {
-		roles := slices.DeleteFunc(slices.Clone(services), func(service string) bool { return !listed.Hosts(service) })
+		roles := slices.DeleteFunc(slices.Clone(s.services), func(service string) bool { return !listed.Hosts(service) })
 		if listed.Role == authority {
 			roles = append(roles, authority)
 		}
@@ -131,7 +138,7 @@ func (s *site) takeOver() (err error) {
 		if err := s.cluster.Kill(listed.Name); err != nil {
 			return err
 		}
-		n := &node{name: listed.Name, url: listed.URL, dataDir: listed.DataDir, config: listed.Config}
+		n := &node{name: listed.Name, url: listed.URL, dataDir: listed.DataDir, argv: s.serve(listed.Config)}
 		if err := s.run(n); err != nil {
 			return err
 		}
@@ -142,11 +149,11 @@ func (s *site) takeOver() (err error) {
 }
 
 func (s *site) slowUpstream(ctx context.Context) (err error) {
-	if s.upstream, err = standin.DialUpstream(s.cluster.File.Upstreams[0].Address); err != nil {
+	if s.mailServer, err = standin.DialUpstream(s.cluster.File.Upstreams[0].Address); err != nil {
 		return err
 	}
-	s.held = append(s.held, s.upstream)
-	return s.upstream.Set(ctx, standin.Behavior{Median: 5 * time.Millisecond, P99: 200 * time.Millisecond, LostReplies: 0.01, Seed: s.seed})
+	s.held = append(s.held, s.mailServer)
+	return s.mailServer.Set(ctx, standin.Behavior{Median: 5 * time.Millisecond, P99: 200 * time.Millisecond, LostReplies: 0.01, Seed: s.seed})
 }
 
 func (s *site) run(nodes ...*node) error {
@@ -155,7 +162,7 @@ func (s *site) run(nodes ...*node) error {
 		if err != nil {
 			return err
 		}
-		command := exec.Command(s.binary, "serve", "--config", n.config)
+		command := exec.Command(n.argv[0], n.argv[1:]...)
 		command.Stdout, command.Stderr = log, log
 		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.processGroup}
 		if err := errors.Join(command.Start(), log.Close()); err != nil {

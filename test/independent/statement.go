@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,55 +24,64 @@ type trustedKey struct {
 	PublicKey  []byte
 }
 
-type trust struct{ Keys []trustedKey }
+type trust struct {
+	Cluster string
+	Keys    []trustedKey
+}
 
 type signature struct {
 	KeyID string
 	Sig   []byte
 }
 
-type statement struct {
-	Root                       string
-	Epoch                      uint32
-	RevokedBy, Reason, Verdict string
-	Final, Forced              bool
-	Carriers                   []entry
-	Leaves                     []struct {
-		signature
-		Body  []byte
-		Batch batch
+type signedBody struct {
+	signature
+	Body  []byte
+	Batch struct {
+		Index, Size     uint32
+		TreeHash, Proof []byte
 	}
+}
+
+type statement struct {
+	Cluster, Root                      string
+	Epoch, Revision                    uint32
+	Issuer, RevokedBy, Reason, Verdict string
+	Follows                            string
+	Final, Forced                      bool
+	Counts                             totals
+	Grounds                            []countedGround
+	UnlistedGrounds                    uint64
+	Amendments                         []amendment
+	Scopes                             [][]string
+	Carriers                           []entry
+	Leaves, SignedAmendments           []signedBody
 
 	got     instant
 	bytes   [32]byte
-	digests map[string][32]byte
+	digests map[partition][32]byte
+	// signers has the ids of the keys that signed it and its leaves.
+	signers []string
 }
 
-type batch struct {
-	Index, Size uint32
-	Proof       []byte
+type totals struct {
+	AcceptedBeforeCut, Rejected, Rebound, Indeterminate uint64
+	Effects, Refused, Read, NotProcessed                uint64
 }
 
-// treeHash follows an inclusion proof from a leaf to the top.
-func (b batch) treeHash(body []byte) []byte {
-	hash := sha256.Sum256(append([]byte{0}, body...))
-	at, last := b.Index, b.Size-1
-	for sibling := range slices.Chunk(b.Proof, sha256.Size) {
-		for at == last && at%2 == 0 && at != 0 {
-			at, last = at/2, last/2
-		}
-		if at%2 == 1 {
-			hash = sha256.Sum256(slices.Concat([]byte{1}, sibling, hash[:]))
-		} else {
-			hash = sha256.Sum256(slices.Concat([]byte{1}, hash[:], sibling))
-		}
-		at, last = at/2, last/2
-	}
-	return hash[:]
+type ground struct{ Service, Outcome, Declaration, Carrier, SettledBy, Note string }
+
+type countedGround struct {
+	ground
+	Count uint64
 }
+
+type amendment struct{ Row, Service, Carrier, AttemptID, Outcome, AmendedBy, Note string }
 
 type entry struct {
-	ID, Name, Parent, Bucket string
+	ID, Name, Kind, Parent, Bucket string
+	Scope                          uint
+	Shared                         bool
 	counts
 	ReboundTo      string
 	ReboundToEpoch uint32
@@ -82,6 +94,7 @@ func (t *trust) signed(signer, kind string, body []byte, s signature) bool {
 	})
 }
 
+// open checks the signatures, and that the predicate's numbers are those of the signed evidence.
 func (t *trust) open(text string) (*statement, error) {
 	var envelope struct {
 		Payload    []byte
@@ -90,32 +103,149 @@ func (t *trust) open(text string) (*statement, error) {
 	if err := json.Unmarshal([]byte(text), &envelope); err != nil {
 		return nil, err
 	}
-	if len(envelope.Signatures) != 1 || !t.signed("authority", "application/vnd.in-toto+json", envelope.Payload, envelope.Signatures[0]) {
+	if len(envelope.Signatures) != 1 ||
+		!t.signed(authority, "application/vnd.in-toto+json", envelope.Payload, envelope.Signatures[0]) {
 		return nil, errors.New("the authority has not signed it")
 	}
-	var payload struct{ Predicate statement }
+	var payload struct {
+		PredicateType string
+		Subject       [1]struct{ Digest struct{ SHA256 string } }
+		Predicate     statement
+	}
 	if err := json.Unmarshal(envelope.Payload, &payload); err != nil {
 		return nil, err
 	}
 	s := &payload.Predicate
-	s.bytes, s.digests = sha256.Sum256([]byte(text)), map[string][32]byte{}
-	for _, signed := range s.Leaves {
+	s.bytes, s.digests = sha256.Sum256([]byte(text)), map[partition][32]byte{}
+	s.signers = []string{envelope.Signatures[0].KeyID}
+	manifest := manifestDigest(s)
+	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/v2" || s.Cluster != t.Cluster ||
+		payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifest) {
+		return nil, errors.New("its type, cluster or subject is wrong")
+	}
+	evidence := evidence{trust: t, statement: s, sums: map[string]*counts{}, services: map[string]string{}}
+	for _, c := range s.Carriers {
+		evidence.sums[c.ID] = &counts{}
+	}
+	err := cmp.Or(evidence.readLeaves(manifest), evidence.readAmendments(), evidence.compare())
+	s.Leaves, s.SignedAmendments, s.Scopes = nil, nil, nil
+	return s, err
+}
+
+// evidence sums up what the services have signed in one certificate.
+type evidence struct {
+	*trust
+	*statement
+	sums map[string]*counts
+	// services is by partition.
+	services map[string]string
+}
+
+func (e *evidence) readLeaves(manifest []byte) error {
+	for _, signed := range e.Leaves {
 		var leaf leafv1.Leaf
 		if err := proto.Unmarshal(signed.Body, &leaf); err != nil {
-			return nil, err
+			return err
 		}
-		tree := append(binary.BigEndian.AppendUint32(nil, signed.Batch.Size), signed.Batch.treeHash(signed.Body)...)
-		if leaf.Root != s.Root || leaf.Epoch != s.Epoch ||
-			!t.signed(leaf.Service, "application/vnd.rootfence.leaves.v2", tree, signed.signature) {
-			return nil, fmt.Errorf("%s has not signed its leaf for this epoch", leaf.Partition)
+		b := signed.Batch
+		batch := append(binary.BigEndian.AppendUint32(nil, b.Size), b.TreeHash...)
+		top := treeHash(signed.Body, b.Index, b.Size, b.Proof)
+		switch {
+		case top == nil || !bytes.Equal(top, b.TreeHash):
+			return fmt.Errorf("the proof of %s does not lead to its batch", leaf.Partition)
+		case !e.signed(leaf.Service, "application/vnd.rootfence.leaves.v2", batch, signed.signature):
+			return fmt.Errorf("%s has not signed its leaf", leaf.Partition)
+		case leaf.ClusterId != e.trust.Cluster || leaf.Root != e.Root || leaf.Epoch != e.Epoch:
+			return fmt.Errorf("the leaf of %s is for another epoch", leaf.Partition)
+		case !bytes.Equal(leaf.ManifestDigest, manifest):
+			return fmt.Errorf("%s was fenced with another manifest", leaf.Partition)
+		case e.Final && len(leaf.Open) > 0:
+			return fmt.Errorf("it is final, and %s has an open permit", leaf.Partition)
 		}
-		if s.Final && len(leaf.Open) > 0 {
-			return nil, fmt.Errorf("it is final, and %s has an open permit", leaf.Partition)
-		}
+		e.services[leaf.Partition] = leaf.Service
+		addOnce(&e.signers, signed.KeyID)
 		if len(leaf.RowsDigest) == sha256.Size {
-			s.digests[leaf.Partition] = [32]byte(leaf.RowsDigest)
+			e.digests[partition{leaf.Service, leaf.Partition}] = [32]byte(leaf.RowsDigest)
+		}
+		for _, c := range leaf.Counts {
+			if err := e.readCounts(c); err != nil {
+				return err
+			}
 		}
 	}
-	s.Leaves = nil
-	return s, nil
+	return nil
+}
+
+func (e *evidence) readCounts(c *leafv1.Counts) error {
+	lists := map[string][]uint64{
+		committed: c.Committed, refused: c.Refused, read: c.Read,
+		notProcessed: c.NotProcessed, unknown: c.Unknown, abandoned: c.Abandoned,
+	}
+	for bit, at := 0, 0; bit < 8*len(c.Carriers); bit++ {
+		if c.Carriers[bit/8]>>(bit%8)&1 == 0 {
+			continue
+		}
+		id := fmt.Sprintf("%s/%d/%d", cmp.Or(c.BirthRoot, e.Root), cmp.Or(c.BirthEpoch, e.Epoch), int(c.FirstOrdinal)+bit)
+		if e.sums[id] == nil {
+			return fmt.Errorf("a leaf counts %s, which is not in the manifest", id)
+		}
+		for outcome, list := range lists {
+			if at < len(list) {
+				e.sums[id].add(outcome, list[at])
+			}
+		}
+		at++
+	}
+	return nil
+}
+
+func (e *evidence) readAmendments() error {
+	var signedFor []amendment
+	for _, signed := range e.SignedAmendments {
+		var body leafv1.Amendments
+		if err := proto.Unmarshal(signed.Body, &body); err != nil {
+			return err
+		}
+		service := e.services[body.Partition]
+		if body.Root != e.Root || body.Epoch != e.Epoch ||
+			!e.signed(service, "application/vnd.rootfence.amendments.v2+protobuf", signed.Body, signed.signature) {
+			return fmt.Errorf("%s has not signed its amendments for this epoch", body.Partition)
+		}
+		for _, a := range body.Amendments {
+			sum := e.sums[a.Carrier]
+			if sum == nil || sum.Unknown == 0 {
+				return fmt.Errorf("%s has no unknown row to amend", a.Carrier)
+			}
+			sum.Unknown--
+			sum.add(a.Outcome, 1)
+			row := fmt.Sprintf("%s-%d", body.Partition, a.Sequence)
+			signedFor = append(signedFor, amendment{row, service, a.Carrier, a.AttemptId, a.Outcome, a.AmendedBy, a.Note})
+		}
+	}
+	if !slices.Equal(signedFor, e.Amendments) || (len(signedFor) == 0) != (e.Revision == 0) {
+		return fmt.Errorf("revision %d lists %v, and the services signed %v", e.Revision, e.Amendments, signedFor)
+	}
+	return nil
+}
+
+func (e *evidence) compare() error {
+	var all totals
+	buckets := map[string]*uint64{
+		bucketAccepted: &all.AcceptedBeforeCut, bucketRejected: &all.Rejected,
+		bucketRebound: &all.Rebound, bucketIndeterminate: &all.Indeterminate,
+	}
+	for _, c := range e.Carriers {
+		if c.counts != *e.sums[c.ID] || buckets[c.Bucket] == nil {
+			return fmt.Errorf("it has %+v, and the leaves %+v", c, *e.sums[c.ID])
+		}
+		*buckets[c.Bucket]++
+		all.Effects += c.Accepted
+		all.Refused += c.Refused
+		all.Read += c.Read
+		all.NotProcessed += c.NotProcessed
+	}
+	if all != e.Counts {
+		return fmt.Errorf("its counts are %+v, and its carriers give %+v", e.Counts, all)
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 type story struct {
 	*site
 	name   string
+	began  instant
 	client *client.Client
 	// sloppy holders lose outcomes, and an impatient operator abandons permits.
 	sloppy, impatient bool
@@ -50,7 +51,7 @@ func pick[T any](d *dice, from []T) T { return from[d.below(len(from))] }
 func (s *site) newStory(number int) *story {
 	random := newDice(s.seed, uint64(number))
 	return &story{
-		site: s, name: fmt.Sprintf("s%d", number), client: pick(random, s.clients), random: random,
+		site: s, began: now(), name: fmt.Sprintf("s%d", number), client: pick(random, s.clients), random: random,
 		sloppy: random.oneIn(5), impatient: random.oneIn(8),
 		history: history{spawns: map[string]*spawn{}, holders: map[string]*holder{}},
 	}
@@ -80,8 +81,11 @@ func (s *story) play(ctx context.Context, rate int, handOver func()) {
 	movers = movers[:len(movers)/2]
 	s.rebindAll(ctx, movers, c)
 	first := s.order(a, b)
-	s.end(ctx, first, c, d)
+	s.end(ctx, s.resolve, first, c, d)
 	s.expectRunning(ctx, movers, a)
+	for _, mover := range movers {
+		s.spawn(ctx, mover.origin)
+	}
 
 	again := s.reauthorize(ctx, a)
 	s.spawn(ctx, s.plan(again, nil))
@@ -93,15 +97,15 @@ func (s *story) play(ctx context.Context, rate int, handOver func()) {
 
 	third := pick(s.random, []*epoch{d, again})
 	s.rebindAll(ctx, movers, third)
-	s.end(ctx, s.order(c), d, again, c)
+	s.end(ctx, s.resolve, s.order(c), d, again, c)
 	s.rebindAll(ctx, movers, c)
 	s.expectRunning(ctx, movers, c)
 	s.dwell()
 
 	handOver()
 	var last sync.WaitGroup
-	last.Go(func() { s.end(ctx, s.order(d), again) })
-	last.Go(func() { s.end(ctx, s.order(again), d) })
+	last.Go(func() { s.end(ctx, s.resolve, s.order(d), again) })
+	last.Go(func() { s.end(ctx, s.resolve, s.order(again), d) })
 	last.Wait()
 	s.rebindAll(ctx, movers, c)
 	s.rebindAll(ctx, movers, third)
@@ -136,7 +140,7 @@ func (s *story) bornUnder(e *epoch) []*carrier {
 }
 
 // end revokes, while rebinds to the targets and spawns race the cut, and a resolver and a reader follow it.
-func (s *story) end(ctx context.Context, o *order, targets ...*epoch) {
+func (s *story) end(ctx context.Context, resolve func(context.Context, *epoch), o *order, targets ...*epoch) {
 	const spread = 12 * time.Millisecond
 	var racers sync.WaitGroup
 	race := func(do func()) {
@@ -161,7 +165,7 @@ func (s *story) end(ctx context.Context, o *order, targets ...*epoch) {
 	following, stopFollowing := context.WithCancel(ctx)
 	for _, e := range o.epochs {
 		racers.Go(func() { s.every(following, 150*time.Millisecond, func() { _, _ = s.readCertificate(following, e) }) })
-		racers.Go(func() { s.every(following, 300*time.Millisecond, func() { s.resolve(ctx, e) }) })
+		racers.Go(func() { s.every(following, 300*time.Millisecond, func() { resolve(ctx, e) }) })
 	}
 	time.Sleep(spread / 3)
 	s.revoke(ctx, o)

@@ -18,7 +18,7 @@ import (
 )
 
 // post makes one attempt at one node, as plain JSON, without the product's client.
-func (s *site) post(ctx context.Context, n *node, method, service string, request, reply proto.Message) error {
+func (s *site) post(ctx context.Context, n *node, key, method, service string, request, reply proto.Message) error {
 	body, err := protojson.Marshal(request)
 	if err != nil {
 		return reason.Invalid.Errorf("%v", err)
@@ -30,7 +30,7 @@ func (s *site) post(ctx context.Context, n *node, method, service string, reques
 	// Without GetBody the transport never sends it a second time.
 	post.GetBody = nil
 	post.Header.Set("Content-Type", "application/json")
-	post.Header.Set("Authorization", "Bearer "+s.cluster.File.OperatorKey)
+	post.Header.Set("Authorization", "Bearer "+key)
 	if service != "" {
 		post.Header.Set("Rootfence-Service", service)
 	}
@@ -59,13 +59,17 @@ func (s *site) post(ctx context.Context, n *node, method, service string, reques
 }
 
 func (s *site) askAuthority(ctx context.Context, method string, request, reply proto.Message) error {
+	return s.askWithKey(ctx, s.cluster.File.OperatorKey, method, request, reply)
+}
+
+func (s *site) askWithKey(ctx context.Context, key, method string, request, reply proto.Message) error {
 	nodes := s.nodesOf(authority)
-	return s.post(ctx, nodes[rand.IntN(len(nodes))], "Authority/"+method, "", request, reply)
+	return s.post(ctx, nodes[rand.IntN(len(nodes))], key, "Authority/"+method, "", request, reply)
 }
 
 func (s *site) commitJSON(ctx context.Context, n *node, service string, request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
 	reply := &apiv1.CommitResponse{}
-	return reply, s.post(ctx, n, "Sink/Commit", service, request, reply)
+	return reply, s.post(ctx, n, s.cluster.File.OperatorKey, "Sink/Commit", service, request, reply)
 }
 
 func (s *site) ready(n *node) error {

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+)
+
+// This file follows "Digests" in docs/certificate.md, and RFC 6962.
+
+type counts struct{ Accepted, Refused, Read, NotProcessed, Unknown, Abandoned uint64 }
+
+var outcomeCodes = map[string]byte{committed: 1, unknown: 4, abandoned: 5, refused: 6, read: 7, notProcessed: 8}
+
+// add counts rows. It passes over "failed", which has none.
+func (c *counts) add(outcome string, n uint64) {
+	switch outcome {
+	case committed:
+		c.Accepted += n
+	case refused:
+		c.Refused += n
+	case read:
+		c.Read += n
+	case notProcessed:
+		c.NotProcessed += n
+	case unknown:
+		c.Unknown += n
+	case abandoned:
+		c.Abandoned += n
+	}
+}
+
+type partition struct{ service, name string }
+
+// tally sums up a ledger: counts by carrier, and a digest for each partition.
+func tally(ledger []*apiv1.Receipt) (map[string]counts, map[partition][32]byte) {
+	sums, hashes := map[string]counts{}, map[partition]hash.Hash{}
+	var text []byte
+	for _, r := range ledger {
+		sum := sums[r.Carrier]
+		sum.add(r.Outcome, 1)
+		sums[r.Carrier] = sum
+		name, _ := splitID(r.Id)
+		p := partition{r.Service, name}
+		if hashes[p] == nil {
+			hashes[p] = sha256.New()
+		}
+		text = appendRow(text[:0], r)
+		hashes[p].Write(text)
+	}
+	digests := map[partition][32]byte{}
+	for p, h := range hashes {
+		digests[p] = [32]byte(h.Sum(nil))
+	}
+	return sums, digests
+}
+
+func appendField(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+func rootBytes(id string, epoch uint64) []byte {
+	slot := sha256.Sum256([]byte(id))
+	return binary.BigEndian.AppendUint32(append([]byte{slot[0], slot[1], byte(len(id))}, id...), uint32(epoch))
+}
+
+func carrierBytes(id string) []byte {
+	birth, ordinal := splitNumber(id)
+	return binary.BigEndian.AppendUint32(rootBytes(splitNumber(birth)), uint32(ordinal))
+}
+
+func appendRow(b []byte, r *apiv1.Receipt) []byte {
+	_, sequence := splitID(r.Id)
+	birth, ordinal := splitNumber(r.Carrier)
+	b = appendField(append(b, r.PayloadDigest...), r.Key)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, sequence), uint64(r.TimeMs))
+	b = binary.AppendUvarint(append(b, outcomeCodes[r.Outcome]), ordinal)
+	if id, epoch := splitNumber(birth); id == r.Root && epoch == uint64(r.Epoch) {
+		b = appendField(b, "")
+	} else {
+		b = appendField(b, string(rootBytes(id, epoch)))
+	}
+	b = binary.AppendUvarint(b, uint64(len(r.Result)))
+	if len(r.Result) > sha256.Size {
+		sum := sha256.Sum256(r.Result)
+		b = append(b, sum[:]...)
+	} else {
+		b = append(b, r.Result...)
+	}
+	if r.AttemptId == "" {
+		return append(b, 0)
+	}
+	_, attempt := splitID(r.AttemptId)
+	b = binary.AppendUvarint(b, attempt)
+	for _, text := range []string{r.Operation, r.ExternalRef, r.Declaration, r.SettledBy, r.Note} {
+		b = appendField(b, text)
+	}
+	return b
+}
+
+// splitNumber splits a carrier's id, or an epoch's, at its last slash.
+func splitNumber(id string) (rest string, number uint64) {
+	at := strings.LastIndexByte(id, '/')
+	number, _ = strconv.ParseUint(id[at+1:], 10, 64)
+	return id[:max(at, 0)], number
+}
+
+// manifestDigest returns nil if a carrier's scope is not listed.
+func manifestDigest(s *statement) []byte {
+	b := appendField([]byte("rootfence manifest v1\n"), string(rootBytes(s.Root, uint64(s.Epoch))))
+	for _, c := range s.Carriers {
+		if c.Scope >= uint(len(s.Scopes)) {
+			return nil
+		}
+		b = append(b, carrierBytes(c.ID)...)
+		if c.Parent == "" {
+			b = append(b, 0)
+		} else {
+			b = append(append(b, 1), carrierBytes(c.Parent)...)
+		}
+		b = binary.AppendUvarint(appendField(appendField(b, c.Name), c.Kind), uint64(len(s.Scopes[c.Scope])))
+		for _, service := range s.Scopes[c.Scope] {
+			b = appendField(b, service)
+		}
+		if c.Shared {
+			b = append(b, 1)
+		} else {
+			b = append(b, 0)
+		}
+	}
+	sum := sha256.Sum256(b)
+	return sum[:]
+}
+
+// treeHash follows the definition of an audit path: a tree splits at the largest power of two below its size,
+// and the last hash of a proof is that of the other side. It returns nil for a proof of the wrong length.
+func treeHash(body []byte, index, size uint32, proof []byte) []byte {
+	if index >= size || (size == 1) != (len(proof) == 0) || len(proof)%sha256.Size != 0 {
+		return nil
+	}
+	if size == 1 {
+		sum := sha256.Sum256(slices.Concat([]byte{0}, body))
+		return sum[:]
+	}
+	split, last := uint32(1)<<(bits.Len32(size-1)-1), len(proof)-sha256.Size
+	left, right := proof[last:], proof[last:]
+	if index < split {
+		left = treeHash(body, index, split, proof[:last])
+	} else {
+		right = treeHash(body, index-split, size-split, proof[:last])
+	}
+	if left == nil || right == nil {
+		return nil
+	}
+	sum := sha256.Sum256(slices.Concat([]byte{1}, left, right))
+	return sum[:]
+}

@@ -1,0 +1,57 @@
+package main
+
+// Names of counts that a run must reach.
+const (
+	reboundChildCount    = "revoked parents that were refused a rebound child"
+	survivorsCount       = "final answers to a revoke that named survivors"
+	changedFieldsCount   = "changed fields given to rootfence verify"
+	aliveRefusalCount    = "settlements as failed that were refused while the holder might be alive"
+	failedOnWordCount    = "attempts that a person settled as failed"
+	landedInRevokeCount  = "requests that landed after their revoke began"
+	unavailableCount     = "requests that could not be sent"
+	ranAgainCount        = "keys that ran again after not_processed"
+	inProgressCount      = "keys that got IN_PROGRESS"
+	revisionsCount       = "revisions of certificates"
+	amendedCarriersCount = "carriers that amendments settled"
+	rotationCount        = "steps of rotations"
+	retiredTokenCount    = "retired tokens that were refused"
+	oldSignerCount       = "certificates by an old key, read again after it was retired"
+	newSignerCount       = "certificates by new keys"
+)
+
+func resultCount(service string, b behaviour) string { return "results at " + service + ": " + b.name }
+
+// leastOfEach is how often the clusters with adapters must together have exercised each thing.
+const leastOfEach = 3
+
+// requireTraffic fails a run that was too thin to show anything, such as one in which an adapter refused every call.
+func (f *findings) requireTraffic() {
+	required := []string{
+		reboundChildCount, survivorsCount, changedFieldsCount, aliveRefusalCount, failedOnWordCount,
+		landedInRevokeCount, unavailableCount, ranAgainCount, inProgressCount, revisionsCount, amendedCarriersCount,
+		rotationCount, retiredTokenCount, oldSignerCount, newSignerCount,
+		"permits that a resolver ended at " + depot, "permits that a resolver ended at " + files,
+		"rows that a person settled as " + committed, "rows that a person settled as " + unknown,
+		"calls that got FORBIDDEN for their key", "calls that got UNAUTHENTICATED for their key",
+		"rows that stand on " + declaredTime,
+	}
+	for _, outcome := range []string{committed, refused, unknown, open} {
+		required = append(required, "replays of an answer that is "+outcome)
+	}
+	for service, behaviours := range behavioursOf {
+		for _, b := range behaviours {
+			// A transaction that is rolled back leaves no record.
+			if b.name != transactionsError {
+				required = append(required, resultCount(service, b))
+			}
+			if isDeclared(service, b.declaration) {
+				addOnce(&required, "rows that stand on "+b.declaration)
+			}
+		}
+	}
+	for _, what := range required {
+		if n := f.counted(what); n < leastOfEach {
+			f.flag(enoughTraffic, "only %d %s", n, what)
+		}
+	}
+}
