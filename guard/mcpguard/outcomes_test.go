@@ -30,7 +30,7 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "the session is lost", []setup{httpSessions}, lostSession)
 	forEach(t, cluster, "a stream is resumed", []setup{httpSessions}, resumedStream)
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
-	forEach(t, cluster, "a call outlasts its caller", allSetups, outlastsCaller)
+	forEach(t, cluster, "a call outlasts its caller and other calls' failures", allSetups, outlastsCaller)
 	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
 	forEach(t, cluster, "a task is soon forgotten", []setup{httpStateless}, shortLivedTask)
 	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
@@ -205,6 +205,19 @@ func outlastsCaller(t *testing.T, r *rig) {
 	cancel := mcpwire.Notification("notifications/cancelled", mcpwire.Fields{"requestId": 9007199254740993}.Object())
 	send(t.Context(), http.MethodPost, r.url, a.header(), mcpwire.Encode(cancel)).finish()
 	a.call("held", holdOrders("held"), reason.InProgress)
+	// Other calls' failures must not end it, though they share the gateway's session with the server.
+	unlucky := r.agent(t, r.version)
+	unlucky.call("", `{"error":`+rpcError(-32603)+`}`, "")
+	if !r.stdio {
+		for _, status := range []int{307, 400, 401, 413, 429} {
+			unlucky.call("", fmt.Sprintf(`{"status":%d}`, status), "")
+		}
+		for _, status := range []int{200, 202, 408, 501, 502} {
+			unlucky.call("", fmt.Sprintf(`{"status":%d}`, status), reason.OutcomeUnknown)
+		}
+		unlucky.call("", `{"status":400,"break":true}`, reason.OutcomeUnknown)
+		unlucky.Force()
+	}
 	a.RevokeAndBeHeldUp()
 	other.release("held")
 	a.expectOutcomes("committed", "committed")

@@ -62,8 +62,15 @@ func TestAManifestIsFullBeforeItsEvidenceCouldOutgrowAFrame(t *testing.T) {
 	doForEach(w, first, func(c ident.Carrier) sink.Op { return coretest.Commit(c, "k") }, sink.Recorded)
 	w.Acknowledge(r)
 	d := w.Dossier(r)
-	most := len(d.Manifest) + proto.Size(d.Evidence)*len(coretest.Both)*int(d.Root.Revocation.Carriers)/len(first)
+	tallies := len(coretest.Both) * int(d.Root.Revocation.Carriers)
+	most := len(d.Manifest) + proto.Size(d.Evidence)*tallies/len(first)
 	w.Check(most < replica.MaxFrame, "a full manifest can have a dossier of %d bytes", most)
+
+	// It is full where docs/api.md says, and not a spawn sooner.
+	const documented, tallyBytes = 48 << 20, 71
+	counted := len(d.Manifest) + tallies*(tallyBytes+len(r.Name()))
+	oneSpawn := counted * len(first) / int(d.Root.Revocation.Carriers)
+	w.Check(counted <= documented && counted+oneSpawn > documented, "a full manifest counts as %d bytes", counted)
 }
 
 func TestLargeEvidenceIsCommittedInSeveralEntries(t *testing.T) {

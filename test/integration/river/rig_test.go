@@ -46,6 +46,8 @@ type rig struct {
 	runs atomic.Int64
 	// jobTimeout is that of the workers started next. Zero means River's default.
 	jobTimeout time.Duration
+	// program is the package that process runs. The default is the example.
+	program string
 }
 
 func start(t *testing.T) *rig {
