@@ -46,7 +46,8 @@ func (s *adapterStory) runAgent(ctx, traffic context.Context, c *carrier, outcom
 
 // makeRequest sends a key a few times, to any proxy or gateway, and sometimes to two at once.
 func (s *adapterStory) makeRequest(ctx context.Context, r *request) {
-	r.keyless = s.random.oneIn(10) || r.behaviour.isRead && !isProxy(r.service)
+	// The random key of a call that has none cannot be in use.
+	r.keyless = s.random.oneIn(10) && r.behaviour.name != keyInUse || r.behaviour.isRead && !isProxy(r.service)
 	s.locked(func() {
 		r.id = fmt.Sprintf("%s-r%d", s.name, len(s.requests))
 		s.requests = append(s.requests, r)

@@ -99,6 +99,8 @@ const examplesOfEach = 5
 type findings struct {
 	// live, if set, hears of the first violations as they are found.
 	live io.Writer
+	// whole, if set, is the run that these are one cluster's part of.
+	whole *findings
 
 	mu       sync.Mutex
 	broken   [checkCount]int
@@ -107,6 +109,9 @@ type findings struct {
 }
 
 func (f *findings) flag(c check, format string, args ...any) {
+	if f.whole != nil {
+		f.whole.flag(c, format, args...)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.broken[c]++; f.broken[c] > examplesOfEach {
@@ -120,6 +125,9 @@ func (f *findings) flag(c check, format string, args ...any) {
 }
 
 func (f *findings) count(what string, n int) {
+	if f.whole != nil {
+		f.whole.count(what, n)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.counts == nil {

@@ -98,14 +98,18 @@ func (s *site) injectFaults(ctx context.Context, cards *deck, log func(string, .
 	for i, t := range s.tiers {
 		random := newDice(s.seed, 1<<32+uint64(i))
 		limit := 1500 * time.Millisecond
-		if slices.Contains(t.roles, authority) {
+		if s.rotation != nil {
+			limit /= 2
+		} else if slices.Contains(t.roles, authority) {
 			limit *= 2
 		}
 		tiers.Go(func() {
+			var kind faultKind
 			for keys := int32(0); errs[i] == nil && s.rest(limit, random); {
-				kind, turn := newKeys, everywhere.RLocker()
-				if steps := s.rotation.stepsTaken(); steps > keys {
-					keys = steps
+				turn := everywhere.RLocker()
+				// Another fault comes between two steps of a rotation.
+				if steps := s.rotation.stepsTaken(); steps > keys && kind.name != newKeys.name {
+					kind, keys = newKeys, steps
 				} else {
 					kind = cards.deal(random)
 				}

@@ -168,6 +168,8 @@ type spawn struct {
 	ids                  []string
 	// given has the calls that were answered with the child's token.
 	given []interval
+	// refusal is the last answer that said that the call did nothing.
+	refusal error
 }
 
 type interval struct{ from, to instant }

@@ -35,7 +35,7 @@ func judgeAdapters(base *judgement, h *adapterHistory, cluster clusterRecord) {
 	for _, r := range h.refusals {
 		if r.got == r.want {
 			j.count("calls that got "+string(r.want)+" for their key", 1)
-		} else if !r.got.Temporary() && !r.got.Uncertain() {
+		} else if !r.got.Temporary() && !r.got.Uncertain() && (r.got != reason.Revoked || !r.afterRevoke) {
 			j.flag(r.breaks, "%s got %q, not %s", r.what, r.got, r.want)
 		}
 	}
@@ -253,7 +253,7 @@ func (j *adapterJudgement) judgeJob(r *request) {
 		}
 		last := b.outcome == committed || b.outcome == refused || b.name == resultIsLost || b.outcome == open && v.attempt != ""
 		if last && slices.ContainsFunc(r.visits[i+1:], func(later *visit) bool { return later.landed != never }) {
-			j.flag(oneEffectForEachKey, "%s ran again after %q", r, b.name)
+			j.flag(oneEffectForEachKey, "%s ran again after %q, and its rows are %v", r, b.name, j.rowsOf[r])
 		}
 	}
 	if rows[committed]+rows[refused]+rows[notProcessed] > 0 {
@@ -282,6 +282,10 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	j.judgeReason(r, c, own)
 	j.judgeRepeat(r, c, own)
 	if own == nil || j.mayHaveLostAnswer(c, own) {
+		return
+	}
+	// The end of the gateway's session with the server is no answer to the agent's call.
+	if own.behaviour.name == lostSession && c.reason == reason.Unavailable {
 		return
 	}
 	if c.answer != own.text || isProxy(r.service) && (c.status != own.behaviour.status || c.reason != "") || c.replayed {

@@ -75,8 +75,10 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 		// River adds a digest to the name that it was given.
 		entry.Name, _, _ = strings.Cut(entry.Name, "#")
 		listed[entry.ID] = entry
-		if asked := j.spawns[entry.Name]; asked == nil || asked.firstSent == never && asked.revokedAt == never {
-			j.flag(refusalsDidNothing, "%s lists %s as %q, which no spawn can have made", e, entry.ID, entry.Name)
+		if asked := j.spawns[entry.Name]; asked == nil {
+			j.flag(refusalsDidNothing, "%s lists %+v, which nobody asked for", e, entry)
+		} else if asked.firstSent == never && asked.revokedAt == never {
+			j.flag(refusalsDidNothing, "%s lists %+v, whose spawn got %v", e, entry, asked.refusal)
 		}
 	}
 	if len(listed) != len(s.Carriers) {

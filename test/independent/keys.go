@@ -64,7 +64,11 @@ func (r rotationRecord) mayRefuse(madeAfter, at instant) bool {
 // newKeys restarts a tier's nodes in turn, which each tier does after each step.
 var newKeys = faultKind{name: "a rolling restart with new keys", strike: func(b *blow) error {
 	for _, b.victim = range b.tier.members() {
-		if err := b.restart(); err != nil {
+		restart := b.restart
+		if !b.random.oneIn(4) {
+			restart = func() error { return b.down(0, b.victim) }
+		}
+		if err := restart(); err != nil {
 			return err
 		}
 		b.awaitReady(b.ctx, b.tier.members())
@@ -80,29 +84,27 @@ func (s *site) rotate(ctx context.Context) error {
 	if err := readJSON(s.cluster.File.TrustFile, &first); err != nil {
 		return err
 	}
-	take := func(kind, step string) {
-		s.persist(ctx, "rotate "+kind+" "+step, func() (bool, error) {
-			_, err := s.command(ctx, "rotate", kind, step)
-			return err == nil, err
-		})
-		s.count(rotationCount, 1)
-	}
+	// The three add steps share one restart, and every other step has its own.
 	for _, step := range []string{"add", "use", "retire"} {
-		began := now()
-		r.locked(func() {
-			if step == "use" {
-				r.times.useSent = began
-			} else if step == "retire" {
-				r.times.retireSent = began
+		for _, kind := range []string{"token", "signing", "tls"} {
+			began := now()
+			if kind == "token" && step == "use" {
+				r.locked(func() { r.times.useSent = began })
+			} else if kind == "token" && step == "retire" {
+				r.locked(func() { r.times.retireSent = began })
 			}
-		})
-		take("token", step)
-		if step == "retire" {
-			r.locked(func() { r.times.retired = now() })
+			s.persist(ctx, "rotate "+kind+" "+step, func() (bool, error) {
+				_, err := s.command(ctx, "rotate", kind, step)
+				return err == nil, err
+			})
+			s.count(rotationCount, 1)
+			if kind == "token" && step == "retire" {
+				r.locked(func() { r.times.retired = now() })
+			}
+			if step != "add" || kind == "tls" {
+				r.locked(func() { r.steps++ })
+			}
 		}
-		take("signing", step)
-		take("tls", step)
-		r.locked(func() { r.steps++ })
 	}
 	r.locked(func() {
 		r.times.finished = now()
@@ -173,7 +175,9 @@ func rebindRequest(c *carrier, to *epoch) *apiv1.RebindRequest {
 func (s *adapterStory) tryRoot(ctx context.Context, key apiKey, e, other *epoch, breaks check, want reason.Reason) {
 	note := func(what string, err error) {
 		what = key.name + ": " + what + " " + e.String()
-		s.locked(func() { s.refusals = append(s.refusals, refusal{breaks, what, want, reason.Of(err)}) })
+		s.locked(func() {
+			s.refusals = append(s.refusals, refusal{breaks, what, want, reason.Of(err), e.cutSent != never})
+		})
 	}
 	create := &apiv1.CreateRootRequest{Root: e.root, Services: s.services, Labels: map[string]string{"story": s.name}}
 	note("CreateRoot of", s.askWithKey(ctx, key.secret, "CreateRoot", create, &apiv1.RootGrant{}))

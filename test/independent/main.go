@@ -20,11 +20,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rootfence/rootfence/internal/dev/local"
 )
 
 // patience is how long a cluster gets to heal and finish its work, and again for its audit.
 const patience = 3 * time.Minute
+
+// rotationTime is for the seven rolling restarts of a rotation, with a fault between each two.
+const rotationTime = 2 * time.Minute
+
+const clustersCount = "clusters"
 
 // The program runs itself in these roles, as processes that faults can strike.
 const (
@@ -90,7 +97,7 @@ func (s *settings) run() error {
 	err = r.checkAll()
 	r.found.write(os.Stdout)
 	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n", r.found.violations(),
-		r.found.counted(faultsCount), r.found.counted(effectsCount), r.ran, time.Since(began).Seconds())
+		r.found.counted(faultsCount), r.found.counted(effectsCount), r.found.counted(clustersCount), time.Since(began).Seconds())
 	if err != nil {
 		return err
 	}
@@ -102,28 +109,31 @@ type run struct {
 	*settings
 	dir   string
 	found *findings
-	ran   int
 }
 
 func (r *run) checkAll() error {
 	if err := r.onCluster("size", r.seed, (*site).checkSize); err != nil {
 		return err
 	}
-	// Each layout has its own deck, so that it meets every kind of fault.
-	decks := [2]deck{{kinds: nodeFaults}, {kinds: nodeFaults}}
+	// These mostly wait, for slow upstreams and for rolling restarts, so two run at once.
+	var pair errgroup.Group
+	pair.SetLimit(2)
 	for seed := r.seed; seed < r.seed+uint64(r.adapters); seed++ {
-		err := r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {
-			return at.checkAdapters(ctx, r.duration, &decks[seed%2])
+		pair.Go(func() error {
+			return r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {
+				return at.checkAdapters(ctx, r.duration, &deck{kinds: nodeFaults})
+			})
 		})
-		if err != nil {
-			return err
-		}
+	}
+	if err := pair.Wait(); err != nil {
+		return err
 	}
 	if r.adapters > 0 {
 		r.found.requireTraffic()
 	}
+	// Each layout has its own deck, so that it meets every kind of fault.
 	all := slices.Concat(nodeFaults, sinkFaults)
-	decks = [2]deck{{kinds: all}, {kinds: all}}
+	decks := [2]deck{{kinds: all}, {kinds: all}}
 	faults := r.found.counted(faultsCount) + r.faults
 	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults || r.found.counted(effectsCount) < r.effects; i++ {
 		seed := r.seed + uint64(i)
@@ -142,17 +152,20 @@ func (r *run) checkAll() error {
 
 // onCluster runs a check on a fresh cluster, whose directory it keeps after a failure.
 func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), r.duration+patience)
+	limit := r.duration + patience
+	if kind == "adapters" {
+		limit += rotationTime
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	at := &site{findings: r.found, binary: r.binary, seed: seed, closing: make(chan struct{})}
+	at := &site{findings: &findings{whole: r.found}, binary: r.binary, seed: seed, closing: make(chan struct{})}
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
-	before, faults, effects := r.found.violations(), at.counted(faultsCount), at.counted(effectsCount)
 	began := time.Now()
 	err := errors.Join(check(at, ctx), at.stop())
-	r.ran++
+	at.count(clustersCount, 1)
 	fmt.Printf("%s, seed %d, %d nodes: %d faults and %d effects in %.0f s\n", kind, seed, len(at.allNodes()),
-		at.counted(faultsCount)-faults, at.counted(effectsCount)-effects, time.Since(began).Seconds())
-	if err != nil || r.found.violations() > before {
+		at.counted(faultsCount), at.counted(effectsCount), time.Since(began).Seconds())
+	if err != nil || at.violations() > 0 {
 		kept := fmt.Errorf("the cluster, its logs and faults.log are kept in %s; repeat it with -seed %d", at.dir, seed)
 		return errors.Join(err, kept)
 	}
@@ -180,7 +193,6 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	if err := errors.Join(err, s.slowUpstream(ctx)); err != nil {
 		return err
 	}
-	effects := s.counted(effectsCount)
 	time.AfterFunc(given.duration, func() { close(s.closing) })
 	injected := make(chan error)
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
@@ -196,7 +208,7 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	if err := s.audit(auditing, stories); err != nil {
 		return err
 	}
-	if s.counted(effectsCount) == effects {
+	if s.counted(effectsCount) == 0 {
 		s.flag(progressAfterHealing, "the cluster committed nothing")
 	}
 	return nil

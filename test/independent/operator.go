@@ -94,6 +94,8 @@ func (s *story) spawnOnce(ctx context.Context, child *spawn) (*carrier, error) {
 		return s.noteBirth(child, reply.Carriers[0]), nil
 	case gotMaybe:
 		child.firstSent = min(child.firstSent, sent)
+	case gotNothing:
+		child.refusal = err
 	case gotRevoked:
 		child.revokedAt = min(child.revokedAt, now())
 	case gotBlamed, gotKeyReused:

@@ -85,6 +85,8 @@ type refusal struct {
 	breaks    check
 	what      string
 	want, got reason.Reason
+	// afterRevoke says that REVOKED is true as well.
+	afterRevoke bool
 }
 
 const person = "on-call"

@@ -221,7 +221,8 @@ func (job jobArgs) transact(ctx context.Context, tx pgx.Tx) (guard.Result, error
 type jobsCall struct{ url string }
 
 func (c jobsCall) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-	call, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, nil)
+	// It outlasts the job's context, so that what the worker returns is what the upstream answered.
+	call, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodPost, c.url, nil)
 	if err != nil {
 		return guard.Result{}, guard.NotDone(err)
 	}

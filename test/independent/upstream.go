@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -76,6 +75,9 @@ func (u *upstream) work(ctx context.Context, id string, v *visit) visit {
 		v.behaviour.lands = landsAtOnce
 	}
 	r.visits = append(r.visits, v)
+	if early := u.visits[v.attempt]; early != nil {
+		v.resolved = early.resolved
+	}
 	if v.attempt != "" {
 		u.visits[v.attempt] = v
 	}
@@ -145,7 +147,11 @@ func (u *upstream) serveResolver(w http.ResponseWriter, r *http.Request) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	attempt := r.Header.Get("Rootfence-Resolve")
-	v, outcome := cmp.Or(u.visits[attempt], &visit{}), failed
+	if u.visits[attempt] == nil {
+		// It may still arrive, and then takes over what was said of it.
+		u.visits[attempt] = &visit{landed: never, answered: never}
+	}
+	v, outcome := u.visits[attempt], failed
 	switch {
 	case v.behaviour.started && v.landed == never:
 		outcome = open
