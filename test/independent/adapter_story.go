@@ -139,7 +139,7 @@ func (a *adapters) audit(ctx context.Context, s *site, stories []*adapterStory) 
 	// Whatever a false acknowledgement has left running should land before the record is read.
 	sleep(ctx, 2*longestWork)
 	a.stop()
-	if err := errors.Join(err, a.queue.read(ctx, a.upstream)); err != nil {
+	if err := errors.Join(err, a.queue.read(ctx, a.upstream), s.tryOldIdentity()); err != nil {
 		return err
 	}
 	err = each(stories, func(st *adapterStory) error {

@@ -104,6 +104,14 @@ func appendRow(b []byte, r *apiv1.Receipt) []byte {
 	return b
 }
 
+// namesItsPlace checks what no digest covers, and a verifier must derive: an attempt's cluster and partition,
+// and that the row is no amendment.
+func namesItsPlace(cluster string, r *apiv1.Receipt) bool {
+	partition, _ := splitID(r.Id)
+	place, _ := splitID(r.AttemptId)
+	return r.Amends == "" && (r.AttemptId == "" || place == cluster+"-"+partition)
+}
+
 // splitNumber splits a carrier's id, or an epoch's, at its last slash.
 func splitNumber(id string) (rest string, number uint64) {
 	at := strings.LastIndexByte(id, '/')

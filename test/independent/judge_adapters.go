@@ -271,6 +271,11 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	if own != nil && c.sent > j.lastEnd(r.carrier) {
 		j.flag(nothingAfterAcknowledgement, "%s was sent at %s, after its last root had ended, and passed", r, clock(c.sent))
 	}
+	for _, o := range j.outages {
+		if own != nil && o.service == r.service && c.sent > o.from+lease && own.arrived < o.to {
+			j.flag(noEffectWithoutView, "%s was sent at %s and passed, cut off since %s", r, clock(c.sent), clock(o.from))
+		}
+	}
 	if c.broken {
 		return
 	}

@@ -100,6 +100,11 @@ func (j *judgement) judgeFinal(e *epoch, s *statement) {
 	if !maps.Equal(digests, s.digests) {
 		j.flag(talliesMatchLedger, "%s: the leaves' %d digests are not the ledger's %d", e, len(s.digests), len(digests))
 	}
+	for _, r := range e.ledger {
+		if !namesItsPlace(s.Cluster, r) {
+			j.flag(exportsAreCovered, "%s has a row whose attempt or amendment no digest covers: %v", e, r)
+		}
+	}
 	verdict, forced := "quiescent", false
 	for _, entry := range s.Carriers {
 		sum := sums[entry.ID]

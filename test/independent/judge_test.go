@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/sha256"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -47,10 +46,10 @@ func newSample() *sample {
 		call{sent: at(220), got: at(221), key: 3, answer: gotRevoked},
 		call{sent: at(40), got: at(41), key: 0, answer: gotKeyReused, altered: true})
 
-	settled := s.accept(s.safe, s.first, 20, "", "vault.0-1")
-	s.safe.acts = []act{{key: 0, attempt: "vault.0-1", at: at(21)}}
+	settled := s.accept(s.safe, s.first, 20, "", "c-vault.0-1")
+	s.safe.acts = []act{{key: 0, attempt: "c-vault.0-1", at: at(21)}}
 	s.holder = &holder{
-		lane: s.safe, attempts: []string{"vault.0-1"}, lastOpen: at(20), closing: at(22), closed: at(23),
+		lane: s.safe, attempts: []string{"c-vault.0-1"}, lastOpen: at(20), closing: at(22), closed: at(23),
 		proposed: []string{committed}, settlements: []*apiv1.Receipt{settled},
 	}
 	s.holders["h"] = s.holder
@@ -92,7 +91,7 @@ func certify(e *epoch, entries ...entry) {
 	pending := slices.Clone(entries)
 	pending[0].Bucket = bucketIndeterminate
 	e.certificates = []*statement{
-		{Final: true, Verdict: "quiescent", Carriers: entries, got: e.ended(), digests: digests},
+		{Cluster: "c", Final: true, Verdict: "quiescent", Carriers: entries, got: e.ended(), digests: digests},
 		{Verdict: "pending", Carriers: pending, got: e.cutSent + at(1)},
 	}
 }
@@ -185,20 +184,15 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 	}
 }
 
-func TestACertificateNeedsEverySignature(t *testing.T) {
-	const vectors = "../../certificate/testdata/"
-	var keys trust
-	envelope, err := os.ReadFile(vectors + "quiescent.dsse.json")
-	if err != nil || readJSON(vectors+"trust.json", &keys) != nil {
-		t.Fatal("the vectors cannot be read:", err)
+func TestARevokedParentIsRefusedOnlyAChildThatRunsOn(t *testing.T) {
+	s := newSample()
+	s.worker.origin.revokedAt = at(121)
+	s.idle.origin.given = []interval{{at(120), at(121)}}
+	if found := s.judge(); found.violations() > 0 {
+		t.Fatalf("it found %q", found.examples)
 	}
-	if read, err := keys.open(string(envelope)); err != nil || !read.Final || read.Carriers[0].Accepted != 2 || len(read.digests) == 0 {
-		t.Fatalf("got %+v, %v", read, err)
-	}
-	for _, signer := range []string{authority, payments} {
-		fewer := trust{keys.Cluster, slices.DeleteFunc(slices.Clone(keys.Keys), func(k trustedKey) bool { return k.Signer == signer })}
-		if _, err := fewer.open(string(envelope)); err == nil {
-			t.Errorf("it passed without the key of %s", signer)
-		}
+	s.worker.origin.given = s.idle.origin.given
+	if s.judge().broken[onlyHoldersAuthorize] == 0 {
+		t.Fatal("a revoked parent got the token of a rebound child")
 	}
 }

@@ -15,6 +15,7 @@ const (
 	amendedCarriersCount = "carriers that amendments settled"
 	rotationCount        = "steps of rotations"
 	retiredTokenCount    = "retired tokens that were refused"
+	oldIdentityCount     = "nodes that were shown a certificate of the old CA"
 	oldSignerCount       = "certificates by an old key, read again after it was retired"
 	newSignerCount       = "certificates by new keys"
 )
@@ -29,7 +30,7 @@ func (f *findings) requireTraffic() {
 	required := []string{
 		reboundChildCount, survivorsCount, changedFieldsCount, aliveRefusalCount, failedOnWordCount,
 		landedInRevokeCount, unavailableCount, ranAgainCount, inProgressCount, revisionsCount, amendedCarriersCount,
-		rotationCount, retiredTokenCount, oldSignerCount, newSignerCount,
+		rotationCount, retiredTokenCount, oldIdentityCount, oldSignerCount, newSignerCount,
 		"permits that a resolver ended at " + depot, "permits that a resolver ended at " + files,
 		"rows that a person settled as " + committed, "rows that a person settled as " + unknown,
 		"calls that got FORBIDDEN for their key", "calls that got UNAUTHENTICATED for their key",

@@ -116,20 +116,23 @@ func (t *trust) open(text string) (*statement, error) {
 		return nil, err
 	}
 	s := &payload.Predicate
-	s.bytes, s.digests = sha256.Sum256([]byte(text)), map[partition][32]byte{}
-	s.signers = []string{envelope.Signatures[0].KeyID}
-	manifest := manifestDigest(s)
+	s.bytes, s.signers = sha256.Sum256([]byte(text)), []string{envelope.Signatures[0].KeyID}
 	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/v2" || s.Cluster != t.Cluster ||
-		payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifest) {
+		payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifestDigest(s)) {
 		return nil, errors.New("its type, cluster or subject is wrong")
 	}
-	evidence := evidence{trust: t, statement: s, sums: map[string]*counts{}, services: map[string]string{}}
-	for _, c := range s.Carriers {
-		evidence.sums[c.ID] = &counts{}
-	}
-	err := cmp.Or(evidence.readLeaves(manifest), evidence.readAmendments(), evidence.compare())
+	err := t.checkEvidence(s)
 	s.Leaves, s.SignedAmendments, s.Scopes = nil, nil, nil
 	return s, err
+}
+
+func (t *trust) checkEvidence(s *statement) error {
+	s.digests = map[partition][32]byte{}
+	e := evidence{trust: t, statement: s, sums: map[string]*counts{}, services: map[string]string{}}
+	for _, c := range s.Carriers {
+		e.sums[c.ID] = &counts{}
+	}
+	return cmp.Or(e.readLeaves(manifestDigest(s)), e.readAmendments(), e.compare())
 }
 
 // evidence sums up what the services have signed in one certificate.
@@ -166,6 +169,13 @@ func (e *evidence) readLeaves(manifest []byte) error {
 		addOnce(&e.signers, signed.KeyID)
 		if len(leaf.RowsDigest) == sha256.Size {
 			e.digests[partition{leaf.Service, leaf.Partition}] = [32]byte(leaf.RowsDigest)
+		}
+		for _, t := range leaf.Tallies {
+			if sum := e.sums[t.Carrier]; sum != nil {
+				sum.add(committed, t.Committed)
+				sum.add(unknown, t.Unknown)
+				sum.add(abandoned, t.Abandoned)
+			}
 		}
 		for _, c := range leaf.Counts {
 			if err := e.readCounts(c); err != nil {
