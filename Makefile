@@ -50,6 +50,7 @@ REPEATS ?= 1
 bench:
 	go run ./bench -repeats $(REPEATS) $(ROWS)
 
-# 200 faults and 100 million effects. For a short one: FLAGS='-duration 15s -rate 30000 -faults 0 -effects 0'
+# 200 faults and 100 million effects. It needs PostgreSQL.
+# For a short one: FLAGS='-duration 40s -rate 60000 -faults 0 -effects 0'
 independent-check:
 	go run ./test/independent -seed $(SEED) $(FLAGS)

@@ -118,7 +118,9 @@ func (s *adapterStory) play(ctx context.Context, handOver func()) {
 
 // replay sends some old keys again.
 func (s *adapterStory) replay(ctx context.Context) {
-	keyed := slices.DeleteFunc(slices.Clone(s.requests), func(r *request) bool { return r.keyless || r.service == jobs })
+	keyed := slices.DeleteFunc(slices.Clone(s.requests), func(r *request) bool {
+		return r.keyless || r.service == jobs
+	})
 	var replays sync.WaitGroup
 	for range min(30, len(keyed)) {
 		r := pick(s.random, keyed)
@@ -151,7 +153,8 @@ func (a *adapters) audit(ctx context.Context, s *site, stories []*adapterStory) 
 	}
 	a.upstream.mu.Lock()
 	defer a.upstream.mu.Unlock()
-	cluster := clusterRecord{rotation: s.rotation.record(), declaredAt: a.declaredAt.Load(), restarts: a.upstream.restarts}
+	cluster := clusterRecord{rotation: s.rotation.record(), declaredAt: a.declaredAt.Load(),
+		restarts: a.upstream.restarts}
 	requests := 0
 	for _, st := range stories {
 		judgeAdapters(newJudgement(&st.history, s.outages, s.findings), &st.adapterHistory, cluster)

@@ -121,7 +121,8 @@ func proxyRequest(ctx context.Context, url string, r *request, position int) (*h
 func parseProxyAnswer(c *agentCall, response *http.Response, _ []byte) error {
 	get := func(name string) string { return cmp.Or(response.Header.Get(name), response.Trailer.Get(name)) }
 	c.status, c.reason = response.StatusCode, reason.Reason(get("Rootfence-Reason"))
-	c.outcome, c.receipt, c.replayed = get("Rootfence-Outcome"), get("Rootfence-Receipt"), get("Rootfence-Replayed") != ""
+	c.outcome, c.receipt = get("Rootfence-Outcome"), get("Rootfence-Receipt")
+	c.replayed = get("Rootfence-Replayed") != ""
 	return nil
 }
 

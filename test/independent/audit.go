@@ -58,16 +58,16 @@ func each[T any](stories []T, do func(T) error) error {
 }
 
 func (s *site) readUpstream(ctx context.Context, stories []*story) error {
-	lanes := map[string]*lane{}
+	routes := map[string]*route{}
 	for _, st := range stories {
 		for _, c := range st.carriers {
-			lanes[c.id] = c.lane(mail)
+			routes[c.id] = c.route(mail)
 		}
 	}
 	return s.mailServer.Record(ctx, "", func(e *standin.Entry) {
-		if key, ok := parseKey(e.Key); !ok || lanes[e.Carrier] == nil {
+		if key, ok := parseKey(e.Key); !ok || routes[e.Carrier] == nil {
 			s.flag(upstreamMatchesLedger, "the upstream got %+v, which nobody sent", *e)
-		} else if l := lanes[e.Carrier]; e.Real {
+		} else if l := routes[e.Carrier]; e.Real {
 			l.acts = append(l.acts, act{key: key, attempt: e.AttemptID, at: e.Ended})
 		}
 	})
@@ -103,7 +103,8 @@ func (s *story) exportLedger(ctx context.Context, e *epoch) {
 		s.insist(ctx, "exporting "+e.String(), func() error {
 			page, err := s.client.ListAcceptances(ctx, request)
 			if err == nil {
-				e.ledger, request.PageToken, more = append(e.ledger, page.Acceptances...), page.NextPageToken, page.NextPageToken != ""
+				e.ledger, request.PageToken, more = append(e.ledger,
+					page.Acceptances...), page.NextPageToken, page.NextPageToken != ""
 			}
 			return err
 		})

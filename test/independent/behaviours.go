@@ -107,7 +107,8 @@ var (
 		{name: "a result", status: 200, lands: landsAtOnce, outcome: committed, message: toolResult},
 		{name: "a slow result", status: 200, lands: landsSlowly, outcome: committed, message: toolResult},
 		{
-			name: "a resource", status: 200, outcome: committed, isRead: true, declaration: declaredReads, declared: read,
+			name: "a resource", status: 200, outcome: committed, isRead: true,
+			declaration: declaredReads, declared: read,
 			message: `"result":{"contents":[{"uri":"check:a","text":"ANSWER"}]}`,
 		},
 		{
@@ -169,4 +170,9 @@ const (
 // isDeclared reports whether the service's owner makes that declaration, at the start or later.
 func isDeclared(service, declaration string) bool {
 	return declaration != "" && (service == bank || service == crm)
+}
+
+func named(service, name string) behaviour {
+	all := behavioursOf[service]
+	return all[slices.IndexFunc(all, func(b behaviour) bool { return b.name == name })]
 }

@@ -112,7 +112,8 @@ func (s *story) runVerifier(e *epoch, envelope string) error {
 		if status, _, err = s.verify(e, envelope, rows); err != nil {
 			return err
 		} else if status != 1 {
-			s.flag(exportsAreCovered, "rootfence verify exits %d with another %s in %v", status, fields.Get(i).Name(), rows[at])
+			s.flag(exportsAreCovered, "rootfence verify exits %d with another %s in %v",
+				status, fields.Get(i).Name(), rows[at])
 		}
 		s.count(changedFieldsCount, 1)
 	}
@@ -173,7 +174,7 @@ func (s *site) checkSize(ctx context.Context) error {
 	e := st.create(ctx, "sample", "first")
 	err := each(make([]int, carriers), func(int) error {
 		if c := st.spawn(ctx, st.plan(e, nil)); c != nil {
-			for _, l := range c.lanes {
+			for _, l := range c.routes {
 				st.commit(ctx, l, st.newKey(l), 0)
 			}
 		}

@@ -53,34 +53,42 @@ const (
 )
 
 var promises = [checkCount]string{
-	nothingAfterAcknowledgement: "P1: no effect is accepted, or reaches an upstream, under an epoch that is acknowledged",
-	noEffectWithoutView:         "P2: a service that has been cut off from the authority for a lease accepts nothing",
-	confirmedIsInLedger:         "P3: each confirmed acceptance is in the ledger, as its receipt had it, after a loss of power",
-	ledgerWasAskedFor:           "P3: each row is a key that was sent, with its payload's digest, in its partition's order",
-	manifestIsComplete:          "P4: a certificate lists each carrier that was spawned under its epoch or rebound to it",
-	talliesMatchLedger:          "P4: a certificate's counts and signed digests are those of the ledger",
-	bucketsAreTrue:              "P4: buckets, verdict and forced follow from what happened",
-	settledNeverActs:            "P4: a carrier that any certificate settles never acts or spawns again",
-	certificatesAreStable:       "P4: later versions change only indeterminate entries, and a final one keeps its bytes",
-	certificatesVerify:          "P4: signatures hold, and `rootfence verify` exits as the verdict says",
-	acknowledgementWaits:        "P5: no revoke ends past an open permit, or a service that cannot have been fenced",
-	reboundRunsOn:               "P6: a rebound carrier commits with its old token after its birth root has ended",
-	onlyHoldersAuthorize:        "P6: effects and children are under an epoch that holds the carrier; a refused or late rebind gives nothing",
-	oneEffectForEachKey:         "P7: a key has at most one row, one first answer and one effect at the upstream",
-	replaysGetFirstAnswer:       "P7: every answer to a key is the same receipt, on any node, also after the revoke",
-	serviceStateMatchesLedger:   "P7: an atomic service has applied each row exactly once, and nothing else",
-	upstreamMatchesLedger:       "a committed external effect happened, and one that happened has its attempt's row",
-	revokedIsFinal:              "REVOKED: that key, name or rebind never took effect and never does, nor does a later key of the carrier there",
-	revokedIsTrue:               "REVOKED: it is said only once every root that holds the carrier, or a rebind's target, is being revoked",
-	refusalsDidNothing:          "STALE_VIEW, OVERLOADED and UNAVAILABLE: that attempt did nothing",
-	reasonsFit:                  "another payload is KEY_REUSED, bad input is refused, and a good call is never blamed",
-	oneAttemptForEachHolder:     "a holder opens at most one attempt, which nobody else gets",
-	settlementsAreFinal:         "a permit settles once, as someone asked, and is never open again; nor is one that was given up",
-	spawnsMakeNoTwins:           "a name under a parent is one carrier, whichever root it is born under",
-	revokesHitTheirSet:          "a revoke cuts its set alone, a request id keeps its set, and a late retry revives nothing",
-	revocationsOnlyAdvance:      "an epoch goes from live to cut to acknowledged or forced, and never back, on any node",
-	progressAfterHealing:        "no node ends by itself; after healing each is ready, and every call and revoke finishes",
-
+	nothingAfterAcknowledgement: "P1: no effect is accepted, or reaches an upstream, under an epoch that is " +
+		"acknowledged",
+	noEffectWithoutView: "P2: a service that has been cut off from the authority for a lease accepts nothing",
+	confirmedIsInLedger: "P3: each confirmed acceptance is in the ledger, as its receipt had it, after a loss " +
+		"of power",
+	ledgerWasAskedFor: "P3: each row is a key that was sent, with its payload's digest, in its partition's " +
+		"order",
+	manifestIsComplete: "P4: a certificate lists each carrier that was spawned under its epoch or rebound to " +
+		"it",
+	talliesMatchLedger:        "P4: a certificate's counts and signed digests are those of the ledger",
+	bucketsAreTrue:            "P4: buckets, verdict and forced follow from what happened",
+	settledNeverActs:          "P4: a carrier that any certificate settles never acts or spawns again",
+	certificatesAreStable:     "P4: later versions change only indeterminate entries, and a final one keeps its bytes",
+	certificatesVerify:        "P4: signatures hold, and `rootfence verify` exits as the verdict says",
+	acknowledgementWaits:      "P5: no revoke ends past an open permit, or a service that cannot have been fenced",
+	reboundRunsOn:             "P6: a rebound carrier commits with its old token after its birth root has ended",
+	onlyHoldersAuthorize:      "P6: effects, children and tokens come only from an epoch that holds the carrier",
+	oneEffectForEachKey:       "P7: a key has at most one row, one first answer and one effect at the upstream",
+	replaysGetFirstAnswer:     "P7: every answer to a key is the same receipt, on any node, also after the revoke",
+	serviceStateMatchesLedger: "P7: an atomic service has applied each row exactly once, and nothing else",
+	upstreamMatchesLedger:     "a committed external effect happened, and one that happened has its attempt's row",
+	revokedIsFinal: "REVOKED: that key, name or rebind never took effect and never does, nor does a later " +
+		"key of the carrier there",
+	revokedIsTrue: "REVOKED: it is said only once every root that holds the carrier, or a rebind's " +
+		"target, is being revoked",
+	refusalsDidNothing:      "STALE_VIEW, OVERLOADED and UNAVAILABLE: that attempt did nothing",
+	reasonsFit:              "another payload is KEY_REUSED, bad input is refused, and a good call is never blamed",
+	oneAttemptForEachHolder: "a holder opens at most one attempt, which nobody else gets",
+	settlementsAreFinal: "a permit settles once, as someone asked, and is never open again; nor is one that was" +
+		" given up",
+	spawnsMakeNoTwins: "a name under a parent is one carrier, whichever root it is born under",
+	revokesHitTheirSet: "a revoke cuts its set alone, a request id keeps its set, and a late retry revives " +
+		"nothing",
+	revocationsOnlyAdvance: "an epoch goes from live to cut to acknowledged or forced, and never back, on any node",
+	progressAfterHealing: "no node ends by itself; after healing each is ready, and every call and revoke " +
+		"finishes",
 	outcomesFollowTheTable: "the proxy, the gateway and River settle each result as their guides' tables say",
 	agentsGetTheAnswer:     "an agent gets the upstream's own answer, and the same key gets what the table says",
 	groundsAreTrue:         "a declaration or a person's word counts only if given, and the certificate names it",

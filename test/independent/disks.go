@@ -174,7 +174,8 @@ func (b *blow) addNode() (*node, error) {
 	var added struct{ Name, URL, Config string }
 	name := fmt.Sprintf("%s-new%d", b.tier.roles[0], len(b.held))
 	b.persist(b.ctx, "adding "+name, func() (bool, error) {
-		output, err := b.command(b.ctx, "node", "add", name, "--like", b.victim.name, "--port", strconv.Itoa(ports.First))
+		output, err := b.command(b.ctx, "node", "add", name, "--like", b.victim.name, "--port",
+			strconv.Itoa(ports.First))
 		return err == nil && json.Unmarshal(output, &added) == nil, err
 	})
 	n := &node{name: name, url: added.URL, argv: b.serve(added.Config)}

@@ -49,7 +49,9 @@ var nodeFaults = []faultKind{
 	{"deaf", 1, func(b *blow) error { return b.partition(b.allNodes(), nil) }},
 	{"mute", 1, func(b *blow) error { return b.partition(nil, b.allNodes()) }},
 	{"a tier is cut off for over a lease", 1, (*blow).severTier},
-	{"slow disk", 2, func(b *blow) error { return b.hook(fmt.Sprintf(`{"slow_disk_ms": %d}`, 20+b.random.below(1500))) }},
+	{"slow disk", 2, func(b *blow) error {
+		return b.hook(fmt.Sprintf(`{"slow_disk_ms": %d}`, 20+b.random.below(1500)))
+	}},
 	{"full disk", 1, func(b *blow) error { return b.hook(`{"disk_full": true}`) }},
 	{"clock step", 1, func(b *blow) error {
 		return b.hook(fmt.Sprintf(`{"clock_step_ms": %d}`, b.random.below(7_200_000)-3_600_000))
@@ -156,7 +158,8 @@ func (s *site) inject(ctx context.Context, t *tier, kind faultKind, random *dice
 		struck = s.allNodes()
 	}
 	s.awaitReady(ctx, struck)
-	log("%s  %s: %s was undone at %s, and its tier is ready %.1f s later", clock(now()), b.victim.name, kind.name, clock(undone), float64(now()-undone)/1e9)
+	log("%s  %s: %s was undone at %s, and its tier is ready %.1f s later",
+		clock(now()), b.victim.name, kind.name, clock(undone), float64(now()-undone)/1e9)
 	s.count(faultsCount, 1)
 	s.count("faults: "+kind.name, 1)
 	return nil
@@ -172,7 +175,8 @@ func (b *blow) findLeader() *node {
 	var leaders []*node
 	for _, group := range known.Map.Groups {
 		for _, n := range b.tier.members() {
-			if slices.ContainsFunc(known.Map.Nodes, func(m *apiv1.Node) bool { return m.Id == known.Leaders[group.Id] && m.Name == n.name }) {
+			if slices.ContainsFunc(known.Map.Nodes,
+				func(m *apiv1.Node) bool { return m.Id == known.Leaders[group.Id] && m.Name == n.name }) {
 				leaders = append(leaders, n)
 			}
 		}
@@ -239,7 +243,9 @@ func (b *blow) severTier() error {
 	b.replacing.Lock()
 	defer b.replacing.Unlock()
 	inside := b.tier.members()
-	outside := slices.DeleteFunc(b.allNodes(), func(n *node) bool { return len(b.tiers) > 1 && slices.Contains(inside, n) })
+	outside := slices.DeleteFunc(b.allNodes(), func(n *node) bool {
+		return len(b.tiers) > 1 && slices.Contains(inside, n)
+	})
 	defer b.network.cut(inside, outside)()
 	defer b.network.cut(outside, inside)()
 	b.sitOutOutage()

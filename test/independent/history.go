@@ -109,10 +109,11 @@ type carrier struct {
 	id, token string
 	birth     *epoch
 	origin    *spawn
-	lanes     []*lane
+	routes    []*route
 	// holds has the epochs of rebinds that were confirmed.
 	holds []*epoch
-	// mayHold has the start of the first rebind to each epoch that may have taken effect, and refused the end of the first that was REVOKED.
+	// mayHold has the start of the first rebind to each epoch that may have taken effect, and refused the end of the
+	// first that was REVOKED.
 	mayHold, refused firstTimes
 	// heldSince has the end of the first rebind to each epoch that was confirmed.
 	heldSince firstTimes
@@ -141,7 +142,8 @@ func (f *firstTimes) note(e *epoch, at instant) {
 	(*f)[e] = min(f.of(e), at)
 }
 
-// noteRebind records one call's answer. An error lists the carriers that are rebound, and its reason speaks for the others.
+// noteRebind records one call's answer. An error lists the carriers that are rebound, and its reason speaks for the
+// others.
 func (c *carrier) noteRebind(to *epoch, sent, got instant, err error) {
 	failure, _ := errors.AsType[*reason.Error](err)
 	switch a := answerTo(err); {
@@ -163,7 +165,8 @@ type spawn struct {
 	parent   *carrier
 	under    *epoch
 	services []string
-	// firstSent is the start of the first attempt that may have taken effect, and revokedAt the end of the first that was REVOKED.
+	// firstSent is the start of the first attempt that may have taken effect, and revokedAt the end of the first that
+	// was REVOKED.
 	firstSent, revokedAt instant
 	ids                  []string
 	// given has the calls that were answered with the child's token.
@@ -174,8 +177,8 @@ type spawn struct {
 
 type interval struct{ from, to instant }
 
-// lane is the calls of one carrier at one service. Every lane numbers its keys from 0, so all use the same ones.
-type lane struct {
+// route is the calls of one carrier at one service. Every route numbers its keys from 0, so all use the same ones.
+type route struct {
 	carrier *carrier
 	service string
 	keys    uint32
@@ -186,7 +189,7 @@ type lane struct {
 	sending
 }
 
-func (l *lane) String() string { return l.carrier.id + " at " + l.service }
+func (l *route) String() string { return l.carrier.id + " at " + l.service }
 
 type act struct {
 	key     uint32
@@ -209,7 +212,8 @@ const (
 	answerCount
 )
 
-var answerNames = [answerCount]string{"first receipt", "replay", "receipt after retries or settling", "may have happened", "did nothing", "REVOKED", "KEY_REUSED", "caller's mistake"}
+var answerNames = [answerCount]string{"first receipt", "replay", "receipt after retries or settling",
+	"may have happened", "did nothing", "REVOKED", "KEY_REUSED", "caller's mistake"}
 
 // answerTo sorts an error by the table in docs/api.md.
 func answerTo(err error) answer {
@@ -286,8 +290,8 @@ func appendPayload(b []byte, key uint32, altered bool) []byte {
 
 // holder is one nonce's dealings with the vault.
 type holder struct {
-	lane *lane
-	key  uint32
+	route *route
+	key   uint32
 	// attempts has each distinct attempt that was shown as this holder's and open.
 	attempts []string
 	// lastOpen is the start of the last call that showed it open.

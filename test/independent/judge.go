@@ -46,8 +46,8 @@ func judge(h *history, outages []outage, f *findings) {
 	j := newJudgement(h, outages, f)
 	rows := j.fileRows()
 	for _, c := range h.carriers {
-		for _, l := range c.lanes {
-			j.judgeLane(l, rows[l])
+		for _, l := range c.routes {
+			j.judgeRoute(l, rows[l])
 		}
 	}
 	j.judgeServiceState(rows)
@@ -83,10 +83,10 @@ func (h *history) epoch(root string, number uint32) *epoch {
 	return nil
 }
 
-func (c *carrier) lane(service string) *lane {
+func (c *carrier) route(service string) *route {
 	if c != nil {
-		if at := slices.IndexFunc(c.lanes, func(l *lane) bool { return l.service == service }); at >= 0 {
-			return c.lanes[at]
+		if at := slices.IndexFunc(c.routes, func(l *route) bool { return l.service == service }); at >= 0 {
+			return c.routes[at]
 		}
 	}
 	return nil
@@ -98,12 +98,12 @@ func splitID(id string) (partition string, sequence uint64) {
 	return id[:max(at, 0)], sequence
 }
 
-// fileRows returns each lane's rows, by key.
-func (j *judgement) fileRows() map[*lane][]row {
-	rows, carriers := map[*lane][]row{}, map[string]*carrier{}
+// fileRows returns each route's rows, by key.
+func (j *judgement) fileRows() map[*route][]row {
+	rows, carriers := map[*route][]row{}, map[string]*carrier{}
 	for _, c := range j.carriers {
 		carriers[c.id] = c
-		for _, l := range c.lanes {
+		for _, l := range c.routes {
 			rows[l] = make([]row, l.keys)
 		}
 	}
@@ -111,13 +111,14 @@ func (j *judgement) fileRows() map[*lane][]row {
 	for _, e := range j.epochs {
 		last := map[string]uint64{}
 		for _, r := range e.ledger {
-			l := carriers[r.Carrier].lane(r.Service)
+			l := carriers[r.Carrier].route(r.Service)
 			key, ok := parseKey(r.Key)
 			payload = appendPayload(payload[:0], key, false)
 			digest := sha256.Sum256(payload)
 			partition, sequence := splitID(r.Id)
 			switch {
-			case l == nil || !ok || key >= l.keys || !bytes.Equal(r.PayloadDigest, digest[:]) || r.Root != e.root || r.Epoch != e.number:
+			case l == nil || !ok || key >= l.keys || !bytes.Equal(r.PayloadDigest, digest[:]) || r.Root != e.root ||
+				r.Epoch != e.number:
 				j.flag(ledgerWasAskedFor, "%s has a row that nobody sent: %v", e, r)
 			case rows[l][key].Receipt != nil:
 				j.flag(oneEffectForEachKey, "%s, key %d has the rows %s and %s", l, key, rows[l][key].Id, r.Id)
@@ -135,14 +136,15 @@ func (j *judgement) fileRows() map[*lane][]row {
 
 // keyStory sums up the calls of one key.
 type keyStory struct {
-	// origin is the start of the first call that may have made the effect, and confirmed the end of the first that showed it.
+	// origin is the start of the first call that may have made the effect, and confirmed the end of the first that
+	// showed it.
 	origin, confirmed instant
 	receipt           uint64
 	firsts, acts      int
 	declined, revoked bool
 }
 
-func (j *judgement) judgeLane(l *lane, rows []row) {
+func (j *judgement) judgeRoute(l *route, rows []row) {
 	keys, revokedAt := j.sumCalls(l)
 	j.judgeRefusal(l.String(), l.carrier.birth, l.carrier.holds, revokedAt)
 	for _, a := range l.acts {
@@ -159,7 +161,8 @@ func (j *judgement) judgeLane(l *lane, rows []row) {
 		accepted := k.confirmed != never && !k.declined
 		switch {
 		case k.firsts > 1 || k.acts > 1:
-			j.flag(oneEffectForEachKey, "%s, key %d had %d first answers, and %d effects at the upstream", l, key, k.firsts, k.acts)
+			j.flag(oneEffectForEachKey, "%s, key %d had %d first answers, and %d effects at the upstream",
+				l, key, k.firsts, k.acts)
 		case accepted && r.Receipt == nil:
 			j.flag(confirmedIsInLedger, "%s, key %d was confirmed at %s, and has no row", l, key, clock(k.confirmed))
 		case k.confirmed != never && r.Receipt != nil && !isRowOf(r.Receipt, k.receipt):
@@ -169,7 +172,8 @@ func (j *judgement) judgeLane(l *lane, rows []row) {
 		case happened && k.revoked:
 			j.flag(revokedIsFinal, "%s, key %d was REVOKED, and has a receipt: %v", l, key, r.Receipt)
 		case happened && k.origin > k.confirmed || r.Receipt != nil && k.origin == never:
-			j.flag(refusalsDidNothing, "%s, key %d has a receipt, though each call before it was said to do nothing: %v", l, key, r.Receipt)
+			j.flag(refusalsDidNothing,
+				"%s, key %d has a receipt, though each call before it was said to do nothing: %v", l, key, r.Receipt)
 		case r.Receipt != nil:
 			j.judgeRow(l, k, r, revokedAt)
 		}
@@ -180,8 +184,8 @@ func (j *judgement) judgeLane(l *lane, rows []row) {
 	j.count(effectsCount, effects)
 }
 
-// sumCalls also returns when the lane was first told REVOKED.
-func (j *judgement) sumCalls(l *lane) (keys []keyStory, revokedAt instant) {
+// sumCalls also returns when the route was first told REVOKED.
+func (j *judgement) sumCalls(l *route) (keys []keyStory, revokedAt instant) {
 	keys, revokedAt = slices.Repeat([]keyStory{{origin: never, confirmed: never}}, int(l.keys)), never
 	var answers [answerCount]int
 	for _, c := range l.calls {
@@ -195,7 +199,8 @@ func (j *judgement) sumCalls(l *lane) (keys []keyStory, revokedAt instant) {
 		}
 		if c.answer.isReceipt() {
 			if k.confirmed != never && k.receipt != c.receipt {
-				j.flag(replaysGetFirstAnswer, "%s, key %d got different receipts at %s and %s", l, c.key, clock(k.confirmed), clock(c.got))
+				j.flag(replaysGetFirstAnswer, "%s, key %d got different receipts at %s and %s",
+					l, c.key, clock(k.confirmed), clock(c.got))
 			}
 			k.receipt, k.declined, k.confirmed = c.receipt, c.declined, min(k.confirmed, c.got)
 		}
@@ -215,16 +220,18 @@ func (j *judgement) sumCalls(l *lane) (keys []keyStory, revokedAt instant) {
 	return keys, revokedAt
 }
 
-func (j *judgement) judgeRow(l *lane, k *keyStory, r row, revokedAt instant) {
+func (j *judgement) judgeRow(l *route, k *keyStory, r row, revokedAt instant) {
 	c := l.carrier
 	if k.origin > j.lastActive[c] {
 		j.lastActive[c] = k.origin
 	}
 	if k.origin > j.ends[r.under] {
-		j.flag(nothingAfterAcknowledgement, "%s was first sent at %s, and %s had ended at %s", r.Id, clock(k.origin), r.under, clock(j.ends[r.under]))
+		j.flag(nothingAfterAcknowledgement, "%s was first sent at %s, and %s had ended at %s",
+			r.Id, clock(k.origin), r.under, clock(j.ends[r.under]))
 	}
 	if k.origin > revokedAt {
-		j.flag(revokedIsFinal, "%s was told REVOKED at %s, and row %s was first sent at %s", l, clock(revokedAt), r.Id, clock(k.origin))
+		j.flag(revokedIsFinal, "%s was told REVOKED at %s, and row %s was first sent at %s",
+			l, clock(revokedAt), r.Id, clock(k.origin))
 	}
 	if !c.mayBeUnder(r.under) {
 		j.flag(onlyHoldersAuthorize, "row %s of %s is under %s, which never held it", r.Id, l, r.under)
@@ -234,18 +241,21 @@ func (j *judgement) judgeRow(l *lane, k *keyStory, r row, revokedAt instant) {
 	}
 	for _, o := range j.outages {
 		if k.origin > o.from+lease && k.confirmed < o.to && o.service == l.service {
-			j.flag(noEffectWithoutView, "row %s was sent at %s and confirmed, with %s cut off since %s", r.Id, clock(k.origin), o.service, clock(o.from))
+			j.flag(noEffectWithoutView, "row %s was sent at %s and confirmed, with %s cut off since %s",
+				r.Id, clock(k.origin), o.service, clock(o.from))
 		}
 	}
 }
 
-func (j *judgement) judgeAct(l *lane, a act, r row) {
+func (j *judgement) judgeAct(l *route, a act, r row) {
 	j.lastActive[l.carrier] = max(j.lastActive[l.carrier], a.at)
 	switch {
 	case r.GetAttemptId() != a.attempt:
-		j.flag(upstreamMatchesLedger, "%s, key %d happened as attempt %s, and its row is %v", l, a.key, a.attempt, r.Receipt)
+		j.flag(upstreamMatchesLedger, "%s, key %d happened as attempt %s, and its row is %v",
+			l, a.key, a.attempt, r.Receipt)
 	case r.Outcome != abandoned && a.at > j.ends[r.under]:
-		j.flag(nothingAfterAcknowledgement, "attempt %s happened at %s, and %s had ended at %s", a.attempt, clock(a.at), r.under, clock(j.ends[r.under]))
+		j.flag(nothingAfterAcknowledgement, "attempt %s happened at %s, and %s had ended at %s",
+			a.attempt, clock(a.at), r.under, clock(j.ends[r.under]))
 	}
 }
 
@@ -253,13 +263,14 @@ func (j *judgement) judgeAct(l *lane, a act, r row) {
 func (j *judgement) judgeRefusal(who string, birth *epoch, holds []*epoch, at instant) {
 	for _, e := range append([]*epoch{birth}, holds...) {
 		if at < e.cutSent {
-			j.flag(revokedIsTrue, "%s was told REVOKED at %s, and its root %s was live until %s", who, clock(at), e, clock(e.cutSent))
+			j.flag(revokedIsTrue, "%s was told REVOKED at %s, and its root %s was live until %s",
+				who, clock(at), e, clock(e.cutSent))
 		}
 	}
 }
 
 // judgeServiceState uses the services' running counts for each birth root. They must be 1 to N, with no gap or repeat.
-func (j *judgement) judgeServiceState(rows map[*lane][]row) {
+func (j *judgement) judgeServiceState(rows map[*route][]row) {
 	type account struct{ service, root string }
 	counts := map[account][]int{}
 	for l, keys := range rows {

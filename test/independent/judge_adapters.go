@@ -167,7 +167,8 @@ func (j *adapterJudgement) judgeLanding(r *request, v *visit) {
 		}
 	}
 	if v.landed > end {
-		j.flag(nothingAfterAcknowledgement, "%s landed at %s, and its root had ended at %s", r, clock(v.landed), clock(end))
+		j.flag(nothingAfterAcknowledgement, "%s landed at %s, and its root had ended at %s",
+			r, clock(v.landed), clock(end))
 	}
 }
 
@@ -195,6 +196,8 @@ func (j *adapterJudgement) judgeVisit(r *request, v *visit) {
 		}
 	case slices.Contains(v.resolved, found.Outcome):
 		j.count("permits that a resolver ended at "+r.service, 1)
+	case b.name == lostSession && found.Outcome == refused && j.mayHaveLostAnswer(r.calls[v.call], v):
+		// A 404 is a refusal unless a ping confirms that the session is lost.
 	case found.Outcome != b.outcome || r.service == bank && b.declaration != "":
 		j.flag(outcomesFollowTheTable, "%s got %s, and has the row %v", r, b.name, found.Receipt)
 	}
@@ -251,7 +254,8 @@ func (j *adapterJudgement) judgeJob(r *request) {
 		default:
 			j.flag(outcomesFollowTheTable, "%s ran as %q, and its rows are %v", r, b.name, j.rowsOf[r])
 		}
-		last := b.outcome == committed || b.outcome == refused || b.name == resultIsLost || b.outcome == open && v.attempt != ""
+		last := b.outcome == committed || b.outcome == refused || b.name == resultIsLost ||
+			b.outcome == open && v.attempt != ""
 		if last && slices.ContainsFunc(r.visits[i+1:], func(later *visit) bool { return later.landed != never }) {
 			j.flag(oneEffectForEachKey, "%s ran again after %q, and its rows are %v", r, b.name, j.rowsOf[r])
 		}
@@ -266,14 +270,17 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	own := r.findVisit(func(v *visit) bool { return v.call == position })
 	oldToken := r.carrier.minted < j.rotation.useSent
 	if oldToken && c.sent > j.rotation.retired && (own != nil || c.answer != "" || c.receipt != "") {
-		j.flag(rotatedKeysEnd, "%s was served at %s, and its token was retired at %s", r, clock(c.sent), clock(j.rotation.retired))
+		j.flag(rotatedKeysEnd, "%s was served at %s, and its token was retired at %s",
+			r, clock(c.sent), clock(j.rotation.retired))
 	}
 	if own != nil && c.sent > j.lastEnd(r.carrier) {
-		j.flag(nothingAfterAcknowledgement, "%s was sent at %s, after its last root had ended, and passed", r, clock(c.sent))
+		j.flag(nothingAfterAcknowledgement, "%s was sent at %s, after its last root had ended, and passed",
+			r, clock(c.sent))
 	}
 	for _, o := range j.outages {
 		if own != nil && o.service == r.service && c.sent > o.from+lease && own.arrived < o.to {
-			j.flag(noEffectWithoutView, "%s was sent at %s and passed, cut off since %s", r, clock(c.sent), clock(o.from))
+			j.flag(noEffectWithoutView, "%s was sent at %s and passed, cut off since %s",
+				r, clock(c.sent), clock(o.from))
 		}
 	}
 	if c.broken {
@@ -293,7 +300,8 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	if own.behaviour.name == lostSession && c.reason == reason.Unavailable {
 		return
 	}
-	if c.answer != own.text || isProxy(r.service) && (c.status != own.behaviour.status || c.reason != "") || c.replayed {
+	if c.answer != own.text || isProxy(r.service) && (c.status != own.behaviour.status || c.reason != "") ||
+		c.replayed {
 		j.flag(agentsGetTheAnswer, "%s was answered %+v, and the agent got %+v", r, *own, *c)
 	}
 	if found := j.rows[own.attempt]; c.outcome == open && found.Receipt != nil && c.receipt != "" {
@@ -309,7 +317,8 @@ func (j *adapterJudgement) mayHaveLostAnswer(c *agentCall, v *visit) bool {
 }
 
 func (j *adapterJudgement) judgeReason(r *request, c *agentCall, own *visit) {
-	acted := own != nil && (own.landed != never || j.rows[own.attempt].Receipt != nil && own.behaviour.outcome != notProcessed)
+	acted := own != nil &&
+		(own.landed != never || j.rows[own.attempt].Receipt != nil && own.behaviour.outcome != notProcessed)
 	switch {
 	case c.reason == "" || c.reason.Uncertain() || c.reason == reason.AnswerUnavailable:
 	case c.reason.Temporary():
@@ -343,7 +352,7 @@ func (j *adapterJudgement) judgeRepeat(r *request, c *agentCall, own *visit) {
 	} else if c.answer != "" {
 		from := r.findVisit(func(v *visit) bool { return v.text == c.answer })
 		switch {
-		case from == nil || from.behaviour.outcome == notProcessed && j.rows[from.attempt].GetOutcome() != committed:
+		case from == nil || j.rows[from.attempt].GetOutcome() == notProcessed:
 			j.flag(replaysGetFirstAnswer, "%s got an answer that is not its lasting one: %+v", r, *c)
 		case c.outcome == open && !from.behaviour.started:
 			j.flag(agentsGetTheAnswer, "%s may still land, and the same key got %+v", r, *c)

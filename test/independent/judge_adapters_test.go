@@ -79,13 +79,9 @@ func (s *adapterSample) certify(onWord *apiv1.Receipt) {
 	}
 	s.first.certificates, s.first.revisions = []*statement{s.firstFinal}, []*statement{s.amended}
 	s.first.shown = []*apiv1.Revocation{{
-		Indeterminate: 1, Survivors: []*apiv1.Survivor{{Carrier: s.worker.id, Name: "agent", Bucket: bucketIndeterminate}},
+		Indeterminate: 1, Survivors: []*apiv1.Survivor{{Carrier: s.worker.id, Name: "agent",
+			Bucket: bucketIndeterminate}},
 	}}
-}
-
-func named(service, name string) behaviour {
-	all := behavioursOf[service]
-	return all[slices.IndexFunc(all, func(b behaviour) bool { return b.name == name })]
 }
 
 func (s *adapterSample) ask(c *carrier, service, name string, second int64, outcome string) *request {
@@ -165,12 +161,16 @@ func TestPlantedViolationsAtAdaptersAreFound(t *testing.T) {
 			"a row of another carrier": func(s *sample) { s.row(s.made).Carrier = s.idle.id },
 		},
 		acknowledgementWaits: {
-			"an end before the person's word": func(s *sample) { s.settlements[s.row(s.doubtful).AttemptId].sent = at(111) },
+			"an end before the person's word": func(s *sample) {
+				s.settlements[s.row(s.doubtful).AttemptId].sent = at(111)
+			},
 		},
 		oneEffectForEachKey: {
-			"a key that lands twice":        func(s *sample) { s.arrive(s.made, s.made.behaviour, 70, committed) },
-			"an attempt that is sent twice": func(s *sample) { s.again.visits = append(s.again.visits, s.again.visits[0]) },
-			"a job that succeeds twice":     func(s *sample) { s.job.visits = append(s.job.visits, s.job.visits[0]) },
+			"a key that lands twice": func(s *sample) { s.arrive(s.made, s.made.behaviour, 70, committed) },
+			"an attempt that is sent twice": func(s *sample) {
+				s.again.visits = append(s.again.visits, s.again.visits[0])
+			},
+			"a job that succeeds twice": func(s *sample) { s.job.visits = append(s.job.visits, s.job.visits[0]) },
 		},
 		replaysGetFirstAnswer: {
 			"a 429 that is replayed":       func(s *sample) { s.replay(s.again, 30) },
@@ -180,9 +180,11 @@ func TestPlantedViolationsAtAdaptersAreFound(t *testing.T) {
 			},
 		},
 		upstreamMatchesLedger: {
-			"a refusal that is settled as failed": func(s *sample) { s.dropRow(s.ask(s.worker, crm, "429", 70, refused)) },
-			"a row for what never arrived":        func(s *sample) { s.made.visits = nil },
-			"a job's row for no run":              func(s *sample) { s.job.visits = nil },
+			"a refusal that is settled as failed": func(s *sample) {
+				s.dropRow(s.ask(s.worker, crm, "429", 70, refused))
+			},
+			"a row for what never arrived": func(s *sample) { s.made.visits = nil },
+			"a job's row for no run":       func(s *sample) { s.job.visits = nil },
 		},
 		revokedIsFinal: {
 			"REVOKED for a key that landed": func(s *sample) { s.doubtful.calls[1].reason = reason.Revoked },
@@ -204,7 +206,9 @@ func TestPlantedViolationsAtAdaptersAreFound(t *testing.T) {
 			"MCP's 429 that frees its key":    func(s *sample) { s.ask(s.worker, crm, "429", 70, notProcessed) },
 			"a declared read as an effect":    func(s *sample) { s.ask(s.worker, bank, "a read", 70, committed) },
 			"a 504 ended as if it were a 500": func(s *sample) { s.row(s.timed).Declaration = "final-status=500" },
-			"a worker's error as an effect":   func(s *sample) { s.job.visits[0].behaviour = named(jobs, "a worker's own error") },
+			"a worker's error as an effect": func(s *sample) {
+				s.job.visits[0].behaviour = named(jobs, "a worker's own error")
+			},
 			"a worker's lost call that ends by itself": func(s *sample) {
 				s.job.visits[0].behaviour, s.row(s.job).Outcome = named(jobs, noAnswer), unknown
 			},

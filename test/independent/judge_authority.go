@@ -5,22 +5,26 @@ import "slices"
 func (j *judgement) judgeSightings(e *epoch) {
 	for _, s := range e.sightings {
 		if s.stage != stageLive && s.got < e.cutSent {
-			j.flag(revokesHitTheirSet, "%s was cut at %s, and no revoke could have done it before %s", e, clock(s.got), clock(e.cutSent))
+			j.flag(revokesHitTheirSet, "%s was cut at %s, and no revoke could have done it before %s",
+				e, clock(s.got), clock(e.cutSent))
 		}
 		for _, later := range e.sightings {
-			if later.sent > s.got && later.stage < s.stage || s.stage == stageAcknowledged && later.stage == stageForced {
-				j.flag(revocationsOnlyAdvance, "%s was at stage %d at %s, and at stage %d after %s", e, s.stage, clock(s.got), later.stage, clock(later.sent))
+			if later.sent > s.got && later.stage < s.stage ||
+				s.stage == stageAcknowledged && later.stage == stageForced {
+				j.flag(revocationsOnlyAdvance, "%s was at stage %d at %s, and at stage %d after %s",
+					e, s.stage, clock(s.got), later.stage, clock(later.sent))
 			}
 		}
 	}
 	for _, o := range j.outages {
 		reaches := func(c *carrier) bool {
-			return (c.birth == e || slices.Contains(c.holds, e)) && c.lane(o.service) != nil
+			return (c.birth == e || slices.Contains(c.holds, e)) && c.route(o.service) != nil
 		}
 		if e.cutSent > o.from && e.cutSent < o.to && slices.ContainsFunc(j.carriers, reaches) {
 			j.count("revokes begun while a service that they reach was cut off", 1)
 			if j.ends[e] < o.to {
-				j.flag(acknowledgementWaits, "%s ended at %s, with %s cut off from %s to %s", e, clock(j.ends[e]), o.service, clock(o.from), clock(o.to))
+				j.flag(acknowledgementWaits, "%s ended at %s, with %s cut off from %s to %s",
+					e, clock(j.ends[e]), o.service, clock(o.from), clock(o.to))
 			}
 		}
 	}
@@ -32,7 +36,9 @@ func (j *judgement) judgeRebinds(c *carrier) {
 			j.flag(revokedIsFinal, "the rebind of %s to %s was REVOKED at %s, and also succeeded", c.id, to, clock(at))
 		}
 		if sent := c.mayHold.of(to); sent > j.ends[to] {
-			j.flag(onlyHoldersAuthorize, "the rebind of %s to %s, which had ended at %s, was first sent at %s and succeeded", c.id, to, clock(j.ends[to]), clock(sent))
+			j.flag(onlyHoldersAuthorize,
+				"the rebind of %s to %s, which had ended at %s, was first sent at %s and succeeded",
+				c.id, to, clock(j.ends[to]), clock(sent))
 		}
 	}
 	for to, at := range c.refused {
@@ -58,7 +64,8 @@ func (j *judgement) judgeSpawn(s *spawn) {
 	if s.revokedAt != never && !j.mayRunOn(child, s.revokedAt) {
 		j.flag(revokedIsFinal, "the spawn of %s was REVOKED at %s, and gave %v", s.name, clock(s.revokedAt), s.ids)
 	}
-	if child == nil || s.parent == nil && child.birth != s.under || s.parent != nil && !s.parent.mayBeUnder(child.birth) {
+	if child == nil || s.parent == nil && child.birth != s.under ||
+		s.parent != nil && !s.parent.mayBeUnder(child.birth) {
 		j.flag(onlyHoldersAuthorize, "%s was born under an epoch that does not hold its parent", s.ids[0])
 		return
 	}
@@ -112,15 +119,18 @@ func (j *judgement) judgeHolders() {
 	for nonce, h := range j.holders {
 		for _, attempt := range h.attempts {
 			if len(h.attempts) > 1 || owners[attempt] != "" {
-				j.flag(oneAttemptForEachHolder, "holder %s of %s got %v; other holder: %q", nonce, h.lane, h.attempts, owners[attempt])
+				j.flag(oneAttemptForEachHolder, "holder %s of %s got %v; other holder: %q",
+					nonce, h.route, h.attempts, owners[attempt])
 			}
 			owners[attempt] = nonce
 		}
 		if h.lastOpen > h.closed {
-			j.flag(settlementsAreFinal, "holder %s of %s was done at %s, and had a permit after %s", nonce, h.lane, clock(h.closed), clock(h.lastOpen))
+			j.flag(settlementsAreFinal, "holder %s of %s was done at %s, and had a permit after %s",
+				nonce, h.route, clock(h.closed), clock(h.lastOpen))
 		}
 		if len(h.attempts) > 0 && h.closing == never {
-			j.flag(acknowledgementWaits, "every revoke ended, and nobody settled attempt %s of %s", h.attempts[0], h.lane)
+			j.flag(acknowledgementWaits, "every revoke ended, and nobody settled attempt %s of %s",
+				h.attempts[0], h.route)
 		}
 		j.judgeSettlements(h)
 	}
@@ -134,12 +144,13 @@ func (j *judgement) judgeSettlements(h *holder) {
 	j.count("permits settled as "+first.Outcome, 1)
 	for _, r := range h.settlements {
 		if fingerprint(r) != fingerprint(first) || !slices.Contains(h.proposed, r.Outcome) {
-			j.flag(settlementsAreFinal, "%s asked for %v, and got %v and %v", h.lane, h.proposed, first, r)
+			j.flag(settlementsAreFinal, "%s asked for %v, and got %v and %v", h.route, h.proposed, first, r)
 		}
 	}
 	if e := j.epoch(first.Root, first.Epoch); e != nil && len(h.attempts) > 0 {
 		if j.ends[e] < h.closing {
-			j.flag(acknowledgementWaits, "%s ended at %s, and attempt %s was open until %s", e, clock(j.ends[e]), first.AttemptId, clock(h.closing))
+			j.flag(acknowledgementWaits, "%s ended at %s, and attempt %s was open until %s",
+				e, clock(j.ends[e]), first.AttemptId, clock(h.closing))
 		}
 		if e.cutSent < h.closing {
 			j.count("permits that were open after their revoke began", 1)

@@ -51,7 +51,8 @@ func (j *judgement) judgeCertificates(e *epoch) {
 			if entry.Bucket != bucketIndeterminate && entry != final.Carriers[i] {
 				j.flag(certificatesAreStable, "%s: %+v became %+v", e, entry, final.Carriers[i])
 			}
-			if c := j.carrier(entry.ID); c != nil && (entry.Bucket == bucketAccepted || entry.Bucket == bucketRejected) {
+			if c := j.carrier(entry.ID); c != nil &&
+				(entry.Bucket == bucketAccepted || entry.Bucket == bucketRejected) {
 				j.judgeSettled(e, c, known)
 			}
 		}
@@ -60,7 +61,8 @@ func (j *judgement) judgeCertificates(e *epoch) {
 
 func (j *judgement) judgeSettled(e *epoch, c *carrier, at instant) {
 	if j.lastActive[c] > at {
-		j.flag(settledNeverActs, "%s settled %s by %s, and it acted after %s", e, c.id, clock(at), clock(j.lastActive[c]))
+		j.flag(settledNeverActs, "%s settled %s by %s, and it acted after %s",
+			e, c.id, clock(at), clock(j.lastActive[c]))
 	}
 	for _, other := range append([]*epoch{c.birth}, c.holds...) {
 		if other.cutSent > at {
@@ -89,7 +91,8 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 		if c.origin.parent != nil {
 			parent = c.origin.parent.id
 		}
-		if entry := listed[c.id]; (c.birth == e || slices.Contains(c.holds, e)) && (entry.Name != c.origin.name || entry.Parent != parent) {
+		if entry := listed[c.id]; (c.birth == e || slices.Contains(c.holds, e)) &&
+			(entry.Name != c.origin.name || entry.Parent != parent) {
 			j.flag(manifestIsComplete, "%s holds %s, named %s, and lists it as %+v", e, c.id, c.origin.name, entry)
 		}
 	}
@@ -98,7 +101,8 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 func (j *judgement) judgeFinal(e *epoch, s *statement) {
 	sums, digests := tally(e.ledger)
 	if !maps.Equal(digests, s.digests) {
-		j.flag(talliesMatchLedger, "%s: the leaves' %d digests are not the ledger's %d", e, len(s.digests), len(digests))
+		j.flag(talliesMatchLedger, "%s: the leaves' %d digests are not the ledger's %d",
+			e, len(s.digests), len(digests))
 	}
 	for _, r := range e.ledger {
 		if !namesItsPlace(s.Cluster, r) {
@@ -121,7 +125,8 @@ func (j *judgement) judgeFinal(e *epoch, s *statement) {
 	}
 	acknowledged := slices.ContainsFunc(e.sightings, func(s sighting) bool { return s.stage == stageAcknowledged })
 	if s.Verdict != verdict || s.Forced != forced || acknowledged == forced {
-		j.flag(bucketsAreTrue, "%s is %s (forced: %t, acknowledged: %t), and should be %s (forced: %t)", e, s.Verdict, s.Forced, acknowledged, verdict, forced)
+		j.flag(bucketsAreTrue, "%s is %s (forced: %t, acknowledged: %t), and should be %s (forced: %t)",
+			e, s.Verdict, s.Forced, acknowledged, verdict, forced)
 	}
 }
 
@@ -160,10 +165,11 @@ func (j *judgement) endsSomewhere(from entry) bool {
 	return false
 }
 
-// everAbandoned reports an abandoned permit under any epoch. Its effect may land at any time, so nothing may settle the carrier.
+// everAbandoned reports an abandoned permit under any epoch. Its effect may land at any time, so nothing may settle the
+// carrier.
 func (j *judgement) everAbandoned(id string) bool {
 	for _, h := range j.holders {
-		if len(h.settlements) > 0 && h.settlements[0].Outcome == abandoned && h.lane.carrier.id == id {
+		if len(h.settlements) > 0 && h.settlements[0].Outcome == abandoned && h.route.carrier.id == id {
 			return true
 		}
 	}

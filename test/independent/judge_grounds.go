@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/hex"
+	"maps"
 	"slices"
 )
 
@@ -17,7 +18,8 @@ func (j *adapterJudgement) judgeGround(r row) {
 	said := j.settlements[r.AttemptId]
 	if r.SettledBy != "" {
 		j.count("rows that a person settled as "+r.Outcome, 1)
-		if said == nil || !slices.Contains(said.proposed, r.Outcome) || r.SettledBy != person || r.Note != noteFor(r.AttemptId) {
+		if said == nil || !slices.Contains(said.proposed, r.Outcome) || r.SettledBy != person ||
+			r.Note != noteFor(r.AttemptId) {
 			j.flag(groundsAreTrue, "nobody said what this row stands on: %v", r.Receipt)
 		} else if j.ends[r.under] < said.sent {
 			j.flag(acknowledgementWaits, "%s ended before a person settled %s", r.under, r.AttemptId)
@@ -44,21 +46,30 @@ func (j *adapterJudgement) judgeGrounds(e *epoch) {
 			j.count(failedOnWordCount, 1)
 		}
 	}
+	// Past 100 notes in a leaf, a person's settlements are counted with no carrier or note.
+	const notesInALeaf = 100
+	noted, unnoted := map[string]int{}, map[ground]uint64{}
 	for _, g := range e.final().Grounds {
-		if unlisted[g.ground] < g.Count {
+		switch {
+		case g.SettledBy != "" && g.Note == "":
+			unnoted[g.ground] += g.Count
+		case unlisted[g.ground] < g.Count:
 			j.flag(groundsAreTrue, "%s lists %+v, and the record has %d", e, g, unlisted[g.ground])
-			return
+		default:
+			unlisted[g.ground] -= g.Count
+			noted[g.Service]++
 		}
-		unlisted[g.ground] -= g.Count
 	}
-	var left uint64
+	rest := map[ground]uint64{}
 	for g, n := range unlisted {
-		if left += n; n > 0 && g.Declaration != "" {
-			j.flag(groundsAreTrue, "%s leaves out %d rows that stand on %+v", e, n, g)
+		if n > 0 && (g.SettledBy == "" || noted[g.Service] < notesInALeaf) {
+			j.flag(groundsAreTrue, "%s leaves out %d settlements that stand on %+v", e, n, g)
+		} else if n > 0 {
+			rest[ground{Service: g.Service, Outcome: g.Outcome, SettledBy: g.SettledBy}] += n
 		}
 	}
-	if left != e.final().UnlistedGrounds {
-		j.flag(groundsAreTrue, "%s leaves out %d grounds, and says %d", e, left, e.final().UnlistedGrounds)
+	if !maps.Equal(rest, unnoted) {
+		j.flag(groundsAreTrue, "%s counts %v without their notes, and the record has %v", e, unnoted, rest)
 	}
 }
 
@@ -104,7 +115,8 @@ func (j *adapterJudgement) judgeRevision(e *epoch, s *statement) {
 	verdict := "quiescent"
 	for i, entry := range s.Carriers {
 		first := e.final().Carriers[i]
-		if entry.counts != sums[entry.ID] || !j.bucketFits(e, entry, entry.counts) || first.Unknown == 0 && entry != first {
+		if entry.counts != sums[entry.ID] || !j.bucketFits(e, entry, entry.counts) ||
+			first.Unknown == 0 && entry != first {
 			j.flag(amendmentsFollow, "revision %d of %s has %+v, which was %+v", s.Revision, e, entry, first)
 		}
 		if entry.Bucket == bucketIndeterminate {
@@ -123,7 +135,9 @@ func (j *adapterJudgement) judgeRevision(e *epoch, s *statement) {
 
 // judgeSigners finds a retired key that has signed for a later revoke.
 func (j *adapterJudgement) judgeSigners(e *epoch) {
-	old := slices.ContainsFunc(e.final().signers, func(id string) bool { return slices.Contains(j.rotation.oldSigners, id) })
+	old := slices.ContainsFunc(e.final().signers, func(id string) bool {
+		return slices.Contains(j.rotation.oldSigners, id)
+	})
 	switch {
 	case old && e.cutSent > j.rotation.finished:
 		j.flag(rotatedKeysEnd, "%s was cut after the rotation, and is signed by %v", e, e.final().signers)

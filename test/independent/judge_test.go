@@ -18,7 +18,7 @@ type sample struct {
 	outages       []outage
 	first, second *epoch
 	worker, idle  *carrier
-	ticket, safe  *lane
+	ticket, safe  *route
 	holder        *holder
 }
 
@@ -35,7 +35,7 @@ func newSample() *sample {
 	for _, c := range s.carriers {
 		c.noteRebind(s.second, at(220), at(221), partly)
 	}
-	s.ticket, s.safe = s.worker.lane(tickets), s.worker.lane(vault)
+	s.ticket, s.safe = s.worker.route(tickets), s.worker.route(vault)
 
 	s.accept(s.ticket, s.first, 10, "1", "")
 	s.accept(s.ticket, s.second, 150, "2", "")
@@ -49,19 +49,21 @@ func newSample() *sample {
 	settled := s.accept(s.safe, s.first, 20, "", "c-vault.0-1")
 	s.safe.acts = []act{{key: 0, attempt: "c-vault.0-1", at: at(21)}}
 	s.holder = &holder{
-		lane: s.safe, attempts: []string{"c-vault.0-1"}, lastOpen: at(20), closing: at(22), closed: at(23),
+		route: s.safe, attempts: []string{"c-vault.0-1"}, lastOpen: at(20), closing: at(22), closed: at(23),
 		proposed: []string{committed}, settlements: []*apiv1.Receipt{settled},
 	}
 	s.holders["h"] = s.holder
 
-	worker := entry{ID: s.worker.id, Name: "worker", Bucket: bucketRebound, counts: counts{Accepted: 2}, ReboundTo: "b", ReboundToEpoch: 1}
+	worker := entry{ID: s.worker.id, Name: "worker", Bucket: bucketRebound, counts: counts{Accepted: 2}, ReboundTo: "b",
+		ReboundToEpoch: 1}
 	certify(s.first, worker, entry{ID: s.idle.id, Name: "idle", Bucket: bucketRejected})
 	certify(s.second, entry{ID: s.worker.id, Name: "worker", Bucket: bucketAccepted, counts: counts{Accepted: 1}})
 	return s
 }
 
 func (s *sample) addEpoch(root string, cut int64) *epoch {
-	e := &epoch{root: root, number: 1, cutSent: at(cut), sightings: []sighting{{at(1), at(2), stageLive}, {at(cut), at(cut + 10), stageAcknowledged}}}
+	e := &epoch{root: root, number: 1, cutSent: at(cut),
+		sightings: []sighting{{at(1), at(2), stageLive}, {at(cut), at(cut + 10), stageAcknowledged}}}
 	s.epochs = append(s.epochs, e)
 	return e
 }
@@ -69,18 +71,20 @@ func (s *sample) addEpoch(root string, cut int64) *epoch {
 func (s *sample) addCarrier(name string) *carrier {
 	c := &carrier{id: fmt.Sprintf("a/1/%d", len(s.carriers)+1), birth: s.first}
 	c.origin = &spawn{name: name, under: s.first, firstSent: at(3), revokedAt: never, ids: []string{c.id}}
-	c.lanes = []*lane{{carrier: c, service: tickets}, {carrier: c, service: vault}}
+	c.routes = []*route{{carrier: c, service: tickets}, {carrier: c, service: vault}}
 	s.carriers, s.spawns[name] = append(s.carriers, c), c.origin
 	return c
 }
 
-func (s *sample) accept(l *lane, e *epoch, second int64, result, attempt string) *apiv1.Receipt {
+func (s *sample) accept(l *route, e *epoch, second int64, result, attempt string) *apiv1.Receipt {
 	digest := sha256.Sum256(appendPayload(nil, l.keys, false))
 	r := &apiv1.Receipt{
-		Id: fmt.Sprintf("%s.0-%d", l.service, second), Root: e.root, Epoch: e.number, Outcome: committed, Carrier: l.carrier.id,
+		Id: fmt.Sprintf("%s.0-%d",
+			l.service, second), Root: e.root, Epoch: e.number, Outcome: committed, Carrier: l.carrier.id,
 		Service: l.service, Key: keyText(l.keys), PayloadDigest: digest[:], Result: []byte(result), AttemptId: attempt,
 	}
-	l.calls = append(l.calls, call{sent: at(second), got: at(second + 1), key: l.keys, answer: gotFirst, receipt: fingerprint(r)})
+	l.calls = append(l.calls,
+		call{sent: at(second), got: at(second + 1), key: l.keys, answer: gotFirst, receipt: fingerprint(r)})
 	l.keys++
 	e.ledger = append(e.ledger, r)
 	return r
@@ -115,64 +119,138 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		breaks check
 		plant  func(*sample)
 	}{
-		"an effect sent after the acknowledgement": {nothingAfterAcknowledgement, func(s *sample) { s.accept(s.ticket, s.first, 120, "3", "") }},
-		"an upstream acting late":                  {nothingAfterAcknowledgement, func(s *sample) { s.safe.acts[0].at = at(111) }},
-		"an effect with no view":                   {noEffectWithoutView, func(s *sample) { s.outages = []outage{{tickets, at(6), at(12)}} }},
-		"a lost row":                               {confirmedIsInLedger, func(s *sample) { s.second.ledger = nil }},
-		"a renumbered row":                         {confirmedIsInLedger, func(s *sample) { s.second.ledger[0].Id += "0" }},
-		"a row of an unsent key":                   {ledgerWasAskedFor, func(s *sample) { s.second.ledger[0].Key = "77" }},
-		"a row of another payload":                 {ledgerWasAskedFor, func(s *sample) { s.second.ledger[0].PayloadDigest[0]++ }},
-		"a dropped carrier":                        {manifestIsComplete, func(s *sample) { s.addCarrier("forgotten") }},
-		"a wrong count":                            {talliesMatchLedger, func(s *sample) { s.second.certificates[0].Carriers[0].Accepted++ }},
-		"a wrong digest":                           {talliesMatchLedger, func(s *sample) { clear(s.second.certificates[0].digests) }},
-		"an active carrier called rejected":        {bucketsAreTrue, func(s *sample) { s.second.certificates[0].Carriers[0].Bucket = bucketRejected }},
-		"an unknown outcome called settled":        {bucketsAreTrue, func(s *sample) { s.second.ledger[0].Outcome = unknown }},
-		"an abandoned permit under an earlier one": {bucketsAreTrue, func(s *sample) { s.holder.settlements = []*apiv1.Receipt{{Outcome: abandoned}} }},
-		"a rebound carrier called settled":         {settledNeverActs, func(s *sample) { s.first.certificates[0].Carriers[0].Bucket = bucketAccepted }},
-		"a provisional certificate that settles":   {settledNeverActs, func(s *sample) { s.first.certificates[1].Carriers[0].Bucket = bucketAccepted }},
-		"a settled entry that changes":             {certificatesAreStable, func(s *sample) { s.first.certificates[1].Carriers[1].Accepted = 1 }},
+		"an effect sent after the acknowledgement": {nothingAfterAcknowledgement, func(s *sample) {
+			s.accept(s.ticket, s.first, 120, "3", "")
+		}},
+		"an upstream acting late": {nothingAfterAcknowledgement, func(s *sample) {
+			s.safe.acts[0].at = at(111)
+		}},
+		"an effect with no view": {noEffectWithoutView, func(s *sample) {
+			s.outages = []outage{{tickets, at(6), at(12)}}
+		}},
+		"a lost row": {confirmedIsInLedger, func(s *sample) { s.second.ledger = nil }},
+		"a renumbered row": {confirmedIsInLedger, func(s *sample) {
+			s.second.ledger[0].Id += "0"
+		}},
+		"a row of an unsent key": {ledgerWasAskedFor, func(s *sample) {
+			s.second.ledger[0].Key = "77"
+		}},
+		"a row of another payload": {ledgerWasAskedFor, func(s *sample) {
+			s.second.ledger[0].PayloadDigest[0]++
+		}},
+		"a dropped carrier": {manifestIsComplete, func(s *sample) { s.addCarrier("forgotten") }},
+		"a wrong count": {talliesMatchLedger, func(s *sample) {
+			s.second.certificates[0].Carriers[0].Accepted++
+		}},
+		"a wrong digest": {talliesMatchLedger, func(s *sample) {
+			clear(s.second.certificates[0].digests)
+		}},
+		"an active carrier called rejected": {bucketsAreTrue, func(s *sample) {
+			s.second.certificates[0].Carriers[0].Bucket = bucketRejected
+		}},
+		"an unknown outcome called settled": {bucketsAreTrue, func(s *sample) {
+			s.second.ledger[0].Outcome = unknown
+		}},
+		"an abandoned permit under an earlier one": {bucketsAreTrue, func(s *sample) {
+			s.holder.settlements = []*apiv1.Receipt{{Outcome: abandoned}}
+		}},
+		"a rebound carrier called settled": {settledNeverActs, func(s *sample) {
+			s.first.certificates[0].Carriers[0].Bucket = bucketAccepted
+		}},
+		"a provisional certificate that settles": {settledNeverActs, func(s *sample) {
+			s.first.certificates[1].Carriers[0].Bucket = bucketAccepted
+		}},
+		"a settled entry that changes": {certificatesAreStable, func(s *sample) {
+			s.first.certificates[1].Carriers[1].Accepted = 1
+		}},
 		"a final certificate with other bytes": {certificatesAreStable, func(s *sample) {
 			again := *s.first.certificates[0]
 			again.bytes[0]++
 			s.first.certificates = append(s.first.certificates, &again)
 		}},
-		"a repeated rebind that is REVOKED":    {revokedIsFinal, func(s *sample) { s.worker.noteRebind(s.second, at(230), at(231), reason.Revoked) }},
-		"a rebind that succeeds after REVOKED": {revokedIsFinal, func(s *sample) { s.idle.noteRebind(s.second, at(130), at(131), nil) }},
+		"a repeated rebind that is REVOKED": {revokedIsFinal, func(s *sample) {
+			s.worker.noteRebind(s.second, at(230), at(231), reason.Revoked)
+		}},
+		"a rebind that succeeds after REVOKED": {revokedIsFinal, func(s *sample) {
+			s.idle.noteRebind(s.second, at(130), at(131), nil)
+		}},
 		"an effect under a rebind that was unknown, and then REVOKED": {onlyHoldersAuthorize, func(s *sample) {
 			s.worker.holds = nil
 			s.worker.noteRebind(s.second, at(230), at(231), reason.Revoked)
 		}},
-		"a first rebind to a root that has ended": {onlyHoldersAuthorize, func(s *sample) { s.worker.mayHold[s.second] = at(220) }},
-		"REVOKED for a rebind between live roots": {revokedIsTrue, func(s *sample) { s.idle.noteRebind(s.second, at(60), at(61), reason.Revoked) }},
+		"a first rebind to a root that has ended": {onlyHoldersAuthorize, func(s *sample) {
+			s.worker.mayHold[s.second] = at(220)
+		}},
+		"REVOKED for a rebind between live roots": {revokedIsTrue, func(s *sample) {
+			s.idle.noteRebind(s.second, at(60), at(61), reason.Revoked)
+		}},
 		"certificates that leave a carrier to each other": {bucketsAreTrue, func(s *sample) {
 			worker := &s.second.certificates[0].Carriers[0]
 			worker.Bucket, worker.ReboundTo, worker.ReboundToEpoch = bucketRebound, "a", 1
 		}},
-		"an acknowledgement past a permit":      {acknowledgementWaits, func(s *sample) { s.holder.closing = at(111) }},
-		"an acknowledgement past a partition":   {acknowledgementWaits, func(s *sample) { s.outages = []outage{{vault, at(99), at(111)}} }},
-		"an effect under a refused rebind":      {onlyHoldersAuthorize, func(s *sample) { s.worker.holds, s.worker.mayHold = nil, nil }},
-		"a key with two rows":                   {oneEffectForEachKey, func(s *sample) { s.first.ledger = append(s.first.ledger, s.first.ledger[0]) }},
-		"a key with two first answers":          {oneEffectForEachKey, func(s *sample) { s.ticket.calls[2].answer = gotFirst }},
-		"a key that happened twice":             {oneEffectForEachKey, func(s *sample) { s.safe.acts = append(s.safe.acts, s.safe.acts[0]) }},
-		"a replay with another receipt":         {replaysGetFirstAnswer, func(s *sample) { s.ticket.calls[2].receipt++ }},
-		"an entry applied twice":                {serviceStateMatchesLedger, func(s *sample) { s.accept(s.ticket, s.second, 160, "4", "") }},
-		"a committed effect that never was":     {upstreamMatchesLedger, func(s *sample) { s.safe.acts = nil }},
-		"an effect of another attempt":          {upstreamMatchesLedger, func(s *sample) { s.safe.acts[0].attempt = "vault.0-2" }},
-		"a replay that is REVOKED":              {revokedIsFinal, func(s *sample) { s.ticket.calls[2].answer = gotRevoked }},
-		"a new key after REVOKED":               {revokedIsFinal, func(s *sample) { s.ticket.calls[4].got = at(140) }},
-		"a child whose spawn was REVOKED":       {revokedIsFinal, func(s *sample) { s.idle.origin.revokedAt = at(105) }},
-		"REVOKED for a rebound carrier":         {revokedIsTrue, func(s *sample) { s.ticket.calls[4].got = at(160) }},
-		"a refusal that acted":                  {refusalsDidNothing, func(s *sample) { s.ticket.calls[1].answer = gotNothing }},
-		"a refusal that a replay shows to act":  {refusalsDidNothing, func(s *sample) { s.ticket.calls[0].answer = gotNothing }},
+		"an acknowledgement past a permit": {acknowledgementWaits, func(s *sample) { s.holder.closing = at(111) }},
+		"an acknowledgement past a partition": {acknowledgementWaits, func(s *sample) {
+			s.outages = []outage{{vault, at(99), at(111)}}
+		}},
+		"an effect under a refused rebind": {onlyHoldersAuthorize, func(s *sample) {
+			s.worker.holds, s.worker.mayHold = nil, nil
+		}},
+		"a key with two rows": {oneEffectForEachKey, func(s *sample) {
+			s.first.ledger = append(s.first.ledger, s.first.ledger[0])
+		}},
+		"a key with two first answers": {oneEffectForEachKey, func(s *sample) {
+			s.ticket.calls[2].answer = gotFirst
+		}},
+		"a key that happened twice": {oneEffectForEachKey, func(s *sample) {
+			s.safe.acts = append(s.safe.acts, s.safe.acts[0])
+		}},
+		"a replay with another receipt": {replaysGetFirstAnswer, func(s *sample) {
+			s.ticket.calls[2].receipt++
+		}},
+		"an entry applied twice": {serviceStateMatchesLedger, func(s *sample) {
+			s.accept(s.ticket, s.second, 160, "4", "")
+		}},
+		"a committed effect that never was": {upstreamMatchesLedger, func(s *sample) { s.safe.acts = nil }},
+		"an effect of another attempt": {upstreamMatchesLedger, func(s *sample) {
+			s.safe.acts[0].attempt = "vault.0-2"
+		}},
+		"a replay that is REVOKED": {revokedIsFinal, func(s *sample) {
+			s.ticket.calls[2].answer = gotRevoked
+		}},
+		"a new key after REVOKED": {revokedIsFinal, func(s *sample) { s.ticket.calls[4].got = at(140) }},
+		"a child whose spawn was REVOKED": {revokedIsFinal, func(s *sample) {
+			s.idle.origin.revokedAt = at(105)
+		}},
+		"REVOKED for a rebound carrier": {revokedIsTrue, func(s *sample) { s.ticket.calls[4].got = at(160) }},
+		"a refusal that acted": {refusalsDidNothing, func(s *sample) {
+			s.ticket.calls[1].answer = gotNothing
+		}},
+		"a refusal that a replay shows to act": {refusalsDidNothing, func(s *sample) {
+			s.ticket.calls[0].answer = gotNothing
+		}},
 		"another payload that gets the receipt": {reasonsFit, func(s *sample) { s.ticket.calls[5].answer = gotReplay }},
-		"a holder with two attempts":            {oneAttemptForEachHolder, func(s *sample) { s.holder.noteOpen("vault.0-2", at(20)) }},
-		"an attempt with two holders":           {oneAttemptForEachHolder, func(s *sample) { s.holders["other"] = s.holder }},
-		"a settled permit that is open again":   {settlementsAreFinal, func(s *sample) { s.holder.lastOpen = at(24) }},
-		"a settlement that nobody asked for":    {settlementsAreFinal, func(s *sample) { s.holder.proposed = []string{failed} }},
-		"twins":                                 {spawnsMakeNoTwins, func(s *sample) { addOnce(&s.idle.origin.ids, "b/1/1") }},
-		"a root that nobody revoked":            {revokesHitTheirSet, func(s *sample) { s.second.sightings[0].stage = stageCut }},
-		"a forgotten revoke":                    {revocationsOnlyAdvance, func(s *sample) { s.first.sightings[0] = sighting{at(300), at(301), stageLive} }},
-		"a revoke that never ends":              {progressAfterHealing, func(s *sample) { s.first.certificates = s.first.certificates[1:] }},
+		"a holder with two attempts": {oneAttemptForEachHolder, func(s *sample) {
+			s.holder.noteOpen("vault.0-2", at(20))
+		}},
+		"an attempt with two holders": {oneAttemptForEachHolder, func(s *sample) {
+			s.holders["other"] = s.holder
+		}},
+		"a settled permit that is open again": {settlementsAreFinal, func(s *sample) { s.holder.lastOpen = at(24) }},
+		"a settlement that nobody asked for": {settlementsAreFinal, func(s *sample) {
+			s.holder.proposed = []string{failed}
+		}},
+		"twins": {spawnsMakeNoTwins, func(s *sample) {
+			addOnce(&s.idle.origin.ids, "b/1/1")
+		}},
+		"a root that nobody revoked": {revokesHitTheirSet, func(s *sample) {
+			s.second.sightings[0].stage = stageCut
+		}},
+		"a forgotten revoke": {revocationsOnlyAdvance, func(s *sample) {
+			s.first.sightings[0] = sighting{at(300), at(301), stageLive}
+		}},
+		"a revoke that never ends": {progressAfterHealing, func(s *sample) {
+			s.first.certificates = s.first.certificates[1:]
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSample()

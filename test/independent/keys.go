@@ -28,7 +28,8 @@ func (s *site) createKey(ctx context.Context, name, role string) apiKey {
 
 func (s *site) revokeKey(ctx context.Context, key apiKey) {
 	request := &apiv1.RevokeKeyRequest{Name: key.name}
-	s.changeKey(ctx, key.name, func(c apiv1.ClusterClient) (*apiv1.KeyChange, error) { return c.RevokeKey(ctx, request) })
+	s.changeKey(ctx, key.name,
+		func(c apiv1.ClusterClient) (*apiv1.KeyChange, error) { return c.RevokeKey(ctx, request) })
 }
 
 // changeKey repeats a change until every node has confirmed it, or the others' keys have run out.

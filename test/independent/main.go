@@ -97,7 +97,8 @@ func (s *settings) run() error {
 	err = r.checkAll()
 	r.found.write(os.Stdout)
 	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n", r.found.violations(),
-		r.found.counted(faultsCount), r.found.counted(effectsCount), r.found.counted(clustersCount), time.Since(began).Seconds())
+		r.found.counted(faultsCount), r.found.counted(effectsCount), r.found.counted(clustersCount),
+		time.Since(began).Seconds())
 	if err != nil {
 		return err
 	}
@@ -135,7 +136,8 @@ func (r *run) checkAll() error {
 	all := slices.Concat(nodeFaults, sinkFaults)
 	decks := [2]deck{{kinds: all}, {kinds: all}}
 	faults := r.found.counted(faultsCount) + r.faults
-	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults || r.found.counted(effectsCount) < r.effects; i++ {
+	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults ||
+		r.found.counted(effectsCount) < r.effects; i++ {
 		seed := r.seed + uint64(i)
 		err := r.onCluster("sinks", seed, func(at *site, ctx context.Context) error {
 			return at.checkSinks(ctx, r.settings, &decks[seed%2])

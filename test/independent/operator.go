@@ -17,7 +17,8 @@ import (
 
 const revokeReason = "independent check"
 
-func (s *story) newEpoch(ctx context.Context, root string, number uint32, grant func() (*apiv1.RootGrant, error)) *epoch {
+func (s *story) newEpoch(ctx context.Context, root string, number uint32,
+	grant func() (*apiv1.RootGrant, error)) *epoch {
 	e := &epoch{root: root, number: number, cutSent: never, issuer: "operator"}
 	s.insist(ctx, "starting "+e.String(), func() error {
 		got, err := grant()
@@ -31,13 +32,16 @@ func (s *story) newEpoch(ctx context.Context, root string, number uint32, grant 
 }
 
 func (s *story) create(ctx context.Context, suffix, wave string) *epoch {
-	request := &apiv1.CreateRootRequest{Root: s.name + "/" + suffix, Services: s.services, Labels: map[string]string{"story": s.name, "wave": wave}}
-	return s.newEpoch(ctx, request.Root, 1, func() (*apiv1.RootGrant, error) { return s.client.CreateRoot(ctx, request) })
+	request := &apiv1.CreateRootRequest{Root: s.name + "/" + suffix, Services: s.services,
+		Labels: map[string]string{"story": s.name, "wave": wave}}
+	return s.newEpoch(ctx, request.Root, 1,
+		func() (*apiv1.RootGrant, error) { return s.client.CreateRoot(ctx, request) })
 }
 
 func (s *story) reauthorize(ctx context.Context, after *epoch) *epoch {
 	request := &apiv1.ReauthorizeRequest{Root: after.root, AfterEpoch: after.number}
-	return s.newEpoch(ctx, after.root, after.number+1, func() (*apiv1.RootGrant, error) { return s.client.Reauthorize(ctx, request) })
+	return s.newEpoch(ctx, after.root, after.number+1,
+		func() (*apiv1.RootGrant, error) { return s.client.Reauthorize(ctx, request) })
 }
 
 // plan names a new child, of an epoch itself or of a carrier.
@@ -69,7 +73,8 @@ func (s *story) spawnOnce(ctx context.Context, child *spawn) (*carrier, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err() // Its parent may never have got a token.
 	}
-	request := &apiv1.SpawnRequest{Carriers: []*apiv1.CarrierSpec{{Name: child.name, Kind: "task", Services: child.services}}}
+	request := &apiv1.SpawnRequest{Carriers: []*apiv1.CarrierSpec{{Name: child.name, Kind: "task",
+		Services: child.services}}}
 	if child.parent == nil {
 		request.Token = child.under.token
 	} else {
@@ -80,10 +85,11 @@ func (s *story) spawnOnce(ctx context.Context, child *spawn) (*carrier, error) {
 		err = s.askAuthority(ctx, "Spawn", request, reply)
 	} else {
 		answered := make(chan error, 1)
-		s.client.SpawnFunc(ctx, request, client.Options{Once: true, Timeout: callTimeout}, func(r *apiv1.SpawnResponse, err error) {
-			reply = r
-			answered <- err
-		})
+		s.client.SpawnFunc(ctx, request, client.Options{Once: true, Timeout: callTimeout},
+			func(r *apiv1.SpawnResponse, err error) {
+				reply = r
+				answered <- err
+			})
 		err = <-answered
 	}
 	s.mu.Lock()
@@ -120,7 +126,7 @@ func (s *story) noteBirth(child *spawn, born *apiv1.SpawnedCarrier) *carrier {
 	}
 	c := &carrier{id: born.Id, token: born.Token, birth: s.epochs[at], origin: child, minted: now()}
 	for _, service := range child.services {
-		c.lanes = append(c.lanes, &lane{carrier: c, service: service})
+		c.routes = append(c.routes, &route{carrier: c, service: service})
 	}
 	s.carriers = append(s.carriers, c)
 	return c
@@ -136,17 +142,20 @@ func requestID(first *epoch) string { return "end " + first.String() }
 
 // preview makes a dry run under the id that a later revoke may use for another set. It must neither cut nor fix a set.
 func (s *story) preview(ctx context.Context, e *epoch) {
-	request := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: e.root}}, RequestId: requestID(e), Reason: revokeReason, DryRun: true}
+	request := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: e.root}}, RequestId: requestID(e),
+		Reason: revokeReason, DryRun: true}
 	reply := &apiv1.RevokeResponse{}
 	err := s.askAuthority(ctx, "Revoke", request, reply)
-	if set := reply.Revocations; answerTo(err).isFinal() && (len(set) != 1 || s.epoch(set[0].Root, set[0].Epoch) != e || stageOf(set[0]) != stageLive) {
+	if set := reply.Revocations; answerTo(err).isFinal() &&
+		(len(set) != 1 || s.epoch(set[0].Root, set[0].Epoch) != e || stageOf(set[0]) != stageLive) {
 		s.flag(revokesHitTheirSet, "a dry run for %s got %v, %v", e, set, err)
 	}
 }
 
 // order names the epochs exactly, or as the newest of their roots. The first wave may go by its labels.
 func (s *story) order(epochs ...*epoch) *order {
-	request := &apiv1.RevokeRequest{Reason: revokeReason, WaitMs: proto.Uint32(uint32(pick(s.random, []int{0, 20, 500, 2000})))}
+	request := &apiv1.RevokeRequest{Reason: revokeReason,
+		WaitMs: proto.Uint32(uint32(pick(s.random, []int{0, 20, 500, 2000})))}
 	exact := s.random.oneIn(3)
 	if !exact {
 		request.RequestId = requestID(epochs[0])
@@ -251,13 +260,16 @@ func (e *epoch) noteState(sent instant, state *apiv1.Revocation) {
 func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 	s.revoke(ctx, o)
 	for _, e := range o.epochs {
-		if err := s.askAuthority(ctx, "CreateRoot", &apiv1.CreateRootRequest{Root: e.root, Services: services}, &apiv1.RootGrant{}); err == nil {
+		if err := s.askAuthority(ctx, "CreateRoot", &apiv1.CreateRootRequest{Root: e.root, Services: services},
+			&apiv1.RootGrant{}); err == nil {
 			s.flag(revokesHitTheirSet, "a late CreateRoot of %s succeeded", e)
 		}
 	}
 	if id := o.request.RequestId; id != "" {
-		other := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: second.root}}, RequestId: id, Reason: revokeReason}
-		s.expectRefusal("a request id with another selector", second, gotKeyReused, s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
+		other := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: second.root}}, RequestId: id,
+			Reason: revokeReason}
+		s.expectRefusal("a request id with another selector", second, gotKeyReused,
+			s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
 		// Exact epochs mean themselves, whatever set the id was used for.
 		exact := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{o.epochs[0].ref()}, RequestId: id, Reason: revokeReason}
 		s.revoke(ctx, &order{exact, o.epochs[:1]})
@@ -268,7 +280,8 @@ func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 // reauthorizeLate repeats the call that started an epoch which has since ended.
 func (s *story) reauthorizeLate(ctx context.Context, after *epoch) {
 	grant := &apiv1.RootGrant{}
-	if s.askAuthority(ctx, "Reauthorize", &apiv1.ReauthorizeRequest{Root: after.root, AfterEpoch: after.number}, grant) == nil {
+	if s.askAuthority(ctx, "Reauthorize", &apiv1.ReauthorizeRequest{Root: after.root, AfterEpoch: after.number},
+		grant) == nil {
 		s.flag(revokesHitTheirSet, "a late Reauthorize after %s gave epoch %d", after, grant.Epoch)
 	}
 }
@@ -285,18 +298,22 @@ func (s *story) sendBadInput(ctx context.Context, e *epoch) {
 	blamed := func(what string, err error) { s.expectRefusal(what, e, gotBlamed, err) }
 	misspelt := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{e.ref(), {Root: e.root + "?", Epoch: 1}}}
 	blamed("a revoke with a misspelt root", s.askAuthority(ctx, "Revoke", misspelt, &apiv1.RevokeResponse{}))
-	_, err := s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: e.token, Key: "bad"})
+	_, err := s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets,
+		&apiv1.CommitRequest{Token: e.token, Key: "bad"})
 	blamed("an effect with the root's own token", err)
 	empty := &apiv1.RevokeRequest{RequestId: "empty " + e.String(), Reason: revokeReason}
 	blamed("a revoke with no selector", s.askAuthority(ctx, "Revoke", empty, &apiv1.RevokeResponse{}))
 	if born := s.bornUnder(e); len(born) > 0 {
 		c := born[0]
-		_, err = s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: c.token[:len(c.token)/2], Key: "bad"})
+		_, err = s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets,
+			&apiv1.CommitRequest{Token: c.token[:len(c.token)/2], Key: "bad"})
 		blamed("an effect with half a token", err)
 		unborn := &apiv1.RebindRequest{Carriers: []string{c.id}, ToRoot: e.root, ToEpoch: e.number + 9}
 		blamed("a rebind to an unknown epoch", s.askAuthority(ctx, "Rebind", unborn, &apiv1.RebindResponse{}))
-		renamed := &apiv1.SpawnRequest{Token: e.token, Carriers: []*apiv1.CarrierSpec{{Name: c.origin.name, Kind: "job", Services: c.origin.services}}}
-		s.expectRefusal("a name with another kind", e, gotKeyReused, s.askAuthority(ctx, "Spawn", renamed, &apiv1.SpawnResponse{}))
+		renamed := &apiv1.SpawnRequest{Token: e.token,
+			Carriers: []*apiv1.CarrierSpec{{Name: c.origin.name, Kind: "job", Services: c.origin.services}}}
+		s.expectRefusal("a name with another kind", e, gotKeyReused,
+			s.askAuthority(ctx, "Spawn", renamed, &apiv1.SpawnResponse{}))
 	}
 	s.look(ctx, e)
 }

@@ -15,7 +15,8 @@ import (
 // settleDue settles those permits of a root that the manual leaves to a person.
 func (s *adapterStory) settleDue(ctx context.Context, e *epoch) {
 	page := &apiv1.ListPermitsResponse{}
-	if s.askWithKey(ctx, s.personsKey, "ListPermits", &apiv1.ListPermitsRequest{Root: e.root, DueOnly: true}, page) != nil {
+	if s.askWithKey(ctx, s.personsKey, "ListPermits", &apiv1.ListPermitsRequest{Root: e.root, DueOnly: true},
+		page) != nil {
 		return
 	}
 	var settling sync.WaitGroup

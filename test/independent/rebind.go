@@ -33,7 +33,8 @@ func (s *story) rebind(ctx context.Context, c *carrier, to *epoch) {
 
 func (s *story) rebindOnce(ctx context.Context, c *carrier, to *epoch) error {
 	sent, reply := now(), &apiv1.RebindResponse{}
-	err := s.askAuthority(ctx, "Rebind", &apiv1.RebindRequest{Carriers: []string{c.id}, ToRoot: to.root, ToEpoch: to.number}, reply)
+	err := s.askAuthority(ctx, "Rebind",
+		&apiv1.RebindRequest{Carriers: []string{c.id}, ToRoot: to.root, ToEpoch: to.number}, reply)
 	s.noteRebind([]*carrier{c}, to, sent, reply, err)
 	if answerTo(err) > gotRevoked {
 		s.flag(reasonsFit, "rebinding %s to %s: %v", c.id, to, err)
@@ -82,10 +83,11 @@ func (s *story) rebindLate(ctx context.Context) {
 	calls.Wait()
 }
 
-// tryRevived has carriers act and spawn after a repeat of their rebind, when all their roots have ended. The judge finds any that can.
+// tryRevived has carriers act and spawn after a repeat of their rebind, when all their roots have ended. The judge
+// finds any that can.
 func (s *story) tryRevived(ctx context.Context, carriers []*carrier) {
 	for _, c := range carriers {
-		if l := pick(s.random, c.lanes); l.service == vault {
+		if l := pick(s.random, c.routes); l.service == vault {
 			s.hold(ctx, l, s.newKey(l))
 		} else {
 			s.commit(ctx, l, s.newKey(l), s.random.below(3))

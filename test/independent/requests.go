@@ -54,8 +54,8 @@ type agentCall struct {
 type visit struct {
 	behaviour behaviour
 	// call is the position of the agent's call that it came from.
-	call                 int
-	attempt, upstreamKey string
+	call                          int
+	attempt, upstreamKey, session string
 	// text is in its answer, and in no other.
 	text string
 	// landed and answered are never until they happen.

@@ -122,7 +122,8 @@ func (q *queue) read(ctx context.Context, u *upstream) error {
 	defer u.mu.Unlock()
 	var id, state string
 	var at time.Time
-	rows, _ := q.pool.Query(ctx, "SELECT request, pg_xact_commit_timestamp(xmin) FROM effects") // ForEachRow has the error.
+	rows, _ := q.pool.Query(ctx,
+		"SELECT request, pg_xact_commit_timestamp(xmin) FROM effects") // ForEachRow has the error.
 	if _, err := pgx.ForEachRow(rows, []any{&id, &at}, func() error {
 		r, landed := u.requests[id], at.UnixNano()
 		r.visits = append(r.visits, &visit{behaviour: r.behaviour, arrived: landed, landed: landed, answered: landed})

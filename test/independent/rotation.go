@@ -139,7 +139,8 @@ func (s *site) tryOldIdentity() error {
 		if err := readJSON(n.Config, &settings); err != nil {
 			return err
 		}
-		if !refusesIdentity(settings.PeerListen, s.rotation.oldIdentity) || refusesIdentity(settings.PeerListen, present) {
+		if !refusesIdentity(settings.PeerListen, s.rotation.oldIdentity) ||
+			refusesIdentity(settings.PeerListen, present) {
 			s.flag(rotatedKeysEnd, "%s takes a certificate of the old CA, or refuses one of the new", n.Name)
 		}
 		s.count(oldIdentityCount, 1)

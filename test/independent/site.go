@@ -122,7 +122,9 @@ func (s *site) takeOver() (err error) {
 	}
 	s.tierOf = map[string]*tier{}
 	for _, listed := range s.cluster.File.Nodes {
-		roles := slices.DeleteFunc(slices.Clone(s.services), func(service string) bool { return !listed.Hosts(service) })
+		roles := slices.DeleteFunc(slices.Clone(s.services), func(service string) bool {
+			return !listed.Hosts(service)
+		})
 		if listed.Role == authority {
 			roles = append(roles, authority)
 		}
@@ -153,7 +155,8 @@ func (s *site) slowUpstream(ctx context.Context) (err error) {
 		return err
 	}
 	s.held = append(s.held, s.mailServer)
-	return s.mailServer.Set(ctx, standin.Behavior{Median: 5 * time.Millisecond, P99: 200 * time.Millisecond, LostReplies: 0.01, Seed: s.seed})
+	return s.mailServer.Set(ctx,
+		standin.Behavior{Median: 5 * time.Millisecond, P99: 200 * time.Millisecond, LostReplies: 0.01, Seed: s.seed})
 }
 
 func (s *site) run(nodes ...*node) error {

@@ -51,7 +51,6 @@ type statement struct {
 	Final, Forced                      bool
 	Counts                             totals
 	Grounds                            []countedGround
-	UnlistedGrounds                    uint64
 	Amendments                         []amendment
 	Scopes                             [][]string
 	Carriers                           []entry
@@ -195,7 +194,8 @@ func (e *evidence) readCounts(c *leafv1.Counts) error {
 		if c.Carriers[bit/8]>>(bit%8)&1 == 0 {
 			continue
 		}
-		id := fmt.Sprintf("%s/%d/%d", cmp.Or(c.BirthRoot, e.Root), cmp.Or(c.BirthEpoch, e.Epoch), int(c.FirstOrdinal)+bit)
+		id := fmt.Sprintf("%s/%d/%d",
+			cmp.Or(c.BirthRoot, e.Root), cmp.Or(c.BirthEpoch, e.Epoch), int(c.FirstOrdinal)+bit)
 		if e.sums[id] == nil {
 			return fmt.Errorf("a leaf counts %s, which is not in the manifest", id)
 		}
@@ -229,7 +229,8 @@ func (e *evidence) readAmendments() error {
 			sum.Unknown--
 			sum.add(a.Outcome, 1)
 			row := fmt.Sprintf("%s-%d", body.Partition, a.Sequence)
-			signedFor = append(signedFor, amendment{row, service, a.Carrier, a.AttemptId, a.Outcome, a.AmendedBy, a.Note})
+			signedFor = append(signedFor,
+				amendment{row, service, a.Carrier, a.AttemptId, a.Outcome, a.AmendedBy, a.Note})
 		}
 	}
 	if !slices.Equal(signedFor, e.Amendments) || (len(signedFor) == 0) != (e.Revision == 0) {

@@ -20,7 +20,7 @@ type story struct {
 	// sloppy holders lose outcomes, and an impatient operator abandons permits.
 	sloppy, impatient bool
 
-	// mu guards the history and the lanes' state.
+	// mu guards the history and the routes' state.
 	mu sync.Mutex
 	history
 	random *dice
@@ -65,7 +65,8 @@ func (s *story) locked(do func()) {
 
 // play calls handOver once its traffic is about to be refused, so that another story can take up the load.
 func (s *story) play(ctx context.Context, rate int, handOver func()) {
-	a, b, c, d := s.create(ctx, "a", "first"), s.create(ctx, "b", "first"), s.create(ctx, "c", "second"), s.create(ctx, "d", "second")
+	a, b, c, d := s.create(ctx, "a", "first"), s.create(ctx, "b", "first"), s.create(ctx, "c", "second"), s.create(ctx,
+		"d", "second")
 	traffic, stopTraffic := context.WithCancel(ctx)
 	s.open.Go(func() { s.pump(ctx, traffic.Done(), rate) })
 	for _, e := range []*epoch{a, a, b, c, d} {
@@ -164,7 +165,9 @@ func (s *story) end(ctx context.Context, resolve func(context.Context, *epoch), 
 
 	following, stopFollowing := context.WithCancel(ctx)
 	for _, e := range o.epochs {
-		racers.Go(func() { s.every(following, 150*time.Millisecond, func() { _, _ = s.readCertificate(following, e) }) })
+		racers.Go(func() {
+			s.every(following, 150*time.Millisecond, func() { _, _ = s.readCertificate(following, e) })
+		})
 		racers.Go(func() { s.every(following, 300*time.Millisecond, func() { resolve(ctx, e) }) })
 	}
 	time.Sleep(spread / 3)

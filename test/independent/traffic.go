@@ -13,11 +13,11 @@ import (
 
 const (
 	pumpTick = 10 * time.Millisecond
-	// laneWindow keeps a group that is down from taking all of a story's calls.
-	laneWindow = 192
+	// routeWindow keeps a group that is down from taking all of a story's calls.
+	routeWindow = 192
 )
 
-// sending is what the traffic keeps of a lane. The judge does not read it.
+// sending is what the traffic keeps of a route. The judge does not read it.
 type sending struct {
 	underWay int
 	ended    bool
@@ -28,7 +28,7 @@ type sending struct {
 
 // shot is one call that is about to be made.
 type shot struct {
-	lane    *lane
+	route   *route
 	key     uint32
 	altered bool
 	options client.Options
@@ -50,40 +50,44 @@ func (s *story) pump(ctx context.Context, stop <-chan struct{}, rate int) {
 		shots, due = s.aim(shots[:0], int(due), random), due-float64(int(due))
 		s.open.Add(len(shots))
 		for _, next := range shots {
-			if next.lane.service == vault {
+			if next.route.service == vault {
 				go func() {
 					defer s.open.Done()
-					s.hold(ctx, next.lane, next.key)
-					s.locked(func() { next.lane.underWay-- })
+					s.hold(ctx, next.route, next.key)
+					s.locked(func() { next.route.underWay-- })
 				}()
 				continue
 			}
 			next.fill(request)
 			sent := now()
-			s.client.CommitFunc(ctx, next.lane.service, request, next.options, func(reply *apiv1.CommitResponse, err error) {
-				s.note(next, sent, reply, err)
-				s.open.Done()
-			})
+			s.client.CommitFunc(ctx, next.route.service, request, next.options,
+				func(reply *apiv1.CommitResponse, err error) {
+					s.note(next, sent, reply, err)
+					s.open.Done()
+				})
 		}
 	}
 }
 
 func (t shot) fill(request *apiv1.CommitRequest) *apiv1.CommitRequest {
-	request.Token, request.Key, request.Payload = t.lane.carrier.token, keyText(t.key), appendPayload(request.Payload[:0], t.key, t.altered)
+	request.Token, request.Key = t.route.carrier.token, keyText(t.key)
+	request.Payload = appendPayload(request.Payload[:0], t.key, t.altered)
 	return request
 }
 
-// aim picks about n calls. Most are new keys at atomic services, in a single attempt, so that each reason speaks for one attempt.
+// aim picks about n calls. Most are new keys at atomic services, in a single attempt, so that each reason speaks for
+// one attempt.
 func (s *story) aim(shots []shot, n int, random *rand.Rand) []shot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for tries := 6 * n; len(shots) < n && tries > 0 && len(s.carriers) > 0; tries-- {
 		c := s.carriers[random.IntN(len(s.carriers))]
-		l := c.lanes[random.IntN(len(c.lanes))]
-		if l.underWay >= laneWindow || l.ended && random.IntN(60) != 0 || isExternal(l.service) && random.IntN(20) != 0 {
+		l := c.routes[random.IntN(len(c.routes))]
+		if l.underWay >= routeWindow || l.ended && random.IntN(60) != 0 ||
+			isExternal(l.service) && random.IntN(20) != 0 {
 			continue
 		}
-		next := shot{lane: l, options: client.Options{Once: true, Timeout: callTimeout}}
+		next := shot{route: l, options: client.Options{Once: true, Timeout: callTimeout}}
 		switch roll := random.IntN(1000); {
 		case len(l.again) > 0:
 			next.key, l.again = l.again[0], l.again[1:]
@@ -115,7 +119,7 @@ func (s *story) anyMember(service string) string {
 }
 
 func (s *story) note(t shot, sent instant, reply *apiv1.CommitResponse, err error) {
-	c, l := call{sent: sent, got: now(), key: t.key, altered: t.altered, answer: answerTo(err)}, t.lane
+	c, l := call{sent: sent, got: now(), key: t.key, altered: t.altered, answer: answerTo(err)}, t.route
 	if err == nil {
 		c.receipt, c.declined = fingerprint(reply.Receipt), reply.Receipt.Outcome == declined
 		if reply.Replayed && t.options.Once {
@@ -141,7 +145,7 @@ func (s *story) note(t shot, sent instant, reply *apiv1.CommitResponse, err erro
 	}
 }
 
-func (s *story) newKey(l *lane) uint32 {
+func (s *story) newKey(l *route) uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l.keys++
@@ -149,8 +153,8 @@ func (s *story) newKey(l *lane) uint32 {
 }
 
 // commit sends a key as plain JSON, to the service's nodes in turn, until it has a final answer.
-func (s *story) commit(ctx context.Context, l *lane, key uint32, turn int) (receipt *apiv1.Receipt) {
-	t := shot{lane: l, key: key, options: client.Options{Once: true}}
+func (s *story) commit(ctx context.Context, l *route, key uint32, turn int) (receipt *apiv1.Receipt) {
+	t := shot{route: l, key: key, options: client.Options{Once: true}}
 	s.persist(ctx, "an effect of "+l.String(), func() (bool, error) {
 		s.locked(func() { l.underWay++ })
 		nodes, sent := s.nodesOf(l.service), now()
@@ -164,7 +168,7 @@ func (s *story) commit(ctx context.Context, l *lane, key uint32, turn int) (rece
 
 func (s *story) expectRunning(ctx context.Context, carriers []*carrier, gone *epoch) {
 	for _, c := range carriers {
-		if l := pick(s.random, c.lanes); l.service != vault {
+		if l := pick(s.random, c.routes); l.service != vault {
 			r := s.commit(ctx, l, s.newKey(l), s.random.below(3))
 			if ctx.Err() != nil {
 				return // It counts as a call that never finished.
@@ -177,12 +181,12 @@ func (s *story) expectRunning(ctx context.Context, carriers []*carrier, gone *ep
 	}
 }
 
-// probe comes after the last revoke. Some lanes replay an old key and try a new one, at every node.
+// probe comes after the last revoke. Some routes replay an old key and try a new one, at every node.
 func (s *story) probe(ctx context.Context) {
 	var probes sync.WaitGroup
 	carriers := s.allCarriers()
 	for range min(3, len(carriers)) {
-		l := pick(s.random, pick(s.random, carriers).lanes)
+		l := pick(s.random, pick(s.random, carriers).routes)
 		old := uint32(s.random.below(int(s.newKey(l)) + 1))
 		for turn := range s.nodesOf(l.service) {
 			for _, key := range []uint32{old, s.newKey(l)} {

@@ -23,7 +23,9 @@ type upstream struct {
 	requests map[string]*request
 	visits   map[string]*visit
 	// void has the attempts, and the jobs, that may no longer land.
-	void    map[string]bool
+	void map[string]bool
+	// lost has the sessions of MCP that it has ended.
+	lost    map[string]bool
 	answers int
 	// restarts has the times when it closed its connections.
 	restarts []instant
@@ -31,7 +33,8 @@ type upstream struct {
 
 func newUpstream(random *dice) *upstream {
 	return &upstream{
-		random: random, requests: map[string]*request{}, visits: map[string]*visit{}, void: map[string]bool{},
+		random: random, requests: map[string]*request{}, visits: map[string]*visit{},
+		void: map[string]bool{}, lost: map[string]bool{},
 	}
 }
 
@@ -73,6 +76,9 @@ func (u *upstream) work(ctx context.Context, id string, v *visit) visit {
 	}
 	if v.behaviour.lands == landsLate && isDeclared(r.service, v.behaviour.declaration) {
 		v.behaviour.lands = landsAtOnce
+	}
+	if u.lost[v.session] || v.behaviour.name == lostSession {
+		u.lost[v.session], v.behaviour = true, named(crm, lostSession)
 	}
 	r.visits = append(r.visits, v)
 	if early := u.visits[v.attempt]; early != nil {
@@ -182,8 +188,16 @@ func (u *upstream) serveTools(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	const offers = `"capabilities":{"tools":{},"resources":{},"extensions":{"io.modelcontextprotocol/tasks":{}}}`
-	rest, meta, stdio := `"error":{"code":-32601,"message":"no such method"}`, message.Params.Meta, r.PathValue("service") == files
+	rest := `"error":{"code":-32601,"message":"no such method"}`
+	meta, stdio := message.Params.Meta, r.PathValue("service") == files
+	session, lost := r.Header.Get("Mcp-Session-Id"), false
+	u.locked(func() { lost = u.lost[session] })
 	switch {
+	case lost && meta.Request == "":
+		http.NotFound(w, r)
+		return
+	case message.Method == "ping":
+		rest = `"result":{}`
 	case message.ID == nil:
 		w.WriteHeader(http.StatusAccepted)
 		return
@@ -198,7 +212,8 @@ func (u *upstream) serveTools(w http.ResponseWriter, r *http.Request) {
 		rest = u.taskState(message.Params.TaskID)
 	case meta.Request != "":
 		v := u.work(r.Context(), meta.Request, &visit{
-			call: meta.Call, attempt: meta.Attempt, sawToken: meta.Token+r.Header.Get("Rootfence-Token") != "",
+			call: meta.Call, attempt: meta.Attempt, session: session,
+			sawToken: meta.Token+r.Header.Get("Rootfence-Token") != "",
 		})
 		if v.behaviour.name == noAnswer {
 			panic(http.ErrAbortHandler)
@@ -221,7 +236,8 @@ func (u *upstream) taskState(id string) string {
 		return fmt.Sprintf(`"result":{"taskId":%q,"status":"working"}`, id)
 	}
 	addOnce(&v.resolved, committed)
-	return fmt.Sprintf(`"result":{"taskId":%q,"status":"completed",%s}`, id, strings.Replace(toolResult, "ANSWER", v.text, 1))
+	return fmt.Sprintf(`"result":{"taskId":%q,"status":"completed",%s}`, id, strings.Replace(toolResult, "ANSWER",
+		v.text, 1))
 }
 
 // relayStdio is the stdio server, as a process of its own. It passes each message to the upstream.

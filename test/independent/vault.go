@@ -26,8 +26,8 @@ func (s *story) sink() *client.Sink {
 }
 
 // hold is the life of one holder.
-func (s *story) hold(ctx context.Context, l *lane, key uint32) {
-	h := &holder{lane: l, key: key, closing: never, closed: never}
+func (s *story) hold(ctx context.Context, l *route, key uint32) {
+	h := &holder{route: l, key: key, closing: never, closed: never}
 	digest := sha256.Sum256(appendPayload(nil, key, false))
 	request := &apiv1.AdmitRequest{Token: l.carrier.token, Key: keyText(key), PayloadDigest: digest[:]}
 	s.locked(func() {
@@ -60,9 +60,9 @@ func (s *story) admit(ctx context.Context, h *holder, request *apiv1.AdmitReques
 	defer s.mu.Unlock()
 	switch r := reply.GetReceipt(); {
 	case c.answer == gotBlamed:
-		s.flag(reasonsFit, "admitting %s: %v", h.lane, err)
+		s.flag(reasonsFit, "admitting %s: %v", h.route, err)
 	case err != nil:
-		h.lane.ended = h.lane.ended || c.answer == gotRevoked
+		h.route.ended = h.route.ended || c.answer == gotRevoked
 	case r == nil:
 		c.answer = gotMaybe
 		h.noteOpen(reply.AttemptId, c.sent)
@@ -72,7 +72,7 @@ func (s *story) admit(ctx context.Context, h *holder, request *apiv1.AdmitReques
 	default:
 		c.answer, c.receipt = gotReplay, fingerprint(r)
 	}
-	h.lane.calls = append(h.lane.calls, c)
+	h.route.calls = append(h.route.calls, c)
 	return reply, err
 }
 
@@ -91,17 +91,18 @@ func (s *story) propose(h *holder, outcome string) {
 func (s *story) noteSettlement(h *holder, r *apiv1.Receipt) {
 	h.settlements, h.closed = append(h.settlements, r), min(h.closed, now())
 	if r.Outcome != failed {
-		h.lane.calls = append(h.lane.calls, call{got: now(), key: h.key, answer: gotReplay, receipt: fingerprint(r)})
-	} else if len(h.settlements) == 1 && !h.lane.ended {
-		h.lane.again = append(h.lane.again, h.key)
+		h.route.calls = append(h.route.calls, call{got: now(), key: h.key, answer: gotReplay, receipt: fingerprint(r)})
+	} else if len(h.settlements) == 1 && !h.route.ended {
+		h.route.again = append(h.route.again, h.key)
 	}
 }
 
 func (s *story) giveUp(ctx context.Context, h *holder, admitted *apiv1.AdmitRequest) {
-	request := &apiv1.AdmitRequest{Token: admitted.Token, Key: admitted.Key, PayloadDigest: admitted.PayloadDigest, Holder: admitted.Holder, GiveUp: true}
+	request := &apiv1.AdmitRequest{Token: admitted.Token, Key: admitted.Key, PayloadDigest: admitted.PayloadDigest,
+		Holder: admitted.Holder, GiveUp: true}
 	s.propose(h, failed)
 	s.count("holders that gave up", 1)
-	s.persist(ctx, "giving up at "+h.lane.String(), func() (bool, error) {
+	s.persist(ctx, "giving up at "+h.route.String(), func() (bool, error) {
 		_, err := s.admit(ctx, h, request)
 		done := answerTo(err).isFinal() || errors.Is(err, reason.InProgress)
 		if done {
@@ -138,15 +139,16 @@ func (s *story) act(h *holder, attempt string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if h.acted = !h.void; h.acted {
-		h.lane.acts = append(h.lane.acts, act{key: h.key, attempt: attempt, at: now()})
+		h.route.acts = append(h.route.acts, act{key: h.key, attempt: attempt, at: now()})
 	}
 	return h.acted
 }
 
 func (s *story) settle(ctx context.Context, h *holder, permit, outcome string) {
 	s.propose(h, outcome)
-	s.insist(ctx, "settling at "+h.lane.String(), func() error {
-		reply, err := s.sink().Settle(ctx, &apiv1.SettleRequest{Permit: permit, Outcome: outcome, UpstreamFinished: outcome == unknown})
+	s.insist(ctx, "settling at "+h.route.String(), func() error {
+		reply, err := s.sink().Settle(ctx,
+			&apiv1.SettleRequest{Permit: permit, Outcome: outcome, UpstreamFinished: outcome == unknown})
 		if err == nil {
 			s.locked(func() { s.noteSettlement(h, reply.Receipt) })
 		}
@@ -156,8 +158,9 @@ func (s *story) settle(ctx context.Context, h *holder, permit, outcome string) {
 
 func (s *story) abandon(ctx context.Context, h *holder, permit string) {
 	s.propose(h, abandoned)
-	s.insist(ctx, "abandoning at "+h.lane.String(), func() error {
-		reply, err := s.client.AbandonPermits(ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: revokeReason})
+	s.insist(ctx, "abandoning at "+h.route.String(), func() error {
+		reply, err := s.client.AbandonPermits(ctx,
+			&apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: revokeReason})
 		if err == nil {
 			s.locked(func() { s.noteSettlement(h, reply.Receipts[0]) })
 		}

@@ -51,11 +51,13 @@ func (s *site) post(ctx context.Context, n *node, key, method, service string, r
 		Details []struct{ Debug json.RawMessage }
 	}
 	detail, said := &apiv1.Error{}, response.Header.Get("Rootfence-Reason")
-	if json.Unmarshal(body, &failure) != nil || len(failure.Details) == 0 || protojson.Unmarshal(failure.Details[0].Debug, detail) != nil || detail.Reason != said {
+	if json.Unmarshal(body, &failure) != nil || len(failure.Details) == 0 ||
+		protojson.Unmarshal(failure.Details[0].Debug, detail) != nil || detail.Reason != said {
 		s.flag(reasonsFit, "%s at %s failed with the reason %q and the body %s", method, n.name, said, body)
 		return errors.New(string(body))
 	}
-	return &reason.Error{Reason: reason.Reason(said), Message: n.name + ": " + detail.Message, Revocations: detail.Revocations, Rebound: detail.Rebound}
+	return &reason.Error{Reason: reason.Reason(said), Message: n.name + ": " + detail.Message,
+		Revocations: detail.Revocations, Rebound: detail.Rebound}
 }
 
 func (s *site) askAuthority(ctx context.Context, method string, request, reply proto.Message) error {
@@ -67,7 +69,8 @@ func (s *site) askWithKey(ctx context.Context, key, method string, request, repl
 	return s.post(ctx, nodes[rand.IntN(len(nodes))], key, "Authority/"+method, "", request, reply)
 }
 
-func (s *site) commitJSON(ctx context.Context, n *node, service string, request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
+func (s *site) commitJSON(ctx context.Context, n *node, service string,
+	request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
 	reply := &apiv1.CommitResponse{}
 	return reply, s.post(ctx, n, s.cluster.File.OperatorKey, "Sink/Commit", service, request, reply)
 }
