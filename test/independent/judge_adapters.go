@@ -288,7 +288,7 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	}
 	if c.receipt != "" && !slices.ContainsFunc(j.rowsOf[r], func(found row) bool {
 		return found.Id == c.receipt && found.Outcome == c.outcome
-	}) && c.outcome != failed && !(r.keyless && own == nil) {
+	}) && c.outcome != failed && (!r.keyless || own != nil) {
 		j.flag(confirmedIsInLedger, "%s got %+v, and its rows are %v", r, *c, j.rowsOf[r])
 	}
 	j.judgeReason(r, c, own)
