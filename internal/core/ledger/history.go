@@ -46,18 +46,18 @@ func (h *history) scanChunkOf(root ident.Root, sequence uint64, visit func(*Row)
 	return last, more
 }
 
-// tally completes the stored tallies with the rows that are not folded into them.
-// The record says where it ends, so either side of a checkpoint in flight will do.
-func (h *history) tally(b *Book) *tallySet {
-	set, through := newTallySet(b.root, &h.lastChained), uint64(0)
-	if !b.loaded || b.head.folded.rows > 0 {
-		set, through = h.storedTallies(b.root)
+// tallyStored completes the stored tallies with the stored rows that are not folded into them, and returns the
+// last sequence that it covers. The record says where it ends, so either side of a checkpoint in flight will do.
+func (h *history) tallyStored(root ident.Root, plan storedPlan) (set *tallySet, through uint64) {
+	if plan.tallies {
+		set, through = h.storedTallies(root)
+	} else {
+		set = newTallySet(root, &h.lastChained)
 	}
-	if !b.storedAfter(b.head.folded) {
-		through = max(through, h.stored)
+	if plan.rows {
+		h.scanStored(root, through, set.add)
 	}
-	h.scan(b, through, set.add)
-	return set
+	return set, max(through, h.stored)
 }
 
 func (h *history) storedTallies(root ident.Root) (set *tallySet, through uint64) {

@@ -62,6 +62,8 @@ type Ledger struct {
 	// page is the buffer of lookups.
 	page   []entry
 	warmed warmed
+	// prepared is oldest first.
+	prepared []*preparation
 	// noise keeps prefetching reads from being compiled away.
 	noise uint64
 }

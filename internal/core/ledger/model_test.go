@@ -159,7 +159,7 @@ type trial struct {
 func TestLedgerAgreesWithModel(t *testing.T) {
 	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
+			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: &postponed{DB: memoryDB(t)}, saved: model{}}
 			for i := range 1 + x.random.IntN(12) {
 				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint("root-", i/2), uint32(1+i%2)))
 			}
@@ -213,12 +213,17 @@ func (x *trial) step() {
 		x.checkScan(root, x.random.Uint64N(x.ledger.Rows()+2), pick(x, 1, 7, math.MaxInt))
 	case n < 840:
 		x.checkTallies(root)
+	case n < 845:
+		x.ledger.Book(root).PrepareSummary()
 	case n < 850:
 		x.ledger.Book(root).Retire()
 	case n < 853:
 		x.reopen()
 	case !x.busy || n >= 985:
 		x.advanceCheckpoint()
+	}
+	if x.random.IntN(20) == 0 {
+		x.db.(*postponed).runJobs()
 	}
 	checkAccounts(x.t, x.ledger)
 }

@@ -18,7 +18,10 @@ const (
 	// leavesPerStep is about a millisecond's work, after which live effects get their turn.
 	leavesPerStep   = 12
 	leavesPerReport = 32
-	reportTimeout   = 500 * time.Millisecond
+	// leavesAhead are prepared in the background, and a leaf that is not ready is looked at again after leafRetry.
+	leavesAhead   = 48
+	leafRetry     = 500 * time.Microsecond
+	reportTimeout = 500 * time.Millisecond
 )
 
 // delivery is a request whose items are applied, and whose leaves are being made.
@@ -29,6 +32,8 @@ type delivery struct {
 	reply  replica.Answer[*pb.Delivered]
 	// urgent says that acknowledgements wait for it.
 	urgent bool
+	// prepared is the number of roots at the start of wanted whose leaves have been begun.
+	prepared int
 }
 
 // deliver proposes the items at once, ahead of the effects that are waiting, which then share their sync.
@@ -41,6 +46,7 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 		r.queueDelivery(d, newFences{}, reply)
 		return
 	}
+	r.prepareFenced(d.Items)
 	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
 	replica.Propose(r.leader, store.AppendEncoded([]byte{entryFeed}, items), func(fences newFences) {
 		r.view.catchUp()
@@ -83,7 +89,8 @@ func checkFeed(items []*pb.FeedItem) error {
 }
 
 // answerDeliveries makes a few leaves, and returns when it has more to do. It
-// skips roots that are not fenced: an unfenced log is no evidence.
+// skips roots that are not fenced: an unfenced log is no evidence. An urgent delivery
+// also skips the leaves that would wait for the disk, which the shard then asks for again.
 func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 	for budget := leavesPerStep; len(r.deliveries) > 0; {
 		switch d := r.deliveries[0]; {
@@ -94,14 +101,36 @@ func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 		case budget == 0:
 			return now
 		default:
-			if root := ident.Root(d.wanted[0]); r.fenced(root) {
+			ready := r.prepareLeaves(d)
+			if !ready && !d.urgent {
+				return now + leafRetry
+			}
+			if root := ident.Root(d.wanted[0]); ready && r.fenced(root) {
 				leaf := r.leaf(root)
 				d.out.Leaves, d.size = append(d.out.Leaves, leaf), d.size+len(leaf.Signed.Body)
 			}
-			d.wanted, budget = d.wanted[1:], budget-1
+			d.wanted, d.prepared, budget = d.wanted[1:], max(d.prepared-1, 0), budget-1
 		}
 	}
 	return replica.Never
+}
+
+// prepareFenced has the first roots' stored rows summed while their fences are being committed.
+func (r *role) prepareFenced(items []*pb.FeedItem) {
+	for _, item := range items[:min(len(items), leavesAhead)] {
+		if item.Fence != nil {
+			r.ledger.Book(ident.Root(item.Fence.Root)).PrepareSummary()
+		}
+	}
+}
+
+// prepareLeaves reports whether the delivery's next leaf can be made without waiting for the disk.
+func (r *role) prepareLeaves(d *delivery) (ready bool) {
+	ready = r.ledger.Book(ident.Root(d.wanted[0])).PrepareSummary()
+	for ; d.prepared < min(len(d.wanted), leavesAhead); d.prepared++ {
+		r.ledger.Book(ident.Root(d.wanted[d.prepared])).PrepareSummary()
+	}
+	return ready
 }
 
 // reportDrained tells the roots' shards that their leaves have closed. If that is lost, a shard asks again.

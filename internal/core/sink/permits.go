@@ -42,7 +42,7 @@ type permit struct {
 func (p *permit) row() ledger.Row {
 	row := attemptRow(&p.admit, p.attempt, ident.Open, stamp{timeMs: p.timeMs})
 	row.Result, row.ExternalRef = p.stop.Payload, p.publicRef()
-	return *row
+	return row
 }
 
 func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.stop.ExternalRef))) }

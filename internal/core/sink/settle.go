@@ -39,11 +39,11 @@ func (m *machine) settle(op *Op, s standing, at stamp, out *applied) Status {
 			person, note = op.Holder, op.ExternalRef
 		}
 		row.ExternalRef = slices.Concat([]byte("abandoned by "), person, []byte(": "), note)
-		m.auditAttempt("abandon", row, person, string(note))
+		m.auditAttempt("abandon", &row, person, string(note))
 	case len(op.SettledBy) > 0:
-		m.auditAttempt("settle", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
+		m.auditAttempt("settle", &row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
 	}
-	return m.close(s, open, row, out)
+	return m.close(s, open, &row, out)
 }
 
 // amend adds a row beside the key's unknown one, which stays the key's answer. The first amendment stands.
@@ -87,7 +87,8 @@ func (m *machine) giveUp(op *Op, s standing, known Status, at stamp, out *applie
 	switch {
 	case known == Permitted:
 		open := m.permits.find(op.Carrier, op.Key)
-		return m.close(s, open, attemptRow(&open.admit, open.attempt, ident.Failed, at), out)
+		row := attemptRow(&open.admit, open.attempt, ident.Failed, at)
+		return m.close(s, open, &row, out)
 	case m.result.Row.Outcome != 0: // The key or the holder is spent already.
 		return known
 	case s.ended && known == 0:
@@ -97,14 +98,16 @@ func (m *machine) giveUp(op *Op, s standing, known Status, at stamp, out *applie
 	}
 	// The holder's Admit may still be on its way. A failed row turns it away.
 	m.record.Attempts++
-	if status := m.file(s, op.Carrier.Birth, attemptRow(op, m.record.Attempts, ident.Failed, at)); known == 0 {
+	row := attemptRow(op, m.record.Attempts, ident.Failed, at)
+	status := m.file(s, op.Carrier.Birth, &row)
+	if known == 0 {
 		return status
 	}
 	return known
 }
 
-func attemptRow(admit *Op, attempt uint64, outcome ident.Outcome, at stamp) *ledger.Row {
-	return &ledger.Row{
+func attemptRow(admit *Op, attempt uint64, outcome ident.Outcome, at stamp) ledger.Row {
+	return ledger.Row{
 		Carrier: admit.Carrier, Key: admit.Key, PayloadDigest: admit.digest(), Outcome: outcome, TimeMs: at.timeMs,
 		Attempt: attempt, Holder: admit.Holder, Operation: admit.Operation,
 	}

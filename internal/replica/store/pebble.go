@@ -25,6 +25,7 @@ type pebbleDB struct {
 	// lastBatch is a size in bytes, from which the next starts.
 	lastBatch    int
 	stopPrefetch func()
+	jobs         *backgroundJobs
 	filters      *keyFilters
 	pace         *pace
 }
@@ -55,6 +56,7 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		pebbleReader: pebbleReader{db, h},
 		db:           db,
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
+		jobs:         newBackgroundJobs(),
 		filters:      newKeyFilters(db),
 		pace:         pace,
 	}, nil
@@ -64,6 +66,7 @@ func (p *pebbleDB) Close() error {
 	p.pace.lifted.Store(true)
 	p.stopPrefetch()
 	p.filters.close()
+	p.jobs.all.Wait()
 	return p.db.Close()
 }
 

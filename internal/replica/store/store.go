@@ -26,6 +26,9 @@ type Reader interface {
 	// Overlap runs a few jobs that only read, perhaps at the same time, and returns
 	// when all have. A job's panic reaches the caller.
 	Overlap(n int, job func(i int))
+	// Background runs a job that only reads, at once or on another goroutine, unless it has too many. No
+	// answer may depend on when the job runs. A failed read may end the job without reaching the caller.
+	Background(job func()) (started bool)
 }
 
 // ReadError is the panic value of a failed read.
