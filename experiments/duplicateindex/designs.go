@@ -43,6 +43,15 @@ func (p product) has(root ident.Root, row *ledger.Row) (found bool) {
 	return found
 }
 
+// warm does what a partition does before it applies a few effects.
+func (p product) warm(effects []effect) {
+	var lookups [ledger.WarmBatch]ledger.Lookup
+	for i := range effects {
+		lookups[i] = ledger.Lookup{Carrier: effects[i].row.Carrier, Key: effects[i].row.Key}
+	}
+	p.Warm(lookups[:len(effects)])
+}
+
 func (p product) add(root ident.Root, row *ledger.Row) { p.Book(root).Append(row) }
 
 // unsaved is a rival's writes since its last checkpoint, and those in flight.

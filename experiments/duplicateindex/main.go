@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
@@ -141,6 +142,9 @@ func (p *partition) applyBatch() {
 	start = time.Now()
 	for i := range batch {
 		e := &batch[i]
+		if l, ok := p.index.(product); ok && i%ledger.WarmBatch == 0 {
+			l.warm(batch[i:min(i+ledger.WarmBatch, len(batch))])
+		}
 		if p.index.has(e.root, &e.row) {
 			panic("a new key was found")
 		}

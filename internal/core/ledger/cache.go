@@ -145,6 +145,11 @@ func (c *cache) reweighIndex(b *Book) {
 	c.reweigh(b)
 }
 
+// hasRoomForFilters reports that a few more will fit without dropping any.
+func (c *cache) hasRoomForFilters() bool {
+	return !c.crowded() && c.usedByFilters < c.limit-c.limit/4-c.limit/16
+}
+
 // makeRoom reports whether a filter fits, if need be at the cost of the book's older
 // runs. A shortage also turns the clock, so that idle roots' filters make way in time.
 func (c *cache) makeRoom(b *Book, older []run, bytes int64) bool {

@@ -253,3 +253,22 @@ func TestScanAfterTheLastPossibleSequenceIsEmpty(t *testing.T) {
 		return true
 	})
 }
+
+func TestWarmReadsTheFiltersThatItsLookupsLack(t *testing.T) {
+	const rows = 20_000
+	db := &meter{DB: memoryDB(t)}
+	l := Open(db, 1<<30, secret)
+	appendRows(l, bigRoot, 0, rows)
+	save(t, db, l)
+	l = Open(db, 1<<30, secret)
+	lookups := make([]Lookup, WarmBatch)
+	for i := range lookups {
+		row := nthRow(bigRoot, rows+i)
+		lookups[i] = Lookup{row.Carrier, row.Key}
+	}
+	l.Warm(lookups)
+	checkAccounts(t, l)
+	if reads := costOf(&db.reads, func() { lookUpNew(t, l, rows, WarmBatch) }); reads != 0 {
+		t.Errorf("the lookups still took %d reads", reads)
+	}
+}

@@ -99,7 +99,8 @@ func (l *Ledger) Warm(lookups []Lookup) {
 	for i, b := range books[:n] {
 		noise += b.warmOwn(prints[i])
 	}
-	l.noise += noise + warmFilters(books[:n], prints[:n])
+	l.noise += noise
+	l.warmFilters(books[:n], prints[:n])
 	if n < len(lookups) || slices.ContainsFunc(books[:n], func(b *Book) bool { return !b.loaded }) {
 		l.loadAll(lookups)
 	}
@@ -134,26 +135,50 @@ func (b *Book) warmOwn(f fingerprint) (noise uint64) {
 	return noise
 }
 
-func warmFilters(books []*Book, prints []fingerprint) (noise uint64) {
-	type probe struct {
-		slot  *filter
-		value fingerprint
-	}
+// probe is one lookup's page of one run.
+type probe struct {
+	book  *Book
+	run   *run
+	page  uint64
+	value fingerprint
+}
+
+func (l *Ledger) warmFilters(books []*Book, prints []fingerprint) {
 	probes := make([]probe, 0, 4*WarmBatch)
 	for i, b := range books {
 		for j := range min(len(b.head.runs), cap(probes)-len(probes)) {
 			r := &b.head.runs[j]
-			probes = append(probes, probe{&r.filters[r.pageOf(prints[i])], prints[i]})
+			probes = append(probes, probe{b, r, r.pageOf(prints[i]), prints[i]})
 		}
 	}
+	var noise uint64
 	for _, p := range probes {
-		noise += uint64(len(*p.slot))
+		noise += uint64(len(p.run.filters[p.page]))
 	}
+	var missing []probe
 	for _, p := range probes {
-		if *p.slot != nil {
-			block, _ := p.slot.locate(p.value)
+		if known := p.run.filters[p.page]; known != nil {
+			block, _ := known.locate(p.value)
 			noise += block[0]
+		} else if p.run.finished() && l.cache.hasRoomForFilters() {
+			missing = append(missing, p)
 		}
 	}
-	return noise
+	l.noise += noise
+	if len(missing) > 1 {
+		l.loadFilters(missing)
+	}
+}
+
+// loadFilters reads pages together. After a start no page has a filter, and a long history has 200,000 pages.
+func (l *Ledger) loadFilters(missing []probe) {
+	filters := make([]filter, len(missing))
+	l.state.Overlap(len(missing), func(i int) {
+		filters[i] = newFilter(missing[i].run.readPage(l.state, missing[i].page, nil))
+	})
+	for i, p := range missing {
+		if p.run.filters[p.page] == nil && l.cache.makeRoom(p.book, nil, filters[i].size()) {
+			p.book.keepFilter(p.run, p.page, filters[i])
+		}
+	}
 }

@@ -6,16 +6,14 @@ import (
 	"time"
 )
 
-// slowJob is longer than reads from memory take, and shorter than one from a disk.
+// slowJob is longer than a few reads from memory take, and shorter than one from a disk.
 const slowJob = 150 * time.Microsecond
 
-// Overlap runs jobs in turn until one is slow, and then the rest at once, so that their waits for the disk overlap.
+// Overlap runs jobs in turn until they prove slow, and then the rest at once, on any cores that are free.
 func (pebbleReader) Overlap(n int, job func(i int)) {
 	next := 0
-	for slow := false; next < n && !slow; next++ {
-		began := time.Now()
+	for began := time.Now(); next < n && time.Since(began) <= slowJob; next++ {
 		job(next)
-		slow = time.Since(began) > slowJob
 	}
 	var running sync.WaitGroup
 	var failure atomic.Pointer[any]
