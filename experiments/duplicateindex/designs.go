@@ -36,7 +36,7 @@ func openIndex(design string, state store.Reader) (index, error) {
 type product struct{ *ledger.Ledger }
 
 func (p product) has(root ident.Root, row *ledger.Row) (found bool) {
-	p.Book(root).Find(row.Carrier, row.Key, func(*ledger.Row) bool {
+	p.Root(root).Find(row.Carrier, row.Key, func(*ledger.Row) bool {
 		found = true
 		return false
 	})
@@ -52,7 +52,7 @@ func (p product) warm(effects []effect) {
 	p.Warm(lookups[:len(effects)])
 }
 
-func (p product) add(root ident.Root, row *ledger.Row) { p.Book(root).Append(row) }
+func (p product) add(root ident.Root, row *ledger.Row) { p.Root(root).Append(row) }
 
 // unsaved is a rival's writes since its last checkpoint, and those in flight.
 type unsaved struct {
@@ -134,7 +134,8 @@ func (m *inMemory) add(_ ident.Root, row *ledger.Row) {
 	name := m.nameOf(row)
 	m.blockOf[hash(name)] = m.number
 	var value [48]byte
-	if m.block = codec.AppendBytes(codec.AppendBytes(m.block, name), appendValue(value[:0], row)); len(m.block) > blockBytes {
+	m.block = codec.AppendBytes(codec.AppendBytes(m.block, name), appendValue(value[:0], row))
+	if len(m.block) > blockBytes {
 		m.active[string(blockKey(m.number))] = m.block
 		m.number, m.block = m.number+1, make([]byte, 0, blockBytes+512)
 	}

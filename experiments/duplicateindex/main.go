@@ -150,14 +150,15 @@ func (p *partition) applyBatch() {
 		}
 		p.index.add(e.root, &e.row)
 		if l, ok := p.index.(product); ok && e.last {
-			l.Book(e.root).Summary()
-			l.Book(e.root).Retire()
+			l.Root(e.root).Summary()
+			l.Root(e.root).Retire()
 		}
 	}
 	took := time.Since(start)
 	p.applying, p.worstBatch = p.applying+took, max(p.worstBatch, took)
 
-	if p.applied += batchSize; p.applied%*interval == 0 {
+	p.applied += batchSize
+	if p.applied%*interval == 0 {
 		p.finishCheckpoint()
 		p.timeSwitch(func() { p.checkpoint = p.index.Checkpoint() })
 		p.written = make(chan error, 1)
@@ -195,7 +196,7 @@ func (p *partition) timeTallies(note string, firstRank, step int) {
 	start := time.Now()
 	for rank := firstRank; rank < *roots; rank += step {
 		began := time.Now()
-		l.Book(p.traffic.roots[rank]).Summary()
+		l.Root(p.traffic.roots[rank]).Summary()
 		worst = max(worst, time.Since(began))
 		if rank == firstRank {
 			first = worst

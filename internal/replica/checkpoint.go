@@ -168,7 +168,8 @@ func (r *replica) compact() {
 	}
 	keepAfter, held := r.saved.index, 0
 	for i, tail := len(entries)-1, 0; i >= 0; i-- {
-		if tail += weight(entries[i]); tail > tuning.TailBytes {
+		tail += weight(entries[i])
+		if tail > tuning.TailBytes {
 			break
 		}
 		keepAfter--

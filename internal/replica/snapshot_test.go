@@ -34,7 +34,8 @@ func TestASnapshotCarriesValuesLargerThanAFrame(t *testing.T) {
 					w.outcomes[value.String()] = err
 				},
 			)
-			if w.pump(A, B, C); !w.confirmed(value.String()) {
+			w.pump(A, B, C)
+			if !w.confirmed(value.String()) {
 				t.Fatalf("seed %d: a value of %d bytes was not appended", seed, value.Len())
 			}
 		}

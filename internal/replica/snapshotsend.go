@@ -51,7 +51,8 @@ func (c *snapshotCursor) next(view store.Reader, size int) (pairs []byte, final 
 		})
 		c.resume, c.exhausted = resume, resume == nil
 	}
-	if pairs = c.unsent; len(pairs) > 2*size {
+	pairs = c.unsent
+	if len(pairs) > 2*size {
 		c.unsent = pairs[size:]
 		return pairs[:size], false
 	}

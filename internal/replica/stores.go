@@ -156,7 +156,8 @@ func (s *stores) close() error { return errors.Join(closeDB(&s.main), closeDB(&s
 
 func closeDB(db *store.DB) error {
 	open := *db
-	if *db = nil; open == nil {
+	*db = nil
+	if open == nil {
 		return nil
 	}
 	return open.Close()

@@ -35,7 +35,8 @@ func BenchmarkEffect(b *testing.B) {
 		root := roots[zipf.Uint64()]
 		row := nthRow(root, n)
 		matches(l, root, row)
-		if l.Book(root).Append(row); n%rowsPerCheckpoint == 0 {
+		l.Root(root).Append(row)
+		if n%rowsPerCheckpoint == 0 {
 			save(b, db, l)
 		}
 	}
@@ -55,14 +56,14 @@ func BenchmarkRootWithAMillionRows(b *testing.B) {
 		run  func()
 	}{
 		{"replay", func() { matches(l, bigRoot, nthRow(bigRoot, n*7919%rows)) }},
-		{"tallies", func() { l.Book(bigRoot).Summary() }},
-		{"tallies after a restart", func() { Open(db, 256<<20, secret).Book(bigRoot).Summary() }},
+		{"tallies", func() { l.Root(bigRoot).Summary() }},
+		{"tallies after a restart", func() { Open(db, 256<<20, secret).Root(bigRoot).Summary() }},
 		{
 			"first lookup after a restart", func() {
 				matches(Open(db, 256<<20, secret), bigRoot, nthRow(bigRoot, rows+n))
 			},
 		},
-		{"scan", func() { l.Book(bigRoot).Scan(0, func(*Row) bool { return true }) }},
+		{"scan", func() { l.Root(bigRoot).Scan(0, func(*Row) bool { return true }) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for ; b.Loop(); n++ {

@@ -13,21 +13,21 @@ type checkpoint struct {
 	// before is the meta record that is in the store, and rows the last sequence to add to it.
 	before meta
 	rows   uint64
-	// tallies are the running ones of the hottest books, as they stood, which spares hashing their rows again.
-	tallies map[*Book]*tallySet
+	// tallies are the running ones of the hottest roots, as they stood, which spares hashing their rows again.
+	tallies map[*RootLedger]*tallySet
 	// unlisted has the roots that left memory before their rows in this generation, if any, were appended.
 	unlisted []ident.Root
 
 	// Write leaves these for Done.
 	after     meta
 	directory directorySizes
-	seals     []seal
+	updates   []headUpdate
 	spare     *splitSlots
 }
 
-// seal is a book's new head, with the filters of the pages just written.
-type seal struct {
-	book    *Book
+// headUpdate is a root's new head, with the filters of the pages just written.
+type headUpdate struct {
+	owner   *RootLedger
 	head    head
 	filters []pageFilter
 }
@@ -45,10 +45,10 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	}
 	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), nil
 	const rowsPerCopy = 8
-	tallies := map[*Book]*tallySet{}
-	for _, b := range l.frozen.hot {
-		if rowsPerCopy*uint64(b.running.len()) <= l.frozen.spanOf(b).rows {
-			tallies[b] = b.running.snapshot()
+	tallies := map[*RootLedger]*tallySet{}
+	for _, rl := range l.frozen.hot {
+		if rowsPerCopy*uint64(rl.running.len()) <= l.frozen.spanOf(rl).rows {
+			tallies[rl] = rl.running.snapshot()
 		}
 	}
 	unlisted := l.cache.unlisted
@@ -62,7 +62,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 
 // Write implements store.Checkpoint.
 func (c *checkpoint) Write(w store.Writer) {
-	c.after, c.seals = c.before, nil
+	c.after, c.updates = c.before, nil
 	if c.rows == c.before.rows && len(c.before.replaced)+len(c.unlisted) == 0 {
 		return
 	}
@@ -72,15 +72,15 @@ func (c *checkpoint) Write(w store.Writer) {
 		}
 	}
 	c.after.rows, c.after.lastChained, c.after.replaced = c.rows, c.history.lastChained, nil
-	writer := bookWriter{checkpoint: c, out: w, hasher: newHasher(c.before.hashKey, c.tuning.hashMask)}
+	writer := rootWriter{checkpoint: c, out: w, hasher: newHasher(c.before.hashKey, c.tuning.hashMask)}
 	writer.changes.hasher = newHasher(c.before.hashKey, c.tuning.hashMask)
 	for _, root := range c.unlisted {
 		writer.changes.remove(root)
 	}
 	writer.addTag = writer.appendTag
-	writer.places = c.history.frozen.byBook()
-	for _, b := range c.history.frozen.books {
-		writer.write(b)
+	writer.places = c.history.frozen.byRoot()
+	for _, rl := range c.history.frozen.roots {
+		writer.write(rl)
 	}
 	c.directory = writer.changes.write(w, c.history.state, c.directory)
 	w.Set(metaKey, appendMeta(nil, &c.after))
@@ -98,34 +98,34 @@ func (c *checkpoint) Done() {
 	}
 	l.meta, l.stored, l.frozen, l.spare = c.after, c.rows, nil, c.spare
 	l.directory = c.directory
-	for i := range c.seals {
-		c.seals[i].install()
+	for i := range c.updates {
+		c.updates[i].install()
 	}
 	l.cache.afterCheckpoint()
 }
 
-func (s *seal) install() {
-	b := s.book
-	l := b.ledger
-	b.head, b.tail, b.nextTail = s.head, b.nextTail, tailSet{}
-	b.head.makeFilterSlots()
-	l.cache.reweighIndex(b)
-	for i := range b.head.runs {
-		r := &b.head.runs[i]
+func (s *headUpdate) install() {
+	rl := s.owner
+	l := rl.ledger
+	rl.head, rl.tail, rl.nextTail = s.head, rl.nextTail, tailSet{}
+	rl.head.makeFilterSlots()
+	l.cache.reweighIndex(rl)
+	for i := range rl.head.runs {
+		r := &rl.head.runs[i]
 		for _, f := range s.filters {
-			if f.run == r.id && l.cache.makeRoom(b, b.head.runs[:i], f.filter.size()) {
-				b.keepFilter(r, f.page, f.filter)
+			if f.run == r.id && l.cache.makeRoom(rl, rl.head.runs[:i], f.filter.size()) {
+				rl.keepFilter(r, f.page, f.filter)
 			}
 		}
 	}
 }
 
-// bookWriter writes one book after another, and keeps its buffers between them.
-type bookWriter struct {
+// rootWriter writes one root after another, and keeps its buffers between them.
+type rootWriter struct {
 	*checkpoint
 	out    store.Writer
 	hasher hasher
-	// places has the rows of all the books in turn, and written counts those done.
+	// places has the rows of all the roots in turn, and written counts those done.
 	places  []place
 	written int
 	noise   byte
@@ -139,57 +139,57 @@ type bookWriter struct {
 	row    Row
 }
 
-func (w *bookWriter) write(b *Book) {
-	if b.sealedBy(w.history.frozen, &w.tuning) {
-		w.seals = append(w.seals, w.seal(b))
-		w.changes.replace(b.root, w.writeHead(b.root, &w.seals[len(w.seals)-1].head), nil)
+func (w *rootWriter) write(rl *RootLedger) {
+	if rl.indexedBy(w.history.frozen, &w.tuning) {
+		w.updates = append(w.updates, w.indexTail(rl))
+		w.changes.replace(rl.root, w.writeHead(rl.root, &w.updates[len(w.updates)-1].head), nil)
 		return
 	}
-	s := w.history.frozen.spanOf(b)
+	s := w.history.frozen.spanOf(rl)
 	stored := s.end - s.rows
 	w.tags = w.tags[:0]
-	if !s.listed && stored > b.head.sealed.rows {
-		w.history.scanStored(b.root, b.head.sealed.sequence, w.addTag)
+	if !s.listed && stored > rl.head.indexed.rows {
+		w.history.scanStored(rl.root, rl.head.indexed.sequence, w.addTag)
 	}
-	w.writeChunks(b, w.addTag)
+	w.writeChunks(rl, w.addTag)
 	switch {
 	case s.listed:
-		w.changes.extend(b.root, stored-b.head.sealed.rows, w.tags)
+		w.changes.extend(rl.root, stored-rl.head.indexed.rows, w.tags)
 	case stored == 0: // Even a root with no runs gets a head, so that one filtered read shows a root to be new.
-		w.changes.replace(b.root, w.writeHead(b.root, &b.head), w.tags)
+		w.changes.replace(rl.root, w.writeHead(rl.root, &rl.head), w.tags)
 	default:
-		w.changes.replace(b.root, appendHead(w.value[:0], &b.head), w.tags)
+		w.changes.replace(rl.root, appendHead(w.value[:0], &rl.head), w.tags)
 	}
 }
 
 // writeHead returns the head's bytes, which are valid until the next write.
-func (w *bookWriter) writeHead(root ident.Root, h *head) []byte {
+func (w *rootWriter) writeHead(root ident.Root, h *head) []byte {
 	w.key, w.value = append(append(w.key[:0], headPrefix), root...), appendHead(w.value[:0], h)
 	w.out.Set(w.key, w.value)
 	return w.value
 }
 
-func (w *bookWriter) appendTag(row *Row) bool {
+func (w *rootWriter) appendTag(row *Row) bool {
 	w.tags = appendTag(w.tags, w.hasher.sum(row.Carrier, row.Key))
 	return true
 }
 
 // writeChunks shows each row to visit, and returns the last sequence.
-func (w *bookWriter) writeChunks(b *Book, visit func(*Row) bool) uint64 {
+func (w *rootWriter) writeChunks(rl *RootLedger, visit func(*Row) bool) uint64 {
 	const prefetchRows = 32
 	g, row := w.history.frozen, &w.row
 	var previous origin
 	w.value = w.value[:0]
-	for left := g.spanOf(b).rows; left > 0; left-- {
+	for left := g.spanOf(rl).rows; left > 0; left-- {
 		if w.written%prefetchRows == 0 {
 			w.noise += g.prefetch(w.places[w.written:min(w.written+prefetchRows, len(w.places))])
 		}
-		g.read(w.places[w.written], b, row)
+		g.read(w.places[w.written], rl, row)
 		w.written++
 		visit(row)
-		w.value, previous = appendRow(w.value, b.root, row, previous), originOf(row)
+		w.value, previous = appendRow(w.value, rl.root, row, previous), originOf(row)
 		if left == 1 || len(w.value) >= w.tuning.chunkBytes {
-			w.key = appendChunkKey(w.key[:0], b.root, row.Sequence)
+			w.key = appendChunkKey(w.key[:0], rl.root, row.Sequence)
 			w.out.Set(w.key, w.value)
 			w.value, previous = w.value[:0], origin{}
 		}
@@ -197,36 +197,36 @@ func (w *bookWriter) writeChunks(b *Book, visit func(*Row) bool) uint64 {
 	return row.Sequence
 }
 
-// seal writes the chunks and indexes the tail. It folds the tallies too, unless
+// indexTail writes the chunks and indexes the tail. It folds the tallies too, unless
 // rewriting them would cost more than the rows that it would spare a reader.
-func (w *bookWriter) seal(b *Book) seal {
-	s, end := seal{book: b, head: b.head}, mark{rows: w.history.frozen.spanOf(b).end}
-	after := s.head.sealed.sequence
-	tallies, running := w.tallies[b]
+func (w *rootWriter) indexTail(rl *RootLedger) headUpdate {
+	s, end := headUpdate{owner: rl, head: rl.head}, point{rows: w.history.frozen.spanOf(rl).end}
+	after := s.head.indexed.sequence
+	tallies, running := w.tallies[rl]
 	if !running && end.rows-s.head.folded.rows >= s.head.tallies {
-		tallies, after = w.history.storedTallies(b.root)
+		tallies, after = w.history.storedTallies(rl.root)
 		mustHold(after == s.head.folded.sequence, "a root's tallies and its head disagree")
 	}
 	w.fresh = w.fresh[:0]
 	visit := func(row *Row) bool {
-		if row.Sequence > s.head.sealed.sequence {
+		if row.Sequence > s.head.indexed.sequence {
 			w.fresh = append(w.fresh, entry{w.hasher.sum(row.Carrier, row.Key), row.Sequence})
 		}
 		return tallies == nil || running || tallies.add(row)
 	}
-	// A busy root was sealed by the last checkpoint too, and has no stored row to read back.
-	stored := end.rows - w.history.frozen.spanOf(b).rows
-	if stored > s.head.sealed.rows || after < s.head.sealed.sequence {
-		w.history.scanStored(b.root, after, visit)
+	// A busy root was indexed by the last checkpoint too, and has no stored row to read back.
+	stored := end.rows - w.history.frozen.spanOf(rl).rows
+	if stored > s.head.indexed.rows || after < s.head.indexed.sequence {
+		w.history.scanStored(rl.root, after, visit)
 	}
-	end.sequence = w.writeChunks(b, visit)
-	mustHold(uint64(len(w.fresh)) == end.rows-s.head.sealed.rows, "rows are missing from a root's tail")
+	end.sequence = w.writeChunks(rl, visit)
+	mustHold(uint64(len(w.fresh)) == end.rows-s.head.indexed.rows, "rows are missing from a root's tail")
 	if tallies != nil {
 		w.value = appendTallies(w.value[:0], tallies, end.sequence)
-		w.out.Set(rootKey(talliesPrefix, b.root), w.value)
+		w.out.Set(rootKey(talliesPrefix, rl.root), w.value)
 		s.head.folded, s.head.tallies = end, uint64(tallies.len())
 	}
-	w.index(&s, w.freshSorter.sort(w.fresh, 0, 1<<fingerprintBits))
-	s.head.sealed = end
+	w.addToRuns(&s, w.freshSorter.sort(w.fresh, 0, 1<<fingerprintBits))
+	s.head.indexed = end
 	return s
 }

@@ -180,16 +180,16 @@ func (l *Ledger) loadDirectory() {
 			case l.cache.crowded():
 				l.cache.unlisted = append(l.cache.unlisted, cloneRoot(entry.root))
 			default:
-				b := l.Book(entry.root)
-				b.open(entry.opening())
-				b.listed = true
+				rl := l.Root(entry.root)
+				rl.open(entry.rootState())
+				rl.listed = true
 			}
 		}
 	}
 }
 
-func (entry *listing) opening() opening {
-	o := opening{head: decodeHead(entry.head), tail: newTailSet(len(entry.tags) / tagBytes)}
+func (entry *listing) rootState() rootState {
+	o := rootState{head: decodeHead(entry.head), tail: newTailSet(len(entry.tags) / tagBytes)}
 	o.head.makeFilterSlots()
 	for tag := range slices.Chunk(entry.tags, tagBytes) {
 		o.tail.add(fingerprint(binary.LittleEndian.Uint32(tag)))

@@ -23,7 +23,7 @@ func checkDirectory(t *testing.T, l *Ledger) (roots int) {
 				continue
 			}
 			roots++
-			got, want := entry.opening(), l.readOpening(entry.root)
+			got, want := entry.rootState(), l.readRootState(entry.root)
 			if !reflect.DeepEqual(got.head, want.head) || got.tail.rows != want.tail.rows ||
 				!slices.Equal(tags(got.tail), tags(want.tail)) {
 				t.Fatalf("%s is listed as %v, and has %v", entry.root, got, want)
@@ -72,7 +72,7 @@ func TestTheDirectoryFollowsWhatIsInMemory(t *testing.T) {
 	for n := range roots {
 		appendRows(l, nthRoot(n), 0, 3)
 		if n%2 == 0 {
-			l.Book(nthRoot(n)).Retire()
+			l.Root(nthRoot(n)).Retire()
 		}
 	}
 	save(t, db, l)
@@ -108,11 +108,11 @@ func TestASummaryReadsOnlyWhatTheRootHasStored(t *testing.T) {
 	db := &meter{DB: memoryDB(t)}
 	l := Open(db, 1<<30, secret)
 	appendRows(l, nthRoot(1), 0, 3)
-	appendRows(l, nthRoot(2), 0, int(defaultTuning.sealRows))
+	appendRows(l, nthRoot(2), 0, int(defaultTuning.indexRows))
 	save(t, db, l)
 	appendRows(l, nthRoot(0), 0, 3)
 	for n, want := range []int{0, 1, 1} {
-		if reads := costOf(&db.reads, func() { l.Book(nthRoot(n)).Summary() }); reads != want {
+		if reads := costOf(&db.reads, func() { l.Root(nthRoot(n)).Summary() }); reads != want {
 			t.Errorf("the summary of root %d took %d reads, want %d", n, reads, want)
 		}
 	}

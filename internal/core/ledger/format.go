@@ -103,7 +103,7 @@ func decodeMeta(value []byte) (m meta) {
 }
 
 func appendHead(b []byte, h *head) []byte {
-	b = codec.AppendNumbers(b, h.sealed.rows, h.sealed.sequence, h.folded.rows, h.folded.sequence, h.tallies)
+	b = codec.AppendNumbers(b, h.indexed.rows, h.indexed.sequence, h.folded.rows, h.folded.sequence, h.tallies)
 	for _, r := range h.runs {
 		b = codec.AppendNumbers(b, r.id, r.entries, r.after, r.inputs, r.writtenPages)
 	}
@@ -112,18 +112,18 @@ func appendHead(b []byte, h *head) []byte {
 
 func decodeHead(value []byte) (h head) {
 	r := codec.Reader{Rest: value}
-	readNumbers(&r, &h.sealed.rows, &h.sealed.sequence, &h.folded.rows, &h.folded.sequence, &h.tallies)
+	readNumbers(&r, &h.indexed.rows, &h.indexed.sequence, &h.folded.rows, &h.folded.sequence, &h.tallies)
 	var indexed uint64
 	for len(r.Rest) > 0 {
 		var next run
 		readNumbers(&r, &next.id, &next.entries, &next.after, &next.inputs, &next.writtenPages)
-		mustHold(next.inputs <= uint64(len(h.runs)) && next.entries <= h.sealed.rows, "a run is malformed")
+		mustHold(next.inputs <= uint64(len(h.runs)) && next.entries <= h.indexed.rows, "a run is malformed")
 		if next.finished() {
 			indexed += next.entries
 		}
 		h.runs = append(h.runs, next)
 	}
-	mustHold(!r.Failed && indexed == h.sealed.rows, "a root's head is malformed")
+	mustHold(!r.Failed && indexed == h.indexed.rows, "a root's head is malformed")
 	return h
 }
 
@@ -148,7 +148,7 @@ func decodePage(page []entry, value []byte, after uint64) []entry {
 	return page
 }
 
-// appendCarrier leaves out the birth root when it is the book's, as it nearly always is.
+// appendCarrier leaves out the birth root when the row is filed under it, as it nearly always is.
 func appendCarrier(b []byte, root ident.Root, c ident.Carrier) []byte {
 	if c.Birth == root {
 		return binary.AppendUvarint(b, uint64(c.Ordinal)<<1)

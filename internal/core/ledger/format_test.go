@@ -52,11 +52,11 @@ func laterRows() []Row {
 // goldenStore has every kind of record: runs, tallies and a tail.
 func goldenStore(t testing.TB) store.DB {
 	db, small := memoryDB(t), defaultTuning
-	small.sealRows, small.chunkBytes = 3, 100
+	small.indexRows, small.chunkBytes = 3, 100
 	l := open(db, 1<<20, secret, small)
 	for n, row := range append(goldenRows(), laterRows()...) {
 		l.FirstVersion = n <= 10
-		l.Book(bigRoot).Append(&row)
+		l.Root(bigRoot).Append(&row)
 		if n%3 == 2 || n == 10 || n == 17 {
 			save(t, db, l)
 		}
@@ -115,10 +115,10 @@ func TestStoredFormatIsStillRead(t *testing.T) {
 func TestRowsOfFormatOneKeepTheirDigestsBesideLaterOnes(t *testing.T) {
 	db, small := storeOf(t, "testdata/format-1.txt"), defaultTuning
 	checkStore(t, db, goldenRows())
-	small.sealRows = 3
+	small.indexRows = 3
 	l := open(db, 1<<20, nil, small)
 	for n, row := range laterRows() {
-		l.Book(bigRoot).Append(&row)
+		l.Root(bigRoot).Append(&row)
 		save(t, db, l)
 		checkStore(t, db, append(goldenRows(), laterRows()[:n+1]...))
 	}

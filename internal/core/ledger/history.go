@@ -19,8 +19,8 @@ type history struct {
 	frozen, active *generation
 }
 
-func (h *history) scan(b *Book, after uint64, visit func(*Row) bool) bool {
-	return h.scanStored(b.root, after, visit) && h.frozen.scan(b, after, visit) && h.active.scan(b, after, visit)
+func (h *history) scan(rl *RootLedger, after uint64, visit func(*Row) bool) bool {
+	return h.scanStored(rl.root, after, visit) && h.frozen.scan(rl, after, visit) && h.active.scan(rl, after, visit)
 }
 
 func (h *history) scanStored(root ident.Root, after uint64, visit func(*Row) bool) bool {

@@ -12,9 +12,9 @@
 //
 // A row is first pending, in memory. A checkpoint writes each root's pending rows
 // as chunks. Until a few hundred have gathered they are the root's tail, whose
-// fingerprints are in memory. Then a checkpoint seals them: it adds them to the
+// fingerprints are in memory. Then a checkpoint indexes them: it adds them to the
 // root's runs, which are sorted fingerprints behind filters, and folds them into
-// the root's stored tallies.
+// the root's stored tallies. The directory lets a start read every tail in one scan.
 package ledger
 
 import (
@@ -27,8 +27,8 @@ import (
 
 // tuning changes costs and never results, which tests show by shrinking it.
 type tuning struct {
-	// sealRows is the length of tail at which a checkpoint seals it.
-	sealRows uint64
+	// indexRows is the length of tail at which a checkpoint indexes it.
+	indexRows uint64
 	// chunkBytes is the size at which a chunk ends.
 	chunkBytes int
 	// mergeEntries is about how much of one merge a checkpoint does.
@@ -40,7 +40,7 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	sealRows: 512, chunkBytes: 8 << 10, mergeEntries: 256 << 10, hotRows: 4096, hashMask: 1<<fingerprintBits - 1,
+	indexRows: 512, chunkBytes: 8 << 10, mergeEntries: 256 << 10, hotRows: 4096, hashMask: 1<<fingerprintBits - 1,
 }
 
 // Ledger is one partition's rows. It is not safe for concurrent use.
@@ -72,7 +72,7 @@ type Ledger struct {
 // in memory at the last checkpoint, but for the filters, and nothing that follows the history.
 //
 // The memory limit, in bytes, bounds what is kept of stored rows. Rows that no
-// checkpoint has saved yet come on top, as do the books that they are in.
+// checkpoint has saved yet come on top, as do the roots that they are in.
 //
 // The secret keys the index of a new ledger. Whoever knows it can choose keys
 // that make their own root's lookups slow. An existing ledger keeps its first.
@@ -100,22 +100,22 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 // Rows returns the last sequence, which is the number of rows.
 func (l *Ledger) Rows() uint64 { return l.rows }
 
-// Book returns the rows filed under a root, which may point into a buffer. The
-// book is valid until the next call of Book, Checkpoint or a checkpoint's Done.
-func (l *Ledger) Book(root ident.Root) *Book {
+// Root returns the rows filed under a root, which may point into a buffer. The
+// result is valid until the next call of Root, Checkpoint or a checkpoint's Done.
+func (l *Ledger) Root(root ident.Root) *RootLedger {
 	c := &l.cache
 	if c.current != nil && c.current.root == root {
 		return c.current
 	}
 	c.trim()
-	b := c.find(root)
-	if b == nil {
-		b = &Book{ledger: l, root: cloneRoot(root)}
-		c.add(b)
+	rl := c.find(root)
+	if rl == nil {
+		rl = &RootLedger{ledger: l, root: cloneRoot(root)}
+		c.add(rl)
 	}
-	b.used = true
-	c.current = b
-	return b
+	rl.used = true
+	c.current = rl
+	return rl
 }
 
 func cloneRoot(root ident.Root) ident.Root { return ident.Root(strings.Clone(string(root))) }

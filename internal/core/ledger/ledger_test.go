@@ -69,7 +69,7 @@ func nthRow(root ident.Root, n int) *Row {
 }
 
 func matches(l *Ledger, root ident.Root, row *Row) (count int) {
-	l.Book(root).Find(row.Carrier, row.Key, func(*Row) bool {
+	l.Root(root).Find(row.Carrier, row.Key, func(*Row) bool {
 		count++
 		return true
 	})
@@ -78,7 +78,7 @@ func matches(l *Ledger, root ident.Root, row *Row) (count int) {
 
 func appendRows(l *Ledger, root ident.Root, from, to int) {
 	for n := from; n < to; n++ {
-		l.Book(root).Append(nthRow(root, n))
+		l.Root(root).Append(nthRow(root, n))
 	}
 }
 
@@ -93,7 +93,7 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 		if written := costOf(&db.written, func() { save(t, db, l) }); written > 400*interval {
 			t.Fatalf("the checkpoint at row %d wrote %d bytes", n, written)
 		}
-		if runs := len(l.Book(bigRoot).head.runs); runs > 16 {
+		if runs := len(l.Root(bigRoot).head.runs); runs > 16 {
 			t.Fatalf("there are %d runs at row %d", runs, n)
 		}
 	}
@@ -115,7 +115,7 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 			t.Error("the oldest key was not found")
 		}
 		var sum uint64
-		for _, tally := range l.Book(bigRoot).Summary().Tallies {
+		for _, tally := range l.Root(bigRoot).Summary().Tallies {
 			sum += tally.Committed
 		}
 		if sum != rows {
@@ -144,7 +144,8 @@ func TestOneHugeRootStaysWithinTheLimit(t *testing.T) {
 		appendRows(l, bigRoot, n, n+interval)
 		save(t, db, l)
 		lookUpNew(t, l, rows, 20)
-		if checkAccounts(t, l); l.cache.used > limit {
+		checkAccounts(t, l)
+		if l.cache.used > limit {
 			t.Fatalf("%d bytes are used at row %d", l.cache.used, n)
 		}
 	}
@@ -158,14 +159,15 @@ func TestOneHugeRootStaysWithinTheLimit(t *testing.T) {
 		}
 	}
 
-	// Books that have pending rows cannot go, so filters must.
+	// Roots that have pending rows cannot go, so filters must.
 	before := l.cache.usedByFilters
 	for n := range 80 {
 		lookUpNew(t, l, rows, 1)
 		appendRows(l, bigRoot, rows+1+n, rows+2+n)
 		appendRows(l, ident.NewRoot(fmt.Sprint(n), 1), 0, 1)
 	}
-	if checkAccounts(t, l); l.cache.usedByFilters >= before || l.cache.used > limit+4<<10 {
+	checkAccounts(t, l)
+	if l.cache.usedByFilters >= before || l.cache.used > limit+4<<10 {
 		t.Errorf("%d bytes are used, %d of them by filters that had %d", l.cache.used, l.cache.usedByFilters, before)
 	}
 }
@@ -177,8 +179,9 @@ func TestManyRootsStayWithinTheLimit(t *testing.T) {
 		l := Open(db, limit, secret)
 		for n := range 5000 {
 			root := ident.NewRoot(fmt.Sprint(n), 1)
-			if appendRows(l, root, 0, 5); retire {
-				l.Book(root).Retire()
+			appendRows(l, root, 0, 5)
+			if retire {
+				l.Root(root).Retire()
 			}
 			if n%50 == 49 {
 				save(t, db, l)
@@ -235,7 +238,8 @@ func TestMissingRecordsAreReadErrors(t *testing.T) {
 func panicsWithReadError(f func()) (did bool) {
 	defer func() {
 		p := recover()
-		if _, did = p.(*store.ReadError); p != nil && !did {
+		_, did = p.(*store.ReadError)
+		if p != nil && !did {
 			panic(p)
 		}
 	}()
@@ -248,7 +252,7 @@ func TestScanAfterTheLastPossibleSequenceIsEmpty(t *testing.T) {
 	l := Open(db, 0, secret)
 	appendRows(l, bigRoot, 0, 1)
 	save(t, db, l)
-	l.Book(bigRoot).Scan(math.MaxUint64, func(row *Row) bool {
+	l.Root(bigRoot).Scan(math.MaxUint64, func(row *Row) bool {
 		t.Errorf("visited row %d", row.Sequence)
 		return true
 	})

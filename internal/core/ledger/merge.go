@@ -2,10 +2,10 @@ package ledger
 
 import "slices"
 
-// index adds sorted entries to a root's runs. Runs are merged as a binary counter
+// addToRuns adds sorted entries to a root's runs. Runs are merged as a binary counter
 // carries, so there are few of them and an entry is rewritten few times. The work
-// is bounded whatever the root's size: a larger merge goes on at later seals.
-func (w *bookWriter) index(s *seal, fresh []entry) {
+// is bounded whatever the root's size: a larger merge goes on when later tails are indexed.
+func (w *rootWriter) addToRuns(s *headUpdate, fresh []entry) {
 	budget := max(w.tuning.mergeEntries, 8*uint64(len(fresh)))
 	runs := slices.Clone(s.head.runs)
 
@@ -18,7 +18,7 @@ func (w *bookWriter) index(s *seal, fresh []entry) {
 	}
 
 	from, entries := mergeFrom(runs, uint64(len(fresh)), budget)
-	newest := w.newRun(entries, s.head.sealed.sequence)
+	newest := w.newRun(entries, s.head.indexed.sequence)
 	if from < len(runs) {
 		newest.after = runs[from].after
 	}
@@ -52,13 +52,13 @@ func mergeFrom(runs []run, newer, limit uint64) (from int, entries uint64) {
 	return from, entries
 }
 
-func (w *bookWriter) newRun(entries, after uint64) run {
+func (w *rootWriter) newRun(entries, after uint64) run {
 	w.after.lastRun++
 	return run{id: w.after.lastRun, entries: entries, after: after}
 }
 
 // replace is slices.Replace, and leaves the old runs' pages for the next checkpoint to delete.
-func (w *bookWriter) replace(runs []run, from, to int, with ...run) []run {
+func (w *rootWriter) replace(runs []run, from, to int, with ...run) []run {
 	for _, r := range runs[from:to] {
 		w.after.replaced = append(w.after.replaced, run{id: r.id, entries: r.entries})
 	}
@@ -66,7 +66,7 @@ func (w *bookWriter) replace(runs []run, from, to int, with ...run) []run {
 }
 
 // writePages writes up to count more pages of a run, from stored runs and newer entries.
-func (w *bookWriter) writePages(s *seal, out *run, inputs []run, fresh []entry, count uint64) {
+func (w *rootWriter) writePages(s *headUpdate, out *run, inputs []run, fresh []entry, count uint64) {
 	cursors := make([]cursor, len(inputs)+1)
 	for i := range inputs {
 		cursors[i].run = &inputs[i]

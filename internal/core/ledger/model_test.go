@@ -148,7 +148,7 @@ type trial struct {
 	mask   uint64
 	// lastChained is the last sequence that version 1 appends.
 	lastChained uint64
-	// A busy trial has few roots and few checkpoints, so that a book gathers many pending rows.
+	// A busy trial has few roots and few checkpoints, so that a root gathers many pending rows.
 	busy bool
 	// saved is the model as the store has it, and saving as the checkpoint in flight does.
 	model, saved, saving model
@@ -164,7 +164,8 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint("root-", i/2), uint32(1+i%2)))
 			}
 			x.mask = pick(x, defaultTuning.hashMask, defaultTuning.hashMask, 0xf0_0000_0003, 0xff)
-			if x.busy = seed >= 40; x.busy {
+			x.busy = seed >= 40
+			if x.busy {
 				x.roots = x.roots[:min(2, len(x.roots))]
 			}
 			x.lastChained = pick[uint64](x, 0, 30, 600)
@@ -214,9 +215,9 @@ func (x *trial) step() {
 	case n < 840:
 		x.checkTallies(root)
 	case n < 845:
-		x.ledger.Book(root).PrepareSummary()
+		x.ledger.Root(root).PrepareSummary()
 	case n < 850:
-		x.ledger.Book(root).Retire()
+		x.ledger.Root(root).Retire()
 	case n < 853:
 		x.reopen()
 	case !x.busy || n >= 985:
@@ -236,7 +237,7 @@ func (x *trial) reopen() {
 	defer func() { checkDirectory(x.t, x.ledger) }()
 	x.checkpoint, x.model = nil, x.saved.frozenCopy()
 	x.ledger = open(x.db, pick[int64](x, 0, 3<<10, 8<<10, 1<<30), fmt.Append(nil, x.random.Int()), tuning{
-		sealRows: pick[uint64](x, 1, 3, 20, 200), chunkBytes: pick(x, 1, 300, 8<<10),
+		indexRows: pick[uint64](x, 1, 3, 20, 200), chunkBytes: pick(x, 1, 300, 8<<10),
 		mergeEntries: pick[uint64](x, 1, 100, 1<<20), hotRows: pick[uint64](x, 1, 10, 4096), hashMask: x.mask,
 	})
 }
@@ -314,7 +315,7 @@ func (x *trial) append(root ident.Root) {
 	}
 	lent, name, birth := cloneRow(&row), []byte(root), []byte(row.Carrier.Birth)
 	lent.Carrier.Birth = ident.Root(unsafe.String(&birth[0], len(birth)))
-	x.ledger.Book(ident.Root(unsafe.String(&name[0], len(name)))).Append(&lent)
+	x.ledger.Root(ident.Root(unsafe.String(&name[0], len(name)))).Append(&lent)
 	for _, buffer := range [][]byte{name, birth, lent.Key, lent.Result, lent.Holder, lent.Operation, lent.ExternalRef} {
 		clear(buffer)
 	}
@@ -346,9 +347,9 @@ func (x *trial) checkFind(root ident.Root, like Row) {
 		return row.Carrier == like.Carrier && bytes.Equal(row.Key, like.Key)
 	})
 	var got, first []Row
-	x.ledger.Book(root).Find(like.Carrier, like.Key, collect(&got, math.MaxInt))
+	x.ledger.Root(root).Find(like.Carrier, like.Key, collect(&got, math.MaxInt))
 	slices.SortFunc(got, func(a, b Row) int { return int(a.Sequence) - int(b.Sequence) })
-	x.ledger.Book(root).Find(like.Carrier, like.Key, collect(&first, 1))
+	x.ledger.Root(root).Find(like.Carrier, like.Key, collect(&first, 1))
 	if !reflect.DeepEqual(got, want) || len(first) != min(1, len(want)) {
 		x.t.Fatalf("Find in %s gave %d rows when told to stop at one, and\n%v, want\n%v", root, len(first), got, want)
 	}
@@ -357,14 +358,15 @@ func (x *trial) checkFind(root ident.Root, like Row) {
 func (x *trial) checkScan(root ident.Root, after uint64, limit int) {
 	want := x.model.where(root, func(row *Row) bool { return row.Sequence > after })
 	var got []Row
-	x.ledger.Book(root).Scan(after, collect(&got, limit))
-	if want = want[:min(limit, len(want))]; !reflect.DeepEqual(got, want) {
+	x.ledger.Root(root).Scan(after, collect(&got, limit))
+	want = want[:min(limit, len(want))]
+	if !reflect.DeepEqual(got, want) {
 		x.t.Fatalf("Scan of %s after %d gave\n%v, want\n%v", root, after, got, want)
 	}
 }
 
 func (x *trial) checkTallies(root ident.Root) {
-	got := x.ledger.Book(root).Summary()
+	got := x.ledger.Root(root).Summary()
 	if want := x.model.summary(root, x.lastChained); !reflect.DeepEqual(got, want) {
 		x.t.Fatalf("the summary of %s is\n%v, want\n%v", root, got, want)
 	}
@@ -374,22 +376,22 @@ func (x *trial) checkTallies(root ident.Root) {
 	clear(got.Amendments)
 }
 
-// checkAccounts holds the cache's running totals against its books.
+// checkAccounts holds the cache's running totals against its roots.
 func checkAccounts(t *testing.T, l *Ledger) {
 	t.Helper()
 	var used, filters int64
-	for slot, b := range l.cache.ring {
-		if b.slot != slot || l.cache.find(b.root) != b {
-			t.Fatalf("the book of %s is misplaced", b.root)
+	for slot, rl := range l.cache.ring {
+		if rl.slot != slot || l.cache.find(rl.root) != rl {
+			t.Fatalf("the root of %s is misplaced", rl.root)
 		}
-		used += b.weight
-		for _, r := range b.head.runs {
+		used += rl.weight
+		for _, r := range rl.head.runs {
 			for _, f := range r.filters {
 				filters += f.size()
 			}
 		}
 	}
-	if c := &l.cache; c.used != used+filters || c.usedByFilters != filters || linkedBooks(c) != len(c.ring) {
+	if c := &l.cache; c.used != used+filters || c.usedByFilters != filters || linkedRoots(c) != len(c.ring) {
 		t.Fatalf("the cache counts %d bytes, %d in filters, but has %d and %d", c.used, c.usedByFilters, used+filters,
 			filters)
 	}
@@ -424,9 +426,9 @@ func checkPages(t *testing.T, db store.Reader) {
 	}
 }
 
-func linkedBooks(c *cache) (n int) {
+func linkedRoots(c *cache) (n int) {
 	for _, at := range c.byHash.table {
-		for b := at.value; b != nil; b = b.twin {
+		for rl := at.value; rl != nil; rl = rl.twin {
 			n++
 		}
 	}

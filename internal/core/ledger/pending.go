@@ -15,17 +15,17 @@ type generation struct {
 	blocks [][]byte
 	// newest leads to the last row with each fingerprint, under any root.
 	newest *splitSlots
-	// books are those with a row here.
-	books []*Book
+	// roots are those with a row here.
+	roots []*RootLedger
 	// hot are those of them with at least tuning.hotRows.
-	hot []*Book
-	// posts has every rowsPerPost-th row of each book, so that a scan need not follow all the links.
-	posts map[*Book][]post
+	hot []*RootLedger
+	// skips has every rowsPerSkip-th row of each root, so that a scan need not follow all the links.
+	skips map[*RootLedger][]skip
 }
 
-const rowsPerPost = 64
+const rowsPerSkip = 64
 
-type post struct {
+type skip struct {
 	at       place
 	sequence uint64
 }
@@ -36,11 +36,11 @@ type place uint64
 func placeOf(block, offset int) place { return place(block+1)<<32 | place(offset) }
 
 // A record is a header, with numbers at these offsets, and then the row. A twin
-// has the same fingerprint. The book is a position in the generation's list.
+// has the same fingerprint. The root is a position in the generation's list.
 const (
-	previousInBookAt = 0
+	previousOfRootAt = 0
 	previousTwinAt   = 8
-	bookAt           = 16
+	rootAt           = 16
 	lengthAt         = 20
 	recordHeader     = 24
 )
@@ -51,12 +51,12 @@ const (
 	maxBlockBytes   = 256 << 10
 )
 
-// span is one book's rows in one generation.
+// span is one root's rows in one generation.
 type span struct {
 	generation uint64
 	last       place
 	rows       uint64
-	book       uint32
+	owner      uint32
 	// listed says that the directory has the rows before these.
 	listed bool
 	// end is the number of rows that the root had after the last of these.
@@ -67,41 +67,42 @@ func newGeneration(number uint64, table *splitSlots) *generation {
 	if table == nil {
 		table = newSplitSlots(0)
 	}
-	return &generation{number: number, newest: table, posts: map[*Book][]post{}}
+	return &generation{number: number, newest: table, skips: map[*RootLedger][]skip{}}
 }
 
 var emptySpan span
 
 // spanOf returns a span that the caller must not change.
-func (g *generation) spanOf(b *Book) *span {
-	if g == nil || b.spans[g.number%2].generation != g.number {
+func (g *generation) spanOf(rl *RootLedger) *span {
+	if g == nil || rl.spans[g.number%2].generation != g.number {
 		return &emptySpan
 	}
-	return &b.spans[g.number%2]
+	return &rl.spans[g.number%2]
 }
 
-// add returns the number of rows that the book now has in this generation.
-func (g *generation) add(b *Book, f fingerprint, row *Row) uint64 {
+// add returns the number of rows that the root now has in this generation.
+func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
 	block := g.blockWithRoom(recordHeader + maxEncodedSize(row))
 	start := len(*block)
 	at := placeOf(len(g.blocks)-1, start)
-	s := &b.spans[g.number%2]
+	s := &rl.spans[g.number%2]
 	if s.generation != g.number {
-		*s = span{generation: g.number, book: uint32(len(g.books)), listed: b.listed}
-		b.listed = true
-		g.books = append(g.books, b)
+		*s = span{generation: g.number, owner: uint32(len(g.roots)), listed: rl.listed}
+		rl.listed = true
+		g.roots = append(g.roots, rl)
 	}
 	previous := s.last
-	s.last, s.end = at, b.rows
-	if s.rows++; s.rows%rowsPerPost == 0 {
-		g.posts[b] = append(g.posts[b], post{at, row.Sequence})
+	s.last, s.end = at, rl.rows
+	s.rows++
+	if s.rows%rowsPerSkip == 0 {
+		g.skips[rl] = append(g.skips[rl], skip{at, row.Sequence})
 	}
 
-	*block = appendRow((*block)[:start+recordHeader], b.root, row, origin{})
+	*block = appendRow((*block)[:start+recordHeader], rl.root, row, origin{})
 	record := (*block)[start:]
-	binary.LittleEndian.PutUint64(record[previousInBookAt:], uint64(previous))
+	binary.LittleEndian.PutUint64(record[previousOfRootAt:], uint64(previous))
 	binary.LittleEndian.PutUint64(record[previousTwinAt:], uint64(g.newest.of(f).swap(uint64(f), at)))
-	binary.LittleEndian.PutUint32(record[bookAt:], s.book)
+	binary.LittleEndian.PutUint32(record[rootAt:], s.owner)
 	binary.LittleEndian.PutUint32(record[lengthAt:], uint32(len(record)))
 	return s.rows
 }
@@ -125,19 +126,20 @@ func (g *generation) link(at place, offset int) place {
 	return place(binary.LittleEndian.Uint64(g.record(at)[offset:]))
 }
 
-func (g *generation) read(at place, b *Book, row *Row) {
-	readRow(&codec.Reader{Rest: g.record(at)[recordHeader:]}, b.root, row, origin{})
+func (g *generation) read(at place, rl *RootLedger, row *Row) {
+	readRow(&codec.Reader{Rest: g.record(at)[recordHeader:]}, rl.root, row, origin{})
 }
 
-func (g *generation) find(b *Book, q *query) bool {
-	s := g.spanOf(b)
+func (g *generation) find(rl *RootLedger, q *query) bool {
+	s := g.spanOf(rl)
 	if s.rows == 0 {
 		return true
 	}
 	for at := g.newest.of(q.fingerprint).get(uint64(q.fingerprint)); at != 0; at = g.link(at, previousTwinAt) {
-		if binary.LittleEndian.Uint32(g.record(at)[bookAt:]) == s.book {
+		if binary.LittleEndian.Uint32(g.record(at)[rootAt:]) == s.owner {
 			row := new(Row)
-			if g.read(at, b, row); !q.offer(row) {
+			g.read(at, rl, row)
+			if !q.offer(row) {
 				return false
 			}
 		}
@@ -145,23 +147,24 @@ func (g *generation) find(b *Book, q *query) bool {
 	return true
 }
 
-func (g *generation) scan(b *Book, after uint64, visit func(*Row) bool) bool {
-	s := g.spanOf(b)
+func (g *generation) scan(rl *RootLedger, after uint64, visit func(*Row) bool) bool {
+	s := g.spanOf(rl)
 	if s.rows == 0 {
 		return true
 	}
-	posts, row := g.posts[b], new(Row)
-	for i := sort.Search(len(posts), func(i int) bool { return posts[i].sequence > after }); i <= len(posts); i++ {
-		at, rows := s.last, s.rows%rowsPerPost
-		if i < len(posts) {
-			at, rows = posts[i].at, rowsPerPost
+	skips, row := g.skips[rl], new(Row)
+	for i := sort.Search(len(skips), func(i int) bool { return skips[i].sequence > after }); i <= len(skips); i++ {
+		at, rows := s.last, s.rows%rowsPerSkip
+		if i < len(skips) {
+			at, rows = skips[i].at, rowsPerSkip
 		}
-		var places [rowsPerPost]place
+		var places [rowsPerSkip]place
 		for n := rows; n > 0; n-- {
-			places[n-1], at = at, g.link(at, previousInBookAt)
+			places[n-1], at = at, g.link(at, previousOfRootAt)
 		}
 		for _, at := range places[:rows] {
-			if g.read(at, b, row); row.Sequence > after && !visit(row) {
+			g.read(at, rl, row)
+			if row.Sequence > after && !visit(row) {
 				return false
 			}
 		}
@@ -169,21 +172,21 @@ func (g *generation) scan(b *Book, after uint64, visit func(*Row) bool) bool {
 	return true
 }
 
-// byBook lists the rows of each book in turn. It reads the blocks in order,
+// byRoot lists the rows of each root in turn. It reads the blocks in order,
 // because following the links would wait for memory at every row.
-func (g *generation) byBook() []place {
-	next := make([]uint64, len(g.books))
+func (g *generation) byRoot() []place {
+	next := make([]uint64, len(g.roots))
 	var rows uint64
-	for i, b := range g.books {
+	for i, rl := range g.roots {
 		next[i] = rows
-		rows += g.spanOf(b).rows
+		rows += g.spanOf(rl).rows
 	}
 	places := make([]place, rows)
 	for number, block := range g.blocks {
 		for offset := 0; offset < len(block); offset += int(binary.LittleEndian.Uint32(block[offset+lengthAt:])) {
-			book := binary.LittleEndian.Uint32(block[offset+bookAt:])
-			places[next[book]] = placeOf(number, offset)
-			next[book]++
+			owner := binary.LittleEndian.Uint32(block[offset+rootAt:])
+			places[next[owner]] = placeOf(number, offset)
+			next[owner]++
 		}
 	}
 	return places

@@ -8,14 +8,14 @@ import (
 )
 
 func TestAScanOfPendingRowsResumesAfterAnySequence(t *testing.T) {
-	const rows = 3*rowsPerPost + 10
+	const rows = 3*rowsPerSkip + 10
 	l := Open(memoryDB(t), 1<<30, secret)
 	var sequences []uint64
 	check := func() {
 		t.Helper()
 		for after := range l.Rows() + 2 {
 			var got []uint64
-			l.Book(bigRoot).Scan(after, func(row *Row) bool {
+			l.Root(bigRoot).Scan(after, func(row *Row) bool {
 				got = append(got, row.Sequence)
 				return true
 			})
@@ -33,35 +33,37 @@ func TestAScanOfPendingRowsResumesAfterAnySequence(t *testing.T) {
 			appendRows(l, bigRoot, n, n+1)
 			sequences = append(sequences, l.Rows())
 		}
-		if check(); l.frozen == nil {
+		check()
+		if l.frozen == nil {
 			l.Checkpoint()
 		}
 	}
 }
 
-func TestAppendChargesTheCacheForWhatABookGrowsBy(t *testing.T) {
+func TestAppendChargesTheCacheForWhatARootGrowsBy(t *testing.T) {
 	for name, grows := range map[string]struct {
-		sealRows, hotRows uint64
-		least             int64
+		indexRows, hotRows uint64
+		least              int64
 	}{
-		"its tail":    {sealRows: 512, hotRows: 4096, least: 4 * carriersPerRoot},
-		"its tallies": {sealRows: 1, hotRows: 1, least: tallyBytes * carriersPerRoot / 2},
+		"its tail":    {indexRows: 512, hotRows: 4096, least: 4 * carriersPerRoot},
+		"its tallies": {indexRows: 1, hotRows: 1, least: tallyBytes * carriersPerRoot / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tuned := defaultTuning
-			tuned.sealRows, tuned.hotRows = grows.sealRows, grows.hotRows
+			tuned.indexRows, tuned.hotRows = grows.indexRows, grows.hotRows
 			l := open(memoryDB(t), 1<<30, secret, tuned)
 			appendRows(l, bigRoot, 0, 1)
 			before := l.cache.used
 			for n := 1; n < carriersPerRoot; n++ {
 				appendRows(l, bigRoot, n, n+1)
 				charged := l.cache.used
-				if l.cache.reweigh(l.Book(bigRoot)); l.cache.used != charged {
+				l.cache.reweigh(l.Root(bigRoot))
+				if l.cache.used != charged {
 					t.Fatalf("at row %d the cache counts %d bytes, and has %d", n, charged, l.cache.used)
 				}
 			}
 			if growth := l.cache.used - before; growth < grows.least {
-				t.Fatalf("the book grew by %d bytes, want at least %d", growth, grows.least)
+				t.Fatalf("the root grew by %d bytes, want at least %d", growth, grows.least)
 			}
 		})
 	}

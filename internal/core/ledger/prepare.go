@@ -29,16 +29,16 @@ func (p *preparation) isDone() bool {
 
 // PrepareSummary starts to read and sum the root's stored rows in the background, and reports whether
 // the next Summary can do without the disk. It changes no answer, and Summary never waits for it.
-func (b *Book) PrepareSummary() (ready bool) {
-	l := b.ledger
-	if b.running != nil || l.stored == 0 || !b.storedAfter(mark{}) {
+func (rl *RootLedger) PrepareSummary() (ready bool) {
+	l := rl.ledger
+	if rl.running != nil || l.stored == 0 || !rl.storedAfter(point{}) {
 		return true
 	}
-	if at := l.findPrepared(b.root); at >= 0 {
+	if at := l.findPrepared(rl.root); at >= 0 {
 		return l.prepared[at].isDone()
 	}
-	p := &preparation{root: b.root, done: make(chan struct{})}
-	stored, plan := &history{state: l.state, stored: l.stored, lastChained: l.lastChained}, b.storedPlan()
+	p := &preparation{root: rl.root, done: make(chan struct{})}
+	stored, plan := &history{state: l.state, stored: l.stored, lastChained: l.lastChained}, rl.storedPlan()
 	started := l.state.Background(func() {
 		defer close(p.done)
 		p.set, p.through = stored.tallyStored(p.root, plan)
@@ -59,24 +59,24 @@ func (l *Ledger) findPrepared(root ident.Root) int {
 // storedPlan says which of a root's records a sum has to read.
 type storedPlan struct{ tallies, rows bool }
 
-func (b *Book) storedPlan() storedPlan {
-	return storedPlan{tallies: !b.loaded || b.head.folded.rows > 0, rows: b.storedAfter(b.head.folded)}
+func (rl *RootLedger) storedPlan() storedPlan {
+	return storedPlan{tallies: !rl.loaded || rl.head.folded.rows > 0, rows: rl.storedAfter(rl.head.folded)}
 }
 
 // tally sums all the rows of a root.
-func (l *Ledger) tally(b *Book) *tallySet {
+func (l *Ledger) tally(rl *RootLedger) *tallySet {
 	var set *tallySet
 	var through uint64
-	if at := l.findPrepared(b.root); at >= 0 {
+	if at := l.findPrepared(rl.root); at >= 0 {
 		if p := l.prepared[at]; p.isDone() {
 			set, through = p.set, p.through
 		}
 		l.prepared = slices.Delete(l.prepared, at, at+1)
 	}
 	if set == nil {
-		set, through = l.tallyStored(b.root, b.storedPlan())
+		set, through = l.tallyStored(rl.root, rl.storedPlan())
 	}
 	set.lastChained = &l.lastChained
-	l.scan(b, through, set.add)
+	l.scan(rl, through, set.add)
 	return set
 }

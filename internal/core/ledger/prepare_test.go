@@ -33,17 +33,17 @@ func TestAPreparedSummaryReadsNothing(t *testing.T) {
 		appendRows(l, bigRoot, rows[0], rows[1])
 		save(t, db, l)
 	}
-	if l.Book(bigRoot).PrepareSummary() {
+	if l.Root(bigRoot).PrepareSummary() {
 		t.Fatal("the summary is ready before its job has run")
 	}
 	db.runJobs()
 	appendRows(l, bigRoot, 700, 710)
 	var got Summary
-	ready := l.Book(bigRoot).PrepareSummary()
-	if reads := costOf(&metered.reads, func() { got = l.Book(bigRoot).Summary() }); !ready || reads != 0 {
+	ready := l.Root(bigRoot).PrepareSummary()
+	if reads := costOf(&metered.reads, func() { got = l.Root(bigRoot).Summary() }); !ready || reads != 0 {
 		t.Errorf("ready is %v, and the summary took %d reads", ready, reads)
 	}
-	if want := l.Book(bigRoot).Summary(); !reflect.DeepEqual(got, want) {
+	if want := l.Root(bigRoot).Summary(); !reflect.DeepEqual(got, want) {
 		t.Errorf("the prepared summary is\n%v, want\n%v", got, want)
 	}
 }

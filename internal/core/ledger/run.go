@@ -8,17 +8,17 @@ import (
 )
 
 // head is a root's index and the state of its tallies. It is stored with the
-// root's first rows, and again at each seal.
+// root's first rows, and again whenever its tail is indexed.
 type head struct {
-	// The runs index the rows up to sealed, and the stored tallies sum those up to folded.
-	sealed, folded mark
-	tallies        uint64
+	// The runs index the rows up to indexed, and the stored tallies sum those up to folded.
+	indexed, folded point
+	tallies         uint64
 	// runs are oldest first. Each finished one is about twice the size of the next, or more.
 	runs []run
 }
 
-// mark is a point in a root's history.
-type mark struct{ rows, sequence uint64 }
+// point is a position in a root's history.
+type point struct{ rows, sequence uint64 }
 
 // run indexes consecutive rows of one root. Its entries are sorted, and split
 // into pages by equal ranges of fingerprints, so it needs no table of contents.

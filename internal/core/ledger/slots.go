@@ -46,7 +46,8 @@ func (s *slots[V]) swap(key uint64, value V) (old V) {
 		}
 	}
 	at := &s.table[s.position(key)]
-	if old, *at = at.value, (slot[V]{key, value}); old == free {
+	old, *at = at.value, (slot[V]{key, value})
+	if old == free {
 		s.used++
 	}
 	return old

@@ -34,7 +34,8 @@ func (s *tailSet) mayHave(f fingerprint) bool { return s.rows > 0 && *s.position
 // add reports whether the table has grown.
 func (s *tailSet) add(f fingerprint) (grown bool) {
 	s.rows++
-	if grown = 4*int(s.rows) > 3*len(s.slots); grown {
+	grown = 4*int(s.rows) > 3*len(s.slots)
+	if grown {
 		full := s.slots
 		s.slots = make([]uint32, max(8, 2*len(full)))
 		for _, tag := range full {

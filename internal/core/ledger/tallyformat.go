@@ -47,7 +47,8 @@ func appendTallies(b []byte, s *tallySet, through uint64) []byte {
 // decodeTallies fills an empty set, and returns the last sequence that the record sums.
 func decodeTallies(value []byte, s *tallySet) (through uint64) {
 	r := &codec.Reader{Rest: value}
-	if through = r.Uvarint(); through != 0 {
+	through = r.Uvarint()
+	if through != 0 {
 		for len(r.Rest) > 0 {
 			s.readChain(r)
 		}

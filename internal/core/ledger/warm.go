@@ -10,7 +10,7 @@ import (
 // WarmBatch is the most lookups that one call of Warm takes.
 const WarmBatch = 32
 
-// Lookup names a coming Find, in the book of the carrier's birth root.
+// Lookup names a coming Find, under the carrier's birth root.
 type Lookup struct {
 	Carrier ident.Carrier
 	Key     []byte
@@ -38,21 +38,21 @@ func (l *Ledger) fingerprint(carrier ident.Carrier, key []byte) fingerprint {
 	return l.hasher.hash(input)
 }
 
-// WarmBooks brings into the processor's cache what Book will read for each lookup. It changes no answer.
-func (l *Ledger) WarmBooks(lookups []Lookup) {
-	var books [WarmBatch]*Book
-	l.locate(lookups, &books)
+// WarmRoots brings into the processor's cache what Root will read for each lookup. It changes no answer.
+func (l *Ledger) WarmRoots(lookups []Lookup) {
+	var roots [WarmBatch]*RootLedger
+	l.locate(lookups, &roots)
 	var noise uint64
-	for _, b := range books[:len(lookups)] {
-		if b != nil {
-			noise += uint64(b.root[0])
+	for _, rl := range roots[:len(lookups)] {
+		if rl != nil {
+			noise += uint64(rl.root[0])
 		}
 	}
 	l.noise += noise
 }
 
-// locate finds the book that each lookup probably has, or nil.
-func (l *Ledger) locate(lookups []Lookup, books *[WarmBatch]*Book) {
+// locate finds the root that each lookup probably has, or nil.
+func (l *Ledger) locate(lookups []Lookup, roots *[WarmBatch]*RootLedger) {
 	var hashes [WarmBatch]uint64
 	for i := range lookups {
 		hashes[i] = l.cache.hash(lookups[i].Carrier.Birth)
@@ -62,13 +62,13 @@ func (l *Ledger) locate(lookups []Lookup, books *[WarmBatch]*Book) {
 		noise += l.cache.byHash.home(hashes[i]).key
 	}
 	for i := range lookups {
-		books[i] = l.cache.byHash.get(hashes[i])
+		roots[i] = l.cache.byHash.get(hashes[i])
 	}
 	l.noise += noise
 }
 
 // Warm brings into the processor's cache what the lookups, and the Appends after
-// them, will read, and into memory the books that they lack. It changes no answer.
+// them, will read, and into memory the roots that they lack. It changes no answer.
 //
 // One lookup is a chain of reads that each wait for memory. Taking the same link
 // of many chains at a time lets the waits overlap.
@@ -79,8 +79,8 @@ func (l *Ledger) Warm(lookups []Lookup) {
 		w.inputs = appendInput(w.inputs, lookups[i].Carrier, lookups[i].Key)
 		w.ends[i+1], w.prints[i] = len(w.inputs), l.hasher.hash(w.inputs[w.ends[i]:])
 	}
-	var books [WarmBatch]*Book
-	l.locate(lookups, &books)
+	var roots [WarmBatch]*RootLedger
+	l.locate(lookups, &roots)
 	var noise uint64
 	var prints [WarmBatch]fingerprint
 	n := 0
@@ -89,66 +89,67 @@ func (l *Ledger) Warm(lookups []Lookup) {
 		if l.frozen != nil {
 			noise += l.frozen.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
 		}
-		if books[n], prints[n] = books[i], w.prints[i]; books[n] != nil {
+		roots[n], prints[n] = roots[i], w.prints[i]
+		if roots[n] != nil {
 			n++
 		}
 	}
-	for _, b := range books[:n] {
-		noise += uint64(len(b.root)) + b.rows + b.head.tallies + b.spans[0].end + b.spans[1].rows
+	for _, rl := range roots[:n] {
+		noise += uint64(len(rl.root)) + rl.rows + rl.head.tallies + rl.spans[0].end + rl.spans[1].rows
 	}
-	for i, b := range books[:n] {
-		noise += b.warmOwn(prints[i])
+	for i, rl := range roots[:n] {
+		noise += rl.warmOwn(prints[i])
 	}
 	l.noise += noise
-	l.warmFilters(books[:n], prints[:n])
-	if n < len(lookups) || slices.ContainsFunc(books[:n], func(b *Book) bool { return !b.loaded }) {
+	l.warmFilters(roots[:n], prints[:n])
+	if n < len(lookups) || slices.ContainsFunc(roots[:n], func(rl *RootLedger) bool { return !rl.loaded }) {
 		l.loadAll(lookups)
 	}
 }
 
-// loadAll reads the missing books together. After a restart every book is missing,
-// and one after another from a cold disk they would take many seconds.
+// loadAll reads the missing roots together. One after another from a cold disk,
+// those that the directory does not list would take many seconds.
 func (l *Ledger) loadAll(lookups []Lookup) {
 	var missing []ident.Root
 	for _, lookup := range lookups {
 		root := lookup.Carrier.Birth
-		if b := l.cache.find(root); (b == nil || !b.loaded) && !slices.Contains(missing, root) {
+		if rl := l.cache.find(root); (rl == nil || !rl.loaded) && !slices.Contains(missing, root) {
 			missing = append(missing, root)
 		}
 	}
-	openings := make([]opening, len(missing))
-	l.state.Overlap(len(missing), func(i int) { openings[i] = l.readOpening(missing[i]) })
+	states := make([]rootState, len(missing))
+	l.state.Overlap(len(missing), func(i int) { states[i] = l.readRootState(missing[i]) })
 	for i, root := range missing {
-		l.Book(root).open(openings[i])
+		l.Root(root).open(states[i])
 	}
 }
 
 // warmOwn reads the root's name, its tail and its runs.
-func (b *Book) warmOwn(f fingerprint) (noise uint64) {
-	noise = uint64(b.root[0])
-	if slots := b.tail.slots; len(slots) > 0 {
+func (rl *RootLedger) warmOwn(f fingerprint) (noise uint64) {
+	noise = uint64(rl.root[0])
+	if slots := rl.tail.slots; len(slots) > 0 {
 		noise += uint64(slots[f.tag()&uint32(len(slots)-1)])
 	}
-	for i := range b.head.runs {
-		noise += b.head.runs[i].entries + uint64(len(b.head.runs[i].filters))
+	for i := range rl.head.runs {
+		noise += rl.head.runs[i].entries + uint64(len(rl.head.runs[i].filters))
 	}
 	return noise
 }
 
 // probe is one lookup's page of one run.
 type probe struct {
-	book  *Book
+	owner *RootLedger
 	run   *run
 	page  uint64
 	value fingerprint
 }
 
-func (l *Ledger) warmFilters(books []*Book, prints []fingerprint) {
+func (l *Ledger) warmFilters(roots []*RootLedger, prints []fingerprint) {
 	probes := make([]probe, 0, 4*WarmBatch)
-	for i, b := range books {
-		for j := range min(len(b.head.runs), cap(probes)-len(probes)) {
-			r := &b.head.runs[j]
-			probes = append(probes, probe{b, r, r.pageOf(prints[i]), prints[i]})
+	for i, rl := range roots {
+		for j := range min(len(rl.head.runs), cap(probes)-len(probes)) {
+			r := &rl.head.runs[j]
+			probes = append(probes, probe{rl, r, r.pageOf(prints[i]), prints[i]})
 		}
 	}
 	var noise uint64
@@ -177,8 +178,8 @@ func (l *Ledger) loadFilters(missing []probe) {
 		filters[i] = newFilter(missing[i].run.readPage(l.state, missing[i].page, nil))
 	})
 	for i, p := range missing {
-		if p.run.filters[p.page] == nil && l.cache.makeRoom(p.book, nil, filters[i].size()) {
-			p.book.keepFilter(p.run, p.page, filters[i])
+		if p.run.filters[p.page] == nil && l.cache.makeRoom(p.owner, nil, filters[i].size()) {
+			p.owner.keepFilter(p.run, p.page, filters[i])
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
 	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits
 	page, count := &pb.AcceptancePage{}, 0
 	packed := make([]byte, countBytes, 4<<10)
-	m.ledger.Book(root).Scan(request.After, func(row *ledger.Row) bool {
+	m.ledger.Root(root).Scan(request.After, func(row *ledger.Row) bool {
 		if row.Exported() {
 			birth := row.Carrier.Birth
 			if birth == root {

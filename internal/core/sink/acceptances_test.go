@@ -38,7 +38,7 @@ func filled(root ident.Root, rows, resultBytes int) (m *machine, want []*apiv1.R
 			row.Operation, row.ExternalRef = []byte("send"), fmt.Append(nil, i)
 			row.Result = []byte("the upstream's answer, which no export may have")
 		}
-		m.ledger.Book(root).Append(row)
+		m.ledger.Root(root).Append(row)
 		if row.Attempt != 0 {
 			row.Result = nil
 		}

@@ -84,7 +84,7 @@ func BenchmarkLeaves(b *testing.B) {
 			root := ident.NewRoot("run-00001", 1)
 			m.editRoot(root).FenceIndex = 1
 			for i := range carriers {
-				m.ledger.Book(root).Append(&ledger.Row{
+				m.ledger.Root(root).Append(&ledger.Row{
 					Carrier: ident.Carrier{Birth: root, Ordinal: uint32(i + 1)}, Key: fmt.Appendf(nil, "%016x", i),
 					Outcome: ident.Committed, TimeMs: 1_800_000_000_000,
 				})

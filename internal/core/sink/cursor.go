@@ -41,7 +41,9 @@ func (c *cursor) fill() {
 			c.in = codec.Reader{Failed: true}
 			break
 		}
-		c.encoded[c.end], c.lookups[c.end] = from[:len(from)-len(c.in.Rest)], ledger.Lookup{Carrier: op.Carrier, Key: op.Key}
+		c.encoded[c.end], c.lookups[c.end] = from[:len(from)-len(c.in.Rest)], ledger.Lookup{
+			Carrier: op.Carrier, Key: op.Key,
+		}
 	}
 	if c.end > 1 {
 		c.warm(c.lookups[:c.end])

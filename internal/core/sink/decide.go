@@ -11,8 +11,8 @@ import (
 	"github.com/rootfence/rootfence/service"
 )
 
-// standing is what the partition knows of a carrier's roots.
-type standing struct {
+// carrierRoots is what the partition knows of a carrier's roots.
+type carrierRoots struct {
 	carrier     ident.Carrier
 	birthFenced bool
 	// granted has the other roots that were given the carrier, oldest first.
@@ -21,15 +21,15 @@ type standing struct {
 	ended bool
 }
 
-func (m *machine) standing(carrier ident.Carrier) standing {
-	// A marked book says that its root has no record, which is so for nearly every effect.
-	book := m.ledger.Book(carrier.Birth)
-	if book.Marked || !m.roots.Has(string(carrier.Birth)) {
-		book.Marked = true
-		return standing{carrier: carrier}
+func (m *machine) rootsOf(carrier ident.Carrier) carrierRoots {
+	// The root of nearly every effect has no record, and its ledger remembers that.
+	rows := m.ledger.Root(carrier.Birth)
+	if rows.NoRecord || !m.roots.Has(string(carrier.Birth)) {
+		rows.NoRecord = true
+		return carrierRoots{carrier: carrier}
 	}
 	birth := m.roots.Get(string(carrier.Birth))
-	s := standing{carrier: carrier, birthFenced: birth.FenceIndex != 0}
+	s := carrierRoots{carrier: carrier, birthFenced: birth.FenceIndex != 0}
 	s.ended = s.birthFenced
 	if grants := birth.Grants[carrier.Ordinal]; grants != nil {
 		s.granted, s.ended = grants.Roots, grants.Ended
@@ -38,7 +38,7 @@ func (m *machine) standing(carrier ident.Carrier) standing {
 }
 
 // fencedFor is fenced for one of a carrier's roots.
-func (m *machine) fencedFor(s standing, root ident.Root) bool {
+func (m *machine) fencedFor(s carrierRoots, root ident.Root) bool {
 	if root == s.carrier.Birth {
 		return s.birthFenced
 	}
@@ -46,7 +46,7 @@ func (m *machine) fencedFor(s standing, root ident.Root) bool {
 }
 
 // authorize returns the newest root of the carrier that is unfenced and in view, or else a refusal.
-func (m *machine) authorize(s standing, view slotRanges) (ident.Root, Status) {
+func (m *machine) authorize(s carrierRoots, view slotRanges) (ident.Root, Status) {
 	refusal := betweenRoots
 	for _, granted := range slices.Backward(s.granted) {
 		if root := viewRoot(granted); !m.fenced(root) {
@@ -68,7 +68,7 @@ func (m *machine) authorize(s standing, view slotRanges) (ident.Root, Status) {
 }
 
 // known answers a Commit, Admit or GiveUp whose key has a past, or returns 0.
-func (m *machine) known(op *Op, s standing, digest *[32]byte) Status {
+func (m *machine) known(op *Op, s carrierRoots, digest *[32]byte) Status {
 	recalled := m.recallKey(op, s)
 	if recalled && !m.result.Row.Outcome.FreesKey() {
 		if m.result.Row.PayloadDigest != *digest {
@@ -105,7 +105,7 @@ func (o *Op) digest() [32]byte {
 
 // run applies one operation, and leaves the rest of its answer in m.result.
 func (m *machine) run(op *Op, at stamp, out *applied) Status {
-	s := m.standing(op.Carrier)
+	s := m.rootsOf(op.Carrier)
 	switch op.Kind {
 	case Settle:
 		return m.settle(op, s, at, out)

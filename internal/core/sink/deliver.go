@@ -119,16 +119,16 @@ func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 func (r *role) prepareFenced(items []*pb.FeedItem) {
 	for _, item := range items[:min(len(items), leavesAhead)] {
 		if item.Fence != nil {
-			r.ledger.Book(ident.Root(item.Fence.Root)).PrepareSummary()
+			r.ledger.Root(ident.Root(item.Fence.Root)).PrepareSummary()
 		}
 	}
 }
 
 // prepareLeaves reports whether the delivery's next leaf can be made without waiting for the disk.
 func (r *role) prepareLeaves(d *delivery) (ready bool) {
-	ready = r.ledger.Book(ident.Root(d.wanted[0])).PrepareSummary()
+	ready = r.ledger.Root(ident.Root(d.wanted[0])).PrepareSummary()
 	for ; d.prepared < min(len(d.wanted), leavesAhead); d.prepared++ {
-		r.ledger.Book(ident.Root(d.wanted[d.prepared])).PrepareSummary()
+		r.ledger.Root(ident.Root(d.wanted[d.prepared])).PrepareSummary()
 	}
 	return ready
 }

@@ -19,7 +19,7 @@ func (r *role) check(op *Op, view slotRanges) Status {
 		return Stop
 	}
 	open.checkedMs, open.heardAt = r.leader.WallTime().UnixMilli(), r.leader.Now()
-	if r.fencedFor(r.standing(op.Carrier), open.root) || !view.contain(open.root.Slot()) {
+	if r.fencedFor(r.rootsOf(op.Carrier), open.root) || !view.contain(open.root.Slot()) {
 		return Stop
 	}
 	r.result.Row.Attempt, r.result.Proceed = open.attempt, true

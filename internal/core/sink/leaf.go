@@ -15,7 +15,7 @@ const amendmentsPerReply = 256
 
 // leaf returns what the partition knows about a fenced root. It is no evidence until sign has signed it.
 func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
-	group, fence, rows := m.names.Group, m.roots.Get(string(root)), m.ledger.Book(root).Summary()
+	group, fence, rows := m.names.Group, m.roots.Get(string(root)), m.ledger.Root(root).Summary()
 	leaf := &leafv1.Leaf{
 		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name,
 		FirstSlot: uint32(group.First), LastSlot: uint32(group.Last), Root: root.Name(), Epoch: root.Epoch(),
@@ -88,7 +88,7 @@ func carriersWith(outcome ident.Outcome, rows *ledger.Summary, amendments []ledg
 // amendments signs the next amendments under a root. The reply has none if the asker has them all.
 func (m *machine) amendments(request *pb.GetAmendments) *pb.PartitionAmendments {
 	root, group := ident.Root(request.Root), m.names.Group
-	rows := m.ledger.Book(root).Summary()
+	rows := m.ledger.Root(root).Summary()
 	out := &pb.PartitionAmendments{Partition: uint32(group.ID), Through: request.After}
 	if request.After >= uint64(len(rows.Amendments)) {
 		return out

@@ -102,7 +102,8 @@ func (m *machine) Checkpoint() store.Checkpoint {
 	record.Permits = m.permits.records()
 	m.records.Put(recordKey, record)
 	return store.Checkpoints{
-		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.table.Checkpoint(), m.ledger.Checkpoint(), m.audit.Checkpoint(),
+		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.table.Checkpoint(), m.ledger.Checkpoint(),
+		m.audit.Checkpoint(),
 	}
 }
 
@@ -188,7 +189,7 @@ func (m *machine) applyFeed(entry replica.Entry) (fences newFences) {
 		case item.Fence != nil:
 			root := m.editRoot(ident.Root(item.Fence.Root))
 			root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, item.Fence.ManifestDigest
-			m.ledger.Book(ident.Root(item.Fence.Root)).Retire()
+			m.ledger.Root(ident.Root(item.Fence.Root)).Retire()
 			m.permits.noteFence(ident.Root(item.Fence.Root))
 			if len(m.permits.byRoot[viewRoot(item.Fence.Root)]) == 0 && !root.Indeterminate {
 				fences.confirmed = append(fences.confirmed, uint32(i))
@@ -214,7 +215,7 @@ func (m *machine) editRoot(root ident.Root) *pb.SinkRoot {
 		record = &pb.SinkRoot{}
 	}
 	m.roots.Put(string(root), record)
-	m.ledger.Book(root).Marked = false
+	m.ledger.Root(root).NoRecord = false
 	return record
 }
 

@@ -60,23 +60,24 @@ func (p *past) consider(row *ledger.Row) bool {
 }
 
 // search looks under each root that the carrier has run under, and reports whether m.result has a row.
-func (m *machine) search(s standing, key []byte, attempt uint64, holder []byte) bool {
+func (m *machine) search(s carrierRoots, key []byte, attempt uint64, holder []byte) bool {
 	p := &m.past
 	if p.visit == nil {
 		p.found, p.visit = &m.result, p.consider
 	}
 	p.attempt, p.holder, p.done, p.sawFailure = attempt, holder, false, false
 	for i := 0; i <= len(s.granted) && !p.done; i++ {
-		if p.root = s.carrier.Birth; i > 0 {
+		p.root = s.carrier.Birth
+		if i > 0 {
 			p.root = viewRoot(s.granted[i-1])
 		}
-		m.ledger.Book(p.root).Find(s.carrier, key, p.visit)
+		m.ledger.Root(p.root).Find(s.carrier, key, p.visit)
 	}
 	return m.result.Row.Outcome != 0
 }
 
 // recallKey puts into m.result the key's lasting row or, failing that, the holder's failure.
-func (m *machine) recallKey(op *Op, s standing) bool {
+func (m *machine) recallKey(op *Op, s carrierRoots) bool {
 	if found := m.search(s, op.Key, 0, op.Holder); found || !m.past.sawFailure {
 		return found
 	}
@@ -87,12 +88,12 @@ func (m *machine) recallKey(op *Op, s standing) bool {
 }
 
 // recallAttempt puts into m.result the row that settled the attempt.
-func (m *machine) recallAttempt(op *Op, s standing) bool {
+func (m *machine) recallAttempt(op *Op, s carrierRoots) bool {
 	return m.search(s, op.Key, op.Attempt, nil) || m.search(s, attemptKey(op.Key, op.Attempt), op.Attempt, nil)
 }
 
 // file appends the row to the ledger, and makes it the result.
-func (m *machine) file(s standing, root ident.Root, row *ledger.Row) Status {
+func (m *machine) file(s carrierRoots, root ident.Root, row *ledger.Row) Status {
 	if row.Outcome.FreesKey() {
 		m.search(s, row.Key, row.Attempt, nil)
 		if m.past.sawFailure {
@@ -100,11 +101,11 @@ func (m *machine) file(s standing, root ident.Root, row *ledger.Row) Status {
 				Carrier: row.Carrier, Key: holderKey(row.Key, row.Holder), Outcome: ident.Failed,
 				Attempt: row.Attempt, Holder: row.Holder,
 			}
-			m.ledger.Book(root).Append(&pointer)
+			m.ledger.Root(root).Append(&pointer)
 			row.Key = attemptKey(row.Key, row.Attempt)
 		}
 	}
-	m.ledger.Book(root).Append(row)
+	m.ledger.Root(root).Append(row)
 	m.result.Root, m.result.Row = root, *row
 	return Recorded
 }

@@ -41,7 +41,7 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 		return
 	}
 	request.results, request.unanswered = make([][]byte, count), count
-	r.cursor.reset(ops.Data, r.ledger.WarmBooks)
+	r.cursor.reset(ops.Data, r.ledger.WarmRoots)
 	checks := false
 	for position := range count {
 		op, encoded := r.cursor.next()
@@ -78,7 +78,7 @@ func (r *role) countOps(data []byte) (count int, ok bool) {
 func (r *role) enqueue(op *Op, root ident.Root, now replica.Instant, w waitingOp) bool {
 	cost := schedule.Cost(1, len(w.encoded))
 	if root == "" {
-		s := r.standing(op.Carrier)
+		s := r.rootsOf(op.Carrier)
 		if s.birthFenced {
 			r.scheduler.Hurry() // The revoke is probably waiting for this.
 		} else if op.Kind == Settle && len(s.granted) == 0 {

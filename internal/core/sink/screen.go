@@ -34,7 +34,7 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 	if op.Kind != Commit && op.Kind != Admit {
 		return "", 0
 	}
-	s := r.standing(op.Carrier)
+	s := r.rootsOf(op.Carrier)
 	root, refusal := r.authorize(s, at.view)
 	switch {
 	case refusal != 0:

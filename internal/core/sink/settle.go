@@ -8,7 +8,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/ledger"
 )
 
-func (m *machine) settle(op *Op, s standing, at stamp, out *applied) Status {
+func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status {
 	open := m.permits.find(op.Carrier, op.Key)
 	if open == nil || open.attempt != op.Attempt {
 		if m.recallAttempt(op, s) {
@@ -47,7 +47,7 @@ func (m *machine) settle(op *Op, s standing, at stamp, out *applied) Status {
 }
 
 // amend adds a row beside the key's unknown one, which stays the key's answer. The first amendment stands.
-func (m *machine) amend(op *Op, s standing, at stamp) Status {
+func (m *machine) amend(op *Op, s carrierRoots, at stamp) Status {
 	if m.search(s, amendmentKey(op.Key), anyRow, nil) {
 		return Replayed
 	}
@@ -60,7 +60,7 @@ func (m *machine) amend(op *Op, s standing, at stamp) Status {
 		TimeMs: at.timeMs, Attempt: unknown.Attempt, Operation: unknown.Operation, ExternalRef: op.ExternalRef,
 		SettledBy: op.SettledBy, Note: op.Note, Amends: unknown.Sequence,
 	}
-	m.ledger.Book(m.result.Root).Append(row)
+	m.ledger.Root(m.result.Root).Append(row)
 	m.auditAttempt("amend", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
 	m.result.Row = *row
 	return Recorded
@@ -68,11 +68,12 @@ func (m *machine) amend(op *Op, s standing, at stamp) Status {
 
 func (m *machine) auditAttempt(action string, row *ledger.Row, person []byte, detail string) {
 	m.audit.Append(&apiv1.AuditEvent{
-		TimeMs: row.TimeMs, Actor: string(person), Action: action, Target: m.names.AttemptID(row.Attempt), Detail: detail,
+		TimeMs: row.TimeMs, Actor: string(person), Action: action, Target: m.names.AttemptID(row.Attempt),
+		Detail: detail,
 	})
 }
 
-func (m *machine) close(s standing, open *permit, row *ledger.Row, out *applied) Status {
+func (m *machine) close(s carrierRoots, open *permit, row *ledger.Row, out *applied) Status {
 	if (row.Outcome == ident.Unknown || row.Outcome == ident.Abandoned) && !m.ledger.FirstVersion {
 		m.editRoot(open.root).Indeterminate = true
 	}
@@ -83,7 +84,7 @@ func (m *machine) close(s standing, open *permit, row *ledger.Row, out *applied)
 }
 
 // giveUp makes sure that the holder has no open attempt, and never gets one.
-func (m *machine) giveUp(op *Op, s standing, known Status, at stamp, out *applied) Status {
+func (m *machine) giveUp(op *Op, s carrierRoots, known Status, at stamp, out *applied) Status {
 	switch {
 	case known == Permitted:
 		open := m.permits.find(op.Carrier, op.Key)

@@ -22,7 +22,8 @@ func TestJobsAfterASlowOneRunTogetherAndPassOnAFailedRead(t *testing.T) {
 			return
 		}
 		met.Done()
-		if met.Wait(); i == 2 {
+		met.Wait()
+		if i == 2 {
 			panic(failed)
 		}
 	})

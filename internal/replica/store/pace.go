@@ -12,7 +12,8 @@ import (
 const (
 	// pieceBytes reach the disk at a time, which is the most that a sync of the log should queue behind.
 	pieceBytes = 256 << 10
-	// A file is written at paceFactor times the rate at which its store gets data, and at minPace bytes a second or more.
+	// A file is written at paceFactor times the rate at which its store gets data, and at minPace
+	// bytes a second or more.
 	paceFactor = 8
 	minPace    = 32 << 20
 	// A file is synced after each syncBytes, unless syncs would then take over one part in syncShare of its time.

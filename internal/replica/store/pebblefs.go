@@ -96,7 +96,8 @@ func checkBlobs(files vfs.FS, dir string, db *pebble.DB) error {
 		}
 	}
 	// A compaction may have ended between the two counts.
-	if live = min(live, db.Metrics().BlobFiles.LiveCount); err == nil && present < live {
+	live = min(live, db.Metrics().BlobFiles.LiveCount)
+	if err == nil && present < live {
 		return fmt.Errorf("only %d of %d blob files are there: %w", present, live, fs.ErrNotExist)
 	}
 	return err

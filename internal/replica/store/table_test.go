@@ -34,7 +34,8 @@ func TestTableActsLikeAMap(t *testing.T) {
 			delete(want, key)
 			table.Delete(key)
 		case 2:
-			switch stage = (stage + 1) % 3; stage {
+			stage = (stage + 1) % 3
+			switch stage {
 			case 1:
 				checkpoint = store.Checkpoints{table.Checkpoint(), neighbour.Checkpoint()}
 			case 2:
