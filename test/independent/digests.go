@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash"
 	"math/bits"
 	"slices"
@@ -121,21 +122,23 @@ func splitNumber(id string) (rest string, number uint64) {
 
 // manifestDigest returns nil if a carrier's scope is not listed.
 func manifestDigest(s *statement) []byte {
-	b := appendField([]byte("rootfence manifest v1\n"), string(rootBytes(s.Root, uint64(s.Epoch))))
-	for _, c := range s.Carriers {
-		if c.Scope >= uint(len(s.Scopes)) {
-			return nil
-		}
+	if slices.ContainsFunc(s.Carriers, func(c entry) bool { return c.Scope >= uint(len(s.Scopes)) }) {
+		return nil
+	}
+	root, rest := string(rootBytes(s.Root, uint64(s.Epoch))), s.Carriers
+	b := appendField([]byte("rootfence manifest v1\n"), root)
+	if len(s.Services) > 0 {
+		b = appendList(appendField([]byte("rootfence manifest v2\n"), root), s.Services)
+		b, rest = appendBorn(b, s)
+	}
+	for _, c := range rest {
 		b = append(b, carrierBytes(c.ID)...)
 		if c.Parent == "" {
 			b = append(b, 0)
 		} else {
 			b = append(append(b, 1), carrierBytes(c.Parent)...)
 		}
-		b = binary.AppendUvarint(appendField(appendField(b, c.Name), c.Kind), uint64(len(s.Scopes[c.Scope])))
-		for _, service := range s.Scopes[c.Scope] {
-			b = appendField(b, service)
-		}
+		b = appendList(appendField(appendField(b, c.Name), c.Kind), s.Scopes[c.Scope])
 		if c.Shared {
 			b = append(b, 1)
 		} else {
@@ -144,6 +147,46 @@ func manifestDigest(s *statement) []byte {
 	}
 	sum := sha256.Sum256(b)
 	return sum[:]
+}
+
+func appendList(b []byte, texts []string) []byte {
+	b = binary.AppendUvarint(b, uint64(len(texts)))
+	for _, text := range texts {
+		b = appendField(b, text)
+	}
+	return b
+}
+
+var kinds = []string{"task", "job", "callback", "reservation", "call"}
+
+// appendBorn appends the first carriers, as long as they are the epoch's own in order, and returns the others.
+func appendBorn(b []byte, s *statement) (_ []byte, rest []entry) {
+	own := fmt.Sprintf("%s/%d", s.Root, s.Epoch)
+	var born, shared []byte
+	var sharedCount uint64
+	rest = s.Carriers
+	for ordinal := uint64(1); len(rest) > 0 && rest[0].ID == fmt.Sprintf("%s/%d", own, ordinal); ordinal++ {
+		c := rest[0]
+		rest = rest[1:]
+		parentsEpoch, parent := splitNumber(c.Parent)
+		born = binary.AppendUvarint(born, parent)
+		if c.Parent == "" || parentsEpoch == own {
+			born = appendField(born, "")
+		} else {
+			born = appendField(born, string(rootBytes(splitNumber(parentsEpoch))))
+		}
+		var scope uint64
+		for i, service := range s.Services {
+			if slices.Contains(s.Scopes[c.Scope], service) {
+				scope |= 1 << i
+			}
+		}
+		born = binary.AppendUvarint(append(appendField(born, c.Name), byte(slices.Index(kinds, c.Kind))), scope)
+		if c.Shared {
+			shared, sharedCount = binary.AppendUvarint(shared, ordinal), sharedCount+1
+		}
+	}
+	return append(binary.AppendUvarint(appendField(b, string(born)), sharedCount), shared...), rest
 }
 
 // treeHash follows the definition of an audit path: a tree splits at the largest power of two below its size,

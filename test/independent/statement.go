@@ -52,6 +52,7 @@ type statement struct {
 	Counts                             totals
 	Grounds                            []countedGround
 	Amendments                         []amendment
+	Services                           []string
 	Scopes                             [][]string
 	Carriers                           []entry
 	Leaves, SignedAmendments           []signedBody
@@ -121,7 +122,7 @@ func (t *trust) open(text string) (*statement, error) {
 		return nil, errors.New("its type, cluster or subject is wrong")
 	}
 	err := t.checkEvidence(s)
-	s.Leaves, s.SignedAmendments, s.Scopes = nil, nil, nil
+	s.Leaves, s.SignedAmendments, s.Services, s.Scopes = nil, nil, nil, nil
 	return s, err
 }
 
