@@ -18,7 +18,8 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-// IndexTimePerRoot is how much longer SignIndex waits for each root, since the authority renders every certificate that it lists.
+// IndexTimePerRoot is how much longer SignIndex waits for each root, since the authority renders
+// every certificate that it lists.
 const IndexTimePerRoot = 20 * time.Millisecond
 
 // toShardOf routes by a root's id. Any authority node serves any call, so for a
@@ -58,7 +59,9 @@ func (c *Client) Spawn(ctx context.Context, request *apiv1.SpawnRequest) (*apiv1
 }
 
 // SpawnFunc is Spawn with a callback, under the rules of CommitFunc.
-func (c *Client) SpawnFunc(ctx context.Context, request *apiv1.SpawnRequest, options Options, done func(*apiv1.SpawnResponse, error)) {
+func (c *Client) SpawnFunc(
+	ctx context.Context, request *apiv1.SpawnRequest, options Options, done func(*apiv1.SpawnResponse, error),
+) {
 	g, spawn, err := c.spawnCall(ctx, request)
 	if err == nil {
 		spawn.options, spawn.done = options, func(answer any, err error) { done(spawned(answer, err)) }
@@ -88,7 +91,9 @@ func (c *Client) spawnCall(ctx context.Context, request *apiv1.SpawnRequest) (*g
 	}
 	audiences := append(make([]string, 0, 16), token.Authority)
 	for audience := range parent.Audiences() {
-		if slices.ContainsFunc(request.Carriers, func(s *apiv1.CarrierSpec) bool { return slices.Contains(s.GetServices(), audience) }) {
+		if slices.ContainsFunc(request.Carriers, func(s *apiv1.CarrierSpec) bool {
+			return slices.Contains(s.GetServices(), audience)
+		}) {
 			audiences = append(audiences, audience)
 		}
 	}
@@ -152,7 +157,9 @@ func stillPending(pending, cause error) error {
 }
 
 // AbandonPermits gives up on open permits. Their carriers stay indeterminate, and their revokes end as forced.
-func (c *Client) AbandonPermits(ctx context.Context, request *apiv1.AbandonPermitsRequest) (*apiv1.AbandonPermitsResponse, error) {
+func (c *Client) AbandonPermits(
+	ctx context.Context, request *apiv1.AbandonPermitsRequest,
+) (*apiv1.AbandonPermitsResponse, error) {
 	return c.writer("").AbandonPermits(ctx, request)
 }
 
@@ -202,20 +209,25 @@ func (c *Client) ListCarriers(ctx context.Context, epoch *apiv1.RootEpoch) (*api
 
 // ListAcceptances returns one page of an epoch's ledger. Its receipts share the page's
 // memory, about 3 MiB at most: to keep a few out of many, copy them and their strings.
-func (c *Client) ListAcceptances(ctx context.Context, request *apiv1.ListAcceptancesRequest) (*apiv1.ListAcceptancesResponse, error) {
+func (c *Client) ListAcceptances(
+	ctx context.Context, request *apiv1.ListAcceptancesRequest,
+) (*apiv1.ListAcceptancesResponse, error) {
 	body, err := encode(request, limits.Message)
 	if err != nil {
 		return nil, err
 	}
 	u := c.toShardOf(request.GetRoot())
 	u.reads = true
-	answer, err := u.group.await(&call{ctx: ctx, body: body, unary: u, method: apiv1.Authority_ListAcceptances_FullMethodName})
+	answer, err := u.group.await(&call{
+		ctx: ctx, body: body, unary: u, method: apiv1.Authority_ListAcceptances_FullMethodName,
+	})
 	if err != nil {
 		return nil, err
 	}
 	page, err := receipts.DecodePage(answer.([]byte))
 	if err != nil {
-		return nil, reason.Unavailable.Errorf("a page of the ledger cannot be read (%v); check the versions of client and cluster", err)
+		return nil, reason.Unavailable.Errorf(
+			"a page of the ledger cannot be read (%v); check the versions of client and cluster", err)
 	}
 	return page, nil
 }
@@ -230,7 +242,9 @@ func (c *Client) Acceptances(ctx context.Context, epoch *apiv1.RootEpoch) iter.S
 		read := make(chan error, 1)
 		ask := func(pageToken string) {
 			var err error
-			page, err = c.ListAcceptances(ctx, &apiv1.ListAcceptancesRequest{Root: epoch.GetRoot(), Epoch: epoch.GetEpoch(), PageToken: pageToken})
+			page, err = c.ListAcceptances(ctx, &apiv1.ListAcceptancesRequest{
+				Root: epoch.GetRoot(), Epoch: epoch.GetEpoch(), PageToken: pageToken,
+			})
 			read <- err
 		}
 		ask("")
@@ -261,7 +275,9 @@ func (c *Client) Roots(ctx context.Context, filter *apiv1.ListRootsRequest) iter
 }
 
 // ListPermits returns one page of open permits, from the authority. A service lists its own with Sink.
-func (c *Client) ListPermits(ctx context.Context, request *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+func (c *Client) ListPermits(
+	ctx context.Context, request *apiv1.ListPermitsRequest,
+) (*apiv1.ListPermitsResponse, error) {
 	return c.reader(request.GetRoot()).ListPermits(ctx, request)
 }
 
@@ -271,13 +287,15 @@ func (c *Client) Permits(ctx context.Context, filter *apiv1.ListPermitsRequest) 
 	var unreachable []string
 	return pages(func(pageToken string) ([]*apiv1.Permit, string, error) {
 		request := clone(filter)
-		if request.PageToken = pageToken; pageToken == "" {
+		request.PageToken = pageToken
+		if pageToken == "" {
 			unreachable = nil
 		}
 		page, err := c.ListPermits(ctx, request)
 		unreachable = append(unreachable, page.GetUnreachable()...)
 		if err == nil && page.NextPageToken == "" && len(unreachable) > 0 {
-			err = reason.Unavailable.Errorf("the list lacks the permits of %s, which did not answer; try again", strings.Join(unreachable, ", "))
+			err = reason.Unavailable.Errorf("the list lacks the permits of %s, which did not answer; try again",
+				strings.Join(unreachable, ", "))
 		}
 		return page.GetPermits(), page.GetNextPageToken(), err
 	})

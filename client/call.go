@@ -18,7 +18,9 @@ const answerLimit = 30 * time.Second
 
 var (
 	errClosed = reason.Unavailable.Errorf("the client is closed; make a new one")
-	errFull   = reason.Overloaded.Errorf("the client already holds %d calls or %d MiB for this group; wait for answers and try again", maxCalls, maxBytes>>20)
+	errFull   = reason.Overloaded.Errorf(
+		"the client already holds %d calls or %d MiB for this group; wait for answers and try again",
+		maxCalls, maxBytes>>20)
 )
 
 // call is one request, through all its attempts.
@@ -124,7 +126,8 @@ func (c *call) verdict(err error) error {
 		return e
 	}
 	unknown := *e
-	unknown.Reason, unknown.Message = reason.OutcomeUnknown, "an earlier attempt may have taken effect, and the last one got "+e.Error()
+	unknown.Reason, unknown.Message = reason.OutcomeUnknown,
+		"an earlier attempt may have taken effect, and the last one got "+e.Error()
 	return &unknown
 }
 

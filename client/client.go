@@ -83,7 +83,8 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, reason.Invalid.Errorf("the client has no URL; name at least one node")
 	}
 	if strings.ContainsFunc(config.Key, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, reason.Invalid.Errorf("the API key has a space, a line break or another character that no key has; copy it again")
+		return nil, reason.Invalid.Errorf(
+			"the API key has a space, a line break or another character that no key has; copy it again")
 	}
 	c := &Client{tls: config.TLS, began: time.Now(), wake: make(chan struct{}, 1), nodes: map[string]*node{}}
 	c.life, c.end = context.WithCancel(context.Background())

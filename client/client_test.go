@@ -38,10 +38,13 @@ func TestOnlyTheNeededPartOfATokenIsSent(t *testing.T) {
 		}
 	})
 	done, err := c.Commit(patient(t), "pay", commit("k"))
-	if r := done.GetReceipt(); err != nil || r.Carrier != "run/1/1" || r.Service != "pay" || r.Key != "k" || len(r.PayloadDigest) != 32 {
+	if r := done.GetReceipt(); err != nil || r.Carrier != "run/1/1" || r.Service != "pay" || r.Key != "k" ||
+		len(r.PayloadDigest) != 32 {
 		t.Errorf("got %v, %v", done, err)
 	}
-	spawned, err := c.Spawn(patient(t), &apiv1.SpawnRequest{Token: tokenFor("pay", "mail"), Carriers: []*apiv1.CarrierSpec{{Services: []string{"mail"}}}})
+	spawned, err := c.Spawn(patient(t), &apiv1.SpawnRequest{
+		Token: tokenFor("pay", "mail"), Carriers: []*apiv1.CarrierSpec{{Services: []string{"mail"}}},
+	})
 	if err != nil || audiences(spawned.Carriers[0].Token) != "authority mail" {
 		t.Errorf("the spawn sent %v, %v", spawned, err)
 	}
@@ -58,7 +61,10 @@ func TestBadCallsAreRefusedBeforeTheyCanSpoilABatch(t *testing.T) {
 		{"pay", nil, Options{}, reason.Unauthenticated},
 		{"pay", commit("not \xff UTF-8"), Options{}, reason.Invalid},
 		{"pay", commit(strings.Repeat("k", maxStreamed)), Options{}, reason.TooLarge},
-		{"pay", &apiv1.CommitRequest{Token: tokenFor("pay"), Payload: make([]byte, 1<<20+1)}, Options{}, reason.TooLarge},
+		{
+			"pay", &apiv1.CommitRequest{Token: tokenFor("pay"), Payload: make([]byte, 1<<20+1)}, Options{},
+			reason.TooLarge,
+		},
 		{"pay", commit("k"), Options{Node: "n9"}, reason.Invalid},
 		{"tickets", commit("k"), Options{}, reason.Forbidden},
 		{"authority", commit("k"), Options{}, reason.Invalid},
@@ -88,7 +94,10 @@ func TestTheReasonSpeaksForEveryAttempt(t *testing.T) {
 		{answers: []reason.Reason{reason.StaleView, ""}, once: true, want: reason.StaleView},
 		{answers: []reason.Reason{reason.Unavailable, reason.Invalid}, want: reason.Invalid},
 		{answers: []reason.Reason{reason.OutcomeUnknown, reason.Revoked}, want: reason.Revoked},
-		{answers: []reason.Reason{reason.OutcomeUnknown, reason.StaleView, reason.Unauthenticated}, want: reason.OutcomeUnknown},
+		{
+			answers: []reason.Reason{reason.OutcomeUnknown, reason.StaleView, reason.Unauthenticated},
+			want:    reason.OutcomeUnknown,
+		},
 		{answers: []reason.Reason{reason.InProgress, reason.StaleView}, cancel: true, want: reason.OutcomeUnknown},
 	} {
 		ctx, cancel := context.WithCancel(patient(t))
@@ -106,7 +115,8 @@ func TestTheReasonSpeaksForEveryAttempt(t *testing.T) {
 			}
 		})
 		got := <-start(ctx, c, "pay", commit("k"), Options{Once: test.once, Node: "n1"})
-		if _, typed := errors.AsType[*reason.Error](got.err); reason.Of(got.err) != test.want || typed != (test.want != "") {
+		_, typed := errors.AsType[*reason.Error](got.err)
+		if reason.Of(got.err) != test.want || typed != (test.want != "") {
 			t.Errorf("%v ended as %v, want %q", test.answers, got.err, test.want)
 		}
 		cancel()
@@ -135,7 +145,9 @@ func TestCallsMoveOnWhenTheLeaderFails(t *testing.T) {
 			if fault == "cut off" {
 				waitsAt, calls = f.nodes[0], 3
 			}
-			eventually(t, "both calls have arrived", func() bool { return waitsAt.calls.Load()+f.nodes[2].calls.Load() >= calls })
+			eventually(t, "both calls have arrived", func() bool {
+				return waitsAt.calls.Load()+f.nodes[2].calls.Load() >= calls
+			})
 			f.elect()
 			if got, err := <-committed, <-revoked; got.err != nil || err != nil {
 				t.Errorf("the commit got %v, and the revoke %v", got.err, err)
@@ -186,7 +198,8 @@ func TestAStuckPartitionIsBoundedAndHoldsUpNoOther(t *testing.T) {
 		t.Error(err)
 	}
 	c.Close()
-	if stuck.Wait(); overloaded.Load() != 10 || ended.Load() != maxCalls {
+	stuck.Wait()
+	if overloaded.Load() != 10 || ended.Load() != maxCalls {
 		t.Errorf("%d were refused, and %d ended with the client", overloaded.Load(), ended.Load())
 	}
 	if _, err := c.Commit(t.Context(), "pay", request); reason.Of(err) != reason.Unavailable {
@@ -202,7 +215,8 @@ func TestAnUnansweredCallIsUnknownAndAnUnsentOneIsNot(t *testing.T) {
 		got := <-start(t.Context(), c, "pay", commit("k"), Options{Node: "n1", Timeout: 50 * time.Millisecond})
 		return reason.Of(got.err) == reason.OutcomeUnknown
 	})
-	if got := <-start(patient(t), c, "pay", commit("k"), Options{Node: "n2", Once: true}); reason.Of(got.err) != reason.Unavailable {
+	if got := <-start(patient(t), c, "pay", commit("k"),
+		Options{Node: "n2", Once: true}); reason.Of(got.err) != reason.Unavailable {
 		t.Errorf("a dead node got %v", got.err)
 	}
 }
@@ -234,7 +248,9 @@ func TestEveryCallbackRunsOnceThroughFaultsAndCallsAreBatched(t *testing.T) {
 func TestARevokeKeepsItsRequestIDUntilAcknowledged(t *testing.T) {
 	var mu sync.Mutex
 	var ids []string
-	script := []error{reason.OutcomeUnknown.Errorf("lost"), reason.Pending.Errorf("mail"), reason.Pending.Errorf("mail"), nil}
+	script := []error{
+		reason.OutcomeUnknown.Errorf("lost"), reason.Pending.Errorf("mail"), reason.Pending.Errorf("mail"), nil,
+	}
 	_, c := newFakeCluster(t, func(n *fakeNode) {
 		n.onRevoke = func(ctx context.Context, r *apiv1.RevokeRequest) error {
 			mu.Lock()
@@ -250,7 +266,8 @@ func TestARevokeKeepsItsRequestIDUntilAcknowledged(t *testing.T) {
 	if _, err := c.RevokeAndWait(patient(t), request); err != nil {
 		t.Errorf("RevokeAndWait got %v", err)
 	}
-	if got := slices.Compact(ids); request.RequestId == "" || !slices.Equal(got, []string{request.RequestId + " secret"}) {
+	got := slices.Compact(ids)
+	if request.RequestId == "" || !slices.Equal(got, []string{request.RequestId + " secret"}) {
 		t.Errorf("the request has the id %q, and the node saw %q", request.RequestId, got)
 	}
 }
@@ -274,7 +291,8 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 		"not a node's URL": {URLs: []string{"rootfence.invalid:7400"}},
 		"line break":       {URLs: []string{"https://rootfence.invalid"}, Key: "secret\n"},
 	} {
-		if _, err := New(t.Context(), config); reason.Of(err) != reason.Invalid || !strings.Contains(err.Error(), want) {
+		_, err := New(t.Context(), config)
+		if reason.Of(err) != reason.Invalid || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -307,14 +325,19 @@ func TestReadClusterFile(t *testing.T) {
 		}
 		return ReadClusterFile(path)
 	}
-	file, err := read("\uFEFF{\"operatorKey\": \"k\",\r\n\"caFile\": \"cluster.json\", \"nodes\": [{\"url\": \"https://a\", \"services\": [\"pay\"]}]}\r\n")
-	if err != nil || file.CAFile != filepath.Join(dir, "cluster.json") || !file.Nodes[0].Hosts("pay") || file.Nodes[0].Hosts("") {
+	file, err := read(
+		"\uFEFF{\"operatorKey\": \"k\",\r\n" +
+			"\"caFile\": \"cluster.json\", \"nodes\": [{\"url\": \"https://a\", \"services\": [\"pay\"]}]}\r\n")
+	if err != nil || file.CAFile != filepath.Join(dir, "cluster.json") || !file.Nodes[0].Hosts("pay") ||
+		file.Nodes[0].Hosts("") {
 		t.Fatalf("got %+v, %v", file, err)
 	}
 	if _, err := file.Config(); err == nil || !strings.Contains(err.Error(), "no PEM certificate") {
 		t.Errorf("a caFile without certificates got %v", err)
 	}
-	for text, want := range map[string]string{"": "not a cluster file", "{}": "no nodes", `{"version": 2}`: "version 2"} {
+	for text, want := range map[string]string{
+		"": "not a cluster file", "{}": "no nodes", `{"version": 2}`: "version 2",
+	} {
 		if _, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q got %v, want %q", text, err, want)
 		}
@@ -326,7 +349,8 @@ func BenchmarkCommitFunc(b *testing.B) {
 	_, c := newFakeCluster(b, nil)
 	request, window := commit("effect-1234567"), make(chan struct{}, 2048)
 	done := func(_ *apiv1.CommitResponse, err error) {
-		if <-window; err != nil {
+		<-window
+		if err != nil {
 			b.Error(err)
 		}
 	}

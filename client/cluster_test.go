@@ -46,7 +46,9 @@ func startFleet(t testing.TB, spec local.Spec, services ...string) *fleet {
 	if err != nil {
 		t.Fatal(err)
 	}
-	spawned, err := f.Spawn(ctx, &apiv1.SpawnRequest{Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "c", Kind: "task", Services: services}}})
+	spawned, err := f.Spawn(ctx, &apiv1.SpawnRequest{
+		Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "c", Kind: "task", Services: services}},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +83,10 @@ func TestNoCallFailsAndNoneActsTwiceWhenALeaderDoes(t *testing.T) {
 		service := []string{"tickets", "mail"}[caller%2]
 		callers.Go(func() {
 			for i := 0; !stop.Load(); i++ {
-				if _, err := f.Commit(f.ctx, service, &apiv1.CommitRequest{Token: f.token, Key: strconv.Itoa(i*16 + caller)}); err != nil {
+				_, err := f.Commit(f.ctx, service, &apiv1.CommitRequest{
+					Token: f.token, Key: strconv.Itoa(i*16 + caller),
+				})
+				if err != nil {
 					t.Error(err)
 					return
 				}
@@ -94,7 +99,9 @@ func TestNoCallFailsAndNoneActsTwiceWhenALeaderDoes(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	for _, fault := range []struct{ inflict, heal func(string) error }{{f.cluster.Pause, f.cluster.Resume}, {f.cluster.Kill, f.cluster.Restart}} {
+	for _, fault := range []struct{ inflict, heal func(string) error }{
+		{f.cluster.Pause, f.cluster.Resume}, {f.cluster.Kill, f.cluster.Restart},
+	} {
 		progress()
 		leader := f.leaderOf(t, "tickets")
 		err := fault.inflict(leader)
@@ -142,7 +149,8 @@ func TestARemoteGuardHoldsARevokeUntilItsResolverDecides(t *testing.T) {
 	// do retries what did nothing, as an agent would.
 	do := func(key string, u guard.Upstream) (*apiv1.CommitResponse, error) {
 		for ; ; time.Sleep(10 * time.Millisecond) {
-			response, err := g.Do(f.ctx, guard.Effect{Token: f.token, Key: key, Payload: []byte(key), Voidable: true}, u)
+			response, err := g.Do(f.ctx, guard.Effect{Token: f.token, Key: key, Payload: []byte(key), Voidable: true},
+				u)
 			if !reason.Of(err).Temporary() || f.ctx.Err() != nil {
 				return response, err
 			}
@@ -180,11 +188,14 @@ func TestARemoteGuardHoldsARevokeUntilItsResolverDecides(t *testing.T) {
 	if _, err := f.RevokeAndWait(f.ctx, revoke); err != nil {
 		t.Error(err)
 	}
-	if close(wake); !errors.Is(<-woke, reason.Revoked) {
+	close(wake)
+	if !errors.Is(<-woke, reason.Revoked) {
 		t.Error("the holder that woke was not refused")
 	}
 	for key, result := range map[string]string{"plain": "plain", "lost": ""} {
-		if again, err := do(key, upstream); err != nil || !again.Replayed || again.Receipt.Outcome != "committed" || string(again.Receipt.Result) != result {
+		again, err := do(key, upstream)
+		if err != nil || !again.Replayed || again.Receipt.Outcome != "committed" ||
+			string(again.Receipt.Result) != result {
 			t.Errorf("the replay of %s got %v, %v", key, again, err)
 		}
 	}

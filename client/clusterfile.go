@@ -68,10 +68,12 @@ func ReadClusterFile(path string) (*ClusterFile, error) {
 	}
 	var f ClusterFile
 	if err := json.Unmarshal(text, &f); err != nil {
-		return nil, fmt.Errorf("%s is not a cluster file (%w); use the cluster.json that rootfence dev or init wrote", path, err)
+		return nil, fmt.Errorf("%s is not a cluster file (%w); use the cluster.json that rootfence dev or init wrote",
+			path, err)
 	}
 	if f.Version < 0 || f.Version > ClusterFileVersion {
-		return nil, fmt.Errorf("%s has version %d, and this program reads up to %d; use a newer rootfence", path, f.Version, ClusterFileVersion)
+		return nil, fmt.Errorf("%s has version %d, and this program reads up to %d; use a newer rootfence",
+			path, f.Version, ClusterFileVersion)
 	}
 	if len(f.Nodes) == 0 {
 		return nil, fmt.Errorf("%s names no nodes; use the cluster.json that rootfence dev or init wrote", path)

@@ -28,7 +28,9 @@ func Example() {
 	fmt.Println("give this to the agent:", grant.Token)
 
 	epoch := &apiv1.RootEpoch{Root: grant.Root, Epoch: grant.Epoch}
-	if _, err := c.RevokeAndWait(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, Reason: "leaked"}); err != nil {
+	if _, err := c.RevokeAndWait(ctx, &apiv1.RevokeRequest{
+		Roots: []*apiv1.RootEpoch{epoch}, Reason: "leaked",
+	}); err != nil {
 		log.Fatal(err)
 	}
 	issued, err := c.GetCertificate(ctx, epoch)
@@ -54,7 +56,9 @@ func ExampleClient_Commit() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	done, err := c.Commit(ctx, "tickets", &apiv1.CommitRequest{Token: spawned.Carriers[0].Token, Key: "order-17", Payload: []byte("It is late")})
+	done, err := c.Commit(ctx, "tickets", &apiv1.CommitRequest{
+		Token: spawned.Carriers[0].Token, Key: "order-17", Payload: []byte("It is late"),
+	})
 	switch {
 	case err == nil:
 		fmt.Println(done.Receipt.Outcome, done.Receipt.Id)

@@ -67,7 +67,8 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 			t.Fatal(err)
 		}
 		n := &fakeNode{cluster: f, id: id, server: rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})}
-		if n.leader.Store(1); setUp != nil {
+		n.leader.Store(1)
+		if setUp != nil {
 			setUp(n)
 		}
 		apiv1.RegisterAuthorityServer(n.server, n)
@@ -76,7 +77,9 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 		var serving sync.WaitGroup
 		serving.Go(func() { _ = n.server.Serve(listener) })
 		t.Cleanup(func() { n.server.Stop(); serving.Wait() })
-		f.nodes, m.Nodes = append(f.nodes, n), append(m.Nodes, &apiv1.Node{Id: id, Name: n.name(), Url: "http://" + listener.Addr().String()})
+		f.nodes, m.Nodes = append(f.nodes, n), append(m.Nodes, &apiv1.Node{
+			Id: id, Name: n.name(), Url: "http://" + listener.Addr().String(),
+		})
 	}
 	f.current.Store(m)
 	c, err := New(t.Context(), Config{URLs: []string{m.Nodes[0].Url}, Key: "secret"})
@@ -91,7 +94,8 @@ func addService(m *apiv1.ClusterMap, name string) {
 	m.Version++
 	m.Services = append(m.Services, &apiv1.Service{Name: name})
 	m.Groups = append(m.Groups, &apiv1.Group{
-		Id: uint32(len(m.Groups) + 1), Kind: "sink", Service: name, LastSlot: uint32(ident.LastSlot), Members: []uint64{1, 2, 3},
+		Id: uint32(len(m.Groups) + 1), Kind: "sink", Service: name, LastSlot: uint32(ident.LastSlot),
+		Members: []uint64{1, 2, 3},
 	})
 }
 
@@ -146,7 +150,8 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 		if err != nil {
 			return err
 		}
-		out, receipt := &apiv1.SinkAnswers{Leaders: n.hints()}, &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
+		out := &apiv1.SinkAnswers{Leaders: n.hints()}
+		receipt := &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
 		for _, call := range batch.Calls {
 			if err = errSwallow; n.answers() {
 				if err = nil; n.onCommit != nil {
@@ -154,11 +159,14 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 				}
 			}
 			if err != errSwallow { //nolint:errorlint // it is never wrapped
-				out.Answers = append(out.Answers, &apiv1.SinkAnswer{Id: call.Id, Receipt: receipt, Error: reason.ToProto(err)})
+				out.Answers = append(out.Answers, &apiv1.SinkAnswer{
+					Id: call.Id, Receipt: receipt, Error: reason.ToProto(err),
+				})
 			}
 		}
 		n.batches.Add(1)
-		if n.calls.Add(int64(len(batch.Calls))); len(out.Answers) > 0 {
+		n.calls.Add(int64(len(batch.Calls)))
+		if len(out.Answers) > 0 {
 			_ = stream.Send(out)
 		}
 	}
@@ -173,7 +181,9 @@ func (n *fakeNode) SpawnStream(stream grpc.BidiStreamingServer[apiv1.SpawnBatch,
 		}
 		out := &apiv1.SpawnAnswers{}
 		for _, call := range batch.Calls {
-			out.Answers = append(out.Answers, &apiv1.SpawnAnswer{Id: call.Id, Carriers: []*apiv1.SpawnedCarrier{{Token: call.Request.Token}}})
+			out.Answers = append(out.Answers, &apiv1.SpawnAnswer{
+				Id: call.Id, Carriers: []*apiv1.SpawnedCarrier{{Token: call.Request.Token}},
+			})
 		}
 		_ = stream.Send(out)
 	}
@@ -181,7 +191,8 @@ func (n *fakeNode) SpawnStream(stream grpc.BidiStreamingServer[apiv1.SpawnBatch,
 
 func (n *fakeNode) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
 	answers := n.answers()
-	if n.calls.Add(1); !answers {
+	n.calls.Add(1)
+	if !answers {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -196,7 +207,9 @@ func (n *fakeNode) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.R
 // ListPermits has two pages, and the first misses a partition.
 func (n *fakeNode) ListPermits(_ context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
 	if r.PageToken == "" {
-		return &apiv1.ListPermitsResponse{Permits: []*apiv1.Permit{{Key: "a"}, {Key: "b"}}, NextPageToken: "more", Unreachable: []string{"mail.1"}}, nil
+		return &apiv1.ListPermitsResponse{
+			Permits: []*apiv1.Permit{{Key: "a"}, {Key: "b"}}, NextPageToken: "more", Unreachable: []string{"mail.1"},
+		}, nil
 	}
 	return &apiv1.ListPermitsResponse{Permits: []*apiv1.Permit{{Key: "c"}}}, nil
 }
@@ -222,8 +235,12 @@ type result struct {
 	err      error
 }
 
-func start(ctx context.Context, c *Client, service string, request *apiv1.CommitRequest, options Options) <-chan result {
+func start(
+	ctx context.Context, c *Client, service string, request *apiv1.CommitRequest, options Options,
+) <-chan result {
 	done := make(chan result, 1)
-	c.CommitFunc(ctx, service, request, options, func(response *apiv1.CommitResponse, err error) { done <- result{response, err} })
+	c.CommitFunc(ctx, service, request, options, func(response *apiv1.CommitResponse, err error) {
+		done <- result{response, err}
+	})
 	return done
 }

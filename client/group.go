@@ -33,8 +33,9 @@ type group struct {
 	// restUntil belongs to the watcher.
 	restUntil instant
 
-	// usher is the lane that calls took last. It is woken to dispatch arrivals, and if it is stuck the next sweep does.
-	usher atomic.Pointer[lane]
+	// lastUsed is the batcher that got the last call. A new call wakes it to dispatch the arrivals.
+	// If it is stuck, the next sweep dispatches them.
+	lastUsed atomic.Pointer[batcher]
 
 	// Every sender writes to these three, and so they have a cache line of their own.
 	_                    cpu.CacheLinePad
@@ -51,18 +52,19 @@ type group struct {
 	// used and troubled say what has happened since the last sweep.
 	used, troubled bool
 
-	lanes map[*node]*lane
-	calls table
+	batchers map[*node]*batcher
+	calls    table
 }
 
 func newGroup(c *Client, g *topology.Group) *group {
-	return &group{client: c, id: g.ID, service: g.Service, lanes: map[*node]*lane{}}
+	return &group{client: c, id: g.ID, service: g.Service, batchers: map[*node]*batcher{}}
 }
 
 func (g *group) setMembers(members []*node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.members = members; !slices.Contains(members, g.leader) {
+	g.members = members
+	if !slices.Contains(members, g.leader) {
 		g.leader = nil
 	}
 }
@@ -75,12 +77,12 @@ func (g *group) follow(leader *node, now instant) {
 		g.replacedAt = now
 	}
 	g.leader, g.learntAt = leader, now
-	g.usher.Store(nil)
+	g.lastUsed.Store(nil)
 }
 
-// countOpinions follows the leader that most members name. One node's word is
+// followMajority follows the leader that most members name. One node's word is
 // not enough: a leader that is cut off from its peers still names itself.
-func (g *group) countOpinions(r *routes, now instant) {
+func (g *group) followMajority(r *routes, now instant) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	votes := map[uint64]int{}
@@ -90,7 +92,8 @@ func (g *group) countOpinions(r *routes, now instant) {
 			continue
 		}
 		named := o.leaders[uint32(g.id)]
-		if votes[named]++; 2*votes[named] > len(g.members) || g.leader == nil {
+		votes[named]++
+		if 2*votes[named] > len(g.members) || g.leader == nil {
 			g.follow(r.byID[topology.NodeID(named)], now)
 		}
 	}
@@ -104,14 +107,14 @@ func (g *group) choose(c *call) *node {
 	if g.leader != nil && !g.leader.suspect.Load() {
 		return g.leader
 	}
-	n := firstAwake(g.members)
+	n := firstResponsive(g.members)
 	if n == nil && c.unary != nil {
-		n = firstAwake(c.unary.spares)
+		n = firstResponsive(c.unary.spares)
 	}
 	return cmp.Or(n, g.members[c.failures%len(g.members)])
 }
 
-func firstAwake(nodes []*node) *node {
+func firstResponsive(nodes []*node) *node {
 	for _, n := range nodes {
 		if !n.suspect.Load() {
 			return n
@@ -123,7 +126,8 @@ func firstAwake(nodes []*node) *node {
 // submit takes a call, and runs its callback exactly once unless it returns an error.
 func (g *group) submit(c *call) error {
 	if name := c.options.Node; name != "" {
-		if c.pinned = g.client.routes.Load().byName[name]; c.pinned == nil {
+		c.pinned = g.client.routes.Load().byName[name]
+		if c.pinned == nil {
 			return reason.Invalid.Errorf("this cluster has no node %.60q; use a name from its map", name)
 		}
 	}
@@ -140,12 +144,12 @@ func (g *group) submit(c *call) error {
 	c.began = g.client.now()
 	usual := c.unary == nil && c.pinned == nil
 	first := g.arrivals.push(c)
-	if usher := g.usher.Load(); usher == nil || !usual {
+	if last := g.lastUsed.Load(); last == nil || !usual {
 		g.mu.Lock()
 		g.dispatchArrivals(g.client.now())
 		g.mu.Unlock()
 	} else if first {
-		usher.signal()
+		last.signal()
 	}
 	g.client.wakeWatcher()
 	if g.client.life.Err() != nil {
@@ -194,23 +198,24 @@ func (g *group) await(c *call) (any, error) {
 
 // dispatch begins an attempt.
 func (g *group) dispatch(c *call, now instant) {
-	g.file(c, g.choose(c))
+	g.register(c, g.choose(c))
 	c.retryAt, c.routedAt = 0, now
 	if c.unary != nil {
 		g.invoke(c, now)
 		return
 	}
-	l := g.usher.Load()
-	if l == nil || l.node != c.node {
-		if l = g.laneTo(c.node); c.pinned == nil {
-			g.usher.Store(l)
+	b := g.lastUsed.Load()
+	if b == nil || b.node != c.node {
+		b = g.batcherFor(c.node)
+		if c.pinned == nil {
+			g.lastUsed.Store(b)
 		}
 	}
-	l.enqueue(c)
+	b.enqueue(c)
 }
 
-// file keeps the call under a new id, which ends its last attempt.
-func (g *group) file(c *call, to *node) {
+// register keeps the call under a new id, which ends its last attempt.
+func (g *group) register(c *call, to *node) {
 	g.detach(c)
 	c.id, c.node = g.calls.add(c), to
 }
@@ -239,7 +244,7 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 	}
 	c.uncertain = c.uncertain || r.Uncertain()
 	if (r.Temporary() || r.Uncertain()) && !c.options.Once && !c.ended(now) && g.client.life.Err() == nil {
-		g.file(c, nil)
+		g.register(c, nil)
 		c.failures++
 		c.last, c.retryAt = err, now+backoff.Delay(c.failures)
 		return
@@ -252,7 +257,7 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 }
 
 // sweep ends, moves and retries the calls that are due for it. It returns whether
-// the group is in use, the nodes that should be asked whether they are awake and who
+// the group is in use, the nodes that should be asked whether they are alive and who
 // leads, and how long it held the lock.
 func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 	var out endings
@@ -263,14 +268,15 @@ func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 	for c := range g.calls.all() {
 		if now-c.began > stallAfter {
 			stalled = true
-			if c.node != nil && c.node != c.pinned && now-instant(c.node.heard.Load()) > stallAfter && !slices.Contains(doubted, c.node) {
+			if c.node != nil && c.node != c.pinned && now-instant(c.node.heard.Load()) > stallAfter &&
+				!slices.Contains(doubted, c.node) {
 				doubted = append(doubted, c.node)
 			}
 		}
-		g.review(c, now, &out)
+		g.sweepCall(c, now, &out)
 	}
-	for _, l := range g.lanes {
-		l.dropEnded()
+	for _, b := range g.batchers {
+		b.dropEnded()
 	}
 	inUse = g.used || g.calls.len() > 0
 	if stalled && (g.answeredAt == 0 || now-g.answeredAt > stallAfter) {
@@ -285,8 +291,8 @@ func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 	return inUse, doubted, held
 }
 
-// review may file the call anew. If the sweep then meets it again, it finds nothing to do.
-func (g *group) review(c *call, now instant, out *endings) {
+// sweepCall may register the call again. If the sweep then meets it again, it finds nothing to do.
+func (g *group) sweepCall(c *call, now instant, out *endings) {
 	var why string
 	switch {
 	case g.client.life.Err() != nil:
@@ -301,7 +307,8 @@ func (g *group) review(c *call, now instant, out *endings) {
 	case c.overdue(now):
 		why = "the attempt timed out"
 	default:
-		if why = g.stranded(c, now); why == "" {
+		why = g.whyReroute(c, now)
+		if why == "" {
 			return
 		}
 		if c.sentAt == 0 {
@@ -312,8 +319,8 @@ func (g *group) review(c *call, now instant, out *endings) {
 	g.conclude(c, nil, c.unanswered(why), now, out)
 }
 
-// stranded says why another node would serve the attempt better, or returns "".
-func (g *group) stranded(c *call, now instant) string {
+// whyReroute says why another node would serve the attempt better, or returns "".
+func (g *group) whyReroute(c *call, now instant) string {
 	switch {
 	case c.pinned != nil:
 	case c.node.suspect.Load() && !g.choose(c).suspect.Load():

@@ -83,13 +83,17 @@ func (n *node) lastOpinion() opinion {
 
 func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
 	u, err := url.Parse(nodeURL)
-	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || u.Path != "" && u.Path != "/" {
-		return nil, reason.Invalid.Errorf("%.200q is not a node's URL; use https://HOST:PORT, or http://127.0.0.1:PORT", nodeURL)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil ||
+		u.Path != "" && u.Path != "/" {
+		return nil, reason.Invalid.Errorf("%.200q is not a node's URL; use https://HOST:PORT, or http://127.0.0.1:PORT",
+			nodeURL)
 	}
 	options := append(rpc.DialOptions(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+			Backoff: backoff.Config{
+				BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 300 * time.Millisecond,
+			},
 			MinConnectTimeout: 5 * time.Second,
 		}))
 	port := cmp.Or(u.Port(), "443")
@@ -97,10 +101,12 @@ func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config)))
 	} else {
 		if ip, _ := netip.ParseAddr(u.Hostname()); !ip.IsLoopback() && u.Hostname() != "localhost" {
-			return nil, reason.Invalid.Errorf("%s would send keys and tokens over the network in plain text; use https", nodeURL)
+			return nil, reason.Invalid.Errorf("%s would send keys and tokens over the network in plain text; use https",
+				nodeURL)
 		}
 		port = cmp.Or(u.Port(), "80")
-		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialLoopback))
+		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(dialLoopback))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), port), options...)
 	if err != nil {

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 )
 
-// operatorPatience is how long a call waits for a connection to a node's operator port.
-const operatorPatience = 100 * time.Millisecond
+// operatorTimeout is how long a call waits for a connection to a node's operator port.
+const operatorTimeout = 100 * time.Millisecond
 
 // keyedConn returns the connection for a call that needs a key: the one to the node's operator port if that is
 // open, and otherwise the ordinary one.
@@ -17,7 +17,7 @@ func (n *node) keyedConn(ctx context.Context) *grpc.ClientConn {
 	if n.operator == nil {
 		return n.conn
 	}
-	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
 	for state := n.operator.GetState(); state != connectivity.Ready; state = n.operator.GetState() {
 		n.operator.Connect()

@@ -125,7 +125,7 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	n.mu.Unlock()
 	for id := range answer.Leaders {
 		if g := r.groups[topology.GroupID(id)]; g != nil {
-			g.countOpinions(r, now)
+			g.followMajority(r, now)
 		}
 	}
 	return nil
@@ -140,7 +140,8 @@ func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
 	case old == nil:
 		old = &routes{}
 	case p.GetClusterId() != old.Proto.ClusterId:
-		return nil, reason.Invalid.Errorf("it is of cluster %.20q, and the client is connected to %s", p.GetClusterId(), old.Proto.ClusterId)
+		return nil, reason.Invalid.Errorf("it is of cluster %.20q, and the client is connected to %s",
+			p.GetClusterId(), old.Proto.ClusterId)
 	case p.Version <= old.Proto.Version:
 		return old, nil
 	}
@@ -148,7 +149,9 @@ func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &routes{Map: m, groups: map[topology.GroupID]*group{}, byID: map[topology.NodeID]*node{}, byName: map[string]*node{}}
+	r := &routes{
+		Map: m, groups: map[topology.GroupID]*group{}, byID: map[topology.NodeID]*node{}, byName: map[string]*node{},
+	}
 	for id, g := range old.groups {
 		r.groups[id] = g
 	}

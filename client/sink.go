@@ -25,7 +25,9 @@ const guardTimeout = 5 * time.Second
 
 // Commit makes an effect at a service, at most once for each key of a carrier.
 // A nil error means that the key has its receipt, whose outcome may be "declined".
-func (c *Client) Commit(ctx context.Context, service string, request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
+func (c *Client) Commit(
+	ctx context.Context, service string, request *apiv1.CommitRequest,
+) (*apiv1.CommitResponse, error) {
 	carrier, commit, err := commitCall(ctx, service, request)
 	if err != nil {
 		return nil, err
@@ -48,7 +50,10 @@ func (c *Client) Commit(ctx context.Context, service string, request *apiv1.Comm
 // done runs exactly once, perhaps before CommitFunc returns, and must not block.
 // It gets OVERLOADED if the partition's queue is full. Its receipt leaves out
 // what the caller knows: the carrier, service, key and payload digest.
-func (c *Client) CommitFunc(ctx context.Context, service string, request *apiv1.CommitRequest, options Options, done func(*apiv1.CommitResponse, error)) {
+func (c *Client) CommitFunc(
+	ctx context.Context, service string, request *apiv1.CommitRequest, options Options,
+	done func(*apiv1.CommitResponse, error),
+) {
 	carrier, commit, err := commitCall(ctx, service, request)
 	if err == nil {
 		commit.options, commit.done = options, func(answer any, err error) { done(committed(answer, err)) }
@@ -97,7 +102,8 @@ func commitCall(ctx context.Context, service string, request *apiv1.CommitReques
 	body = protowire.AppendString(protowire.AppendTag(body, rpc.FieldToken, protowire.BytesType), narrowed)
 	body = protowire.AppendString(protowire.AppendTag(body, rpc.FieldKey, protowire.BytesType), request.Key)
 	body = protowire.AppendBytes(protowire.AppendTag(body, rpc.FieldPayload, protowire.BytesType), request.Payload)
-	return carrier, &call{ctx: ctx, field: rpc.FieldCommit, body: body}, limits.Count("bytes of request", len(body), maxStreamed)
+	return carrier, &call{ctx: ctx, field: rpc.FieldCommit, body: body}, limits.Count(
+		"bytes of request", len(body), maxStreamed)
 }
 
 func committed(answer any, err error) (*apiv1.CommitResponse, error) {
@@ -106,7 +112,8 @@ func committed(answer any, err error) (*apiv1.CommitResponse, error) {
 	}
 	a := answer.(*apiv1.SinkAnswer)
 	if a.Receipt == nil {
-		return nil, reason.OutcomeUnknown.Errorf("the node answered with neither a receipt nor an error; try again with the same key")
+		return nil, reason.OutcomeUnknown.Errorf(
+			"the node answered with neither a receipt nor an error; try again with the same key")
 	}
 	return &apiv1.CommitResponse{Receipt: a.Receipt, Replayed: a.Replayed}, nil
 }
@@ -120,7 +127,8 @@ func Narrow(carrierToken string, services ...string) (string, error) {
 
 func narrow(text string, services ...string) (ident.Carrier, string, error) {
 	if slices.Contains(services, token.Authority) {
-		return ident.Carrier{}, "", reason.Invalid.Errorf("%q is not a service; name one of the cluster's", token.Authority)
+		return ident.Carrier{}, "", reason.Invalid.Errorf("%q is not a service; name one of the cluster's",
+			token.Authority)
 	}
 	parsed, err := token.Parse(text)
 	if err != nil {
@@ -221,7 +229,9 @@ func (s *Sink) ListPermits(ctx context.Context, request *apiv1.ListPermitsReques
 	return apiv1.NewSinkClient(via).ListPermits(ctx, own)
 }
 
-func (s *Sink) call(ctx context.Context, carrier ident.Carrier, field protowire.Number, request proto.Message) (*apiv1.SinkAnswer, error) {
+func (s *Sink) call(
+	ctx context.Context, carrier ident.Carrier, field protowire.Number, request proto.Message,
+) (*apiv1.SinkAnswer, error) {
 	body, err := encode(request, maxStreamed)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,8 @@ type arrivals struct{ newest atomic.Pointer[call] }
 func (a *arrivals) push(c *call) bool {
 	for {
 		older := a.newest.Load()
-		if c.next = older; a.newest.CompareAndSwap(older, c) {
+		c.next = older
+		if a.newest.CompareAndSwap(older, c) {
 			return older == nil
 		}
 	}

@@ -10,7 +10,7 @@ func TestArrivalsKeepEachSendersOrderAndLoseNone(t *testing.T) {
 	var a arrivals
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	// As a lane is, the reader is woken only by a call that finds no other waiting.
+	// As a batcher is, the reader is woken only by a call that finds no other waiting.
 	wake := make(chan struct{}, senders*each)
 	for sender := range senders {
 		sending.Go(func() {

@@ -38,7 +38,8 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		return err
 	}
 	if err := proto.Unmarshal(answer.([]byte), reply.(proto.Message)); err != nil {
-		return reason.OutcomeUnknown.Errorf("the node's answer cannot be read (%v); check the versions of client and cluster", err)
+		return reason.OutcomeUnknown.Errorf(
+			"the node's answer cannot be read (%v); check the versions of client and cluster", err)
 	}
 	return nil
 }
@@ -97,7 +98,8 @@ func pages[T any](fetch func(pageToken string) (items []T, next string, err erro
 				var none T
 				yield(none, err)
 			}
-			if pageToken = next; err != nil || next == "" {
+			pageToken = next
+			if err != nil || next == "" {
 				return
 			}
 		}

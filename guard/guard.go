@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// patience bounds how long a caller waits while one step is retried.
-	patience = 10 * time.Second
+	// timeout bounds how long a caller waits while one step is retried.
+	timeout = 10 * time.Second
 	// maxRounds bounds the permits that one call opens and is then told not to use.
 	maxRounds = 3
 )
@@ -312,12 +312,12 @@ func (g *Guard) conclude(end *ending, receipt *apiv1.Receipt, err error) (*apiv1
 
 func isFailed(receipt *apiv1.Receipt) bool { return receipt.GetOutcome() == ident.Failed.String() }
 
-// retry repeats a call that ended with err while its error is transient, until ctx or patience ends.
+// retry repeats a call that ended with err while its error is transient, until ctx or timeout ends.
 func retry(ctx context.Context, err error, call func(context.Context) error) error {
 	if !transient(err) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return repeat(ctx, err, call)
 }

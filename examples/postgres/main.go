@@ -25,7 +25,7 @@ SELECT pg_advisory_xact_lock(hashtext('billing'));
 CREATE TABLE IF NOT EXISTS accounts (name text PRIMARY KEY, owed bigint NOT NULL);
 CREATE TABLE IF NOT EXISTS charges (id bigserial PRIMARY KEY, account text NOT NULL, cents bigint NOT NULL)`
 
-const patience = 10 * time.Second
+const timeout = 10 * time.Second
 
 func main() {
 	listen := flag.String("listen", "127.0.0.1:0", "the address to serve on")
@@ -67,7 +67,7 @@ func serve(ctx context.Context, address string, slow time.Duration) error {
 
 	routes := http.NewServeMux()
 	routes.Handle("POST /charges", &billing{db: db, slow: slow})
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: patience}
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: timeout}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	slog.Info("listening on http://" + listener.Addr().String() + "/charges")
@@ -75,7 +75,7 @@ func serve(ctx context.Context, address string, slow time.Duration) error {
 	case err = <-failed:
 	case <-ctx.Done():
 	}
-	closing, cancel := context.WithTimeout(context.Background(), patience)
+	closing, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return errors.Join(err, server.Shutdown(closing), db.Close(closing))
 }

@@ -151,7 +151,7 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 		if err != nil {
 			return acknowledged, err
 		}
-		leaves = reply.(*pb.Dossier).GetEvidence().GetLeaves()
+		leaves = reply.(*pb.RootDetail).GetEvidence().GetLeaves()
 	}
 	r.account = make([]uint32, len(r.confirmed))
 	for _, signed := range leaves {

@@ -13,16 +13,18 @@ import (
 )
 
 const (
-	// completionPatience is short, because the shell is frozen meanwhile.
-	completionPatience = 2 * time.Second
-	completionPage     = 1000
+	// completionTimeout is short, because the shell is frozen meanwhile.
+	completionTimeout = 2 * time.Second
+	completionPage    = 1000
 	// shellSyntax is left out of completions, since some shells insert them unquoted.
 	shellSyntax = " !\"#$&'()*;<>?[\\]`{|}~"
 )
 
 // completeRoots offers the ids that start with what was typed.
-func (f *clusterFlags) completeRoots(command *cobra.Command, _ []string, typed string) (ids []string, _ cobra.ShellCompDirective) {
-	ctx, cancel := context.WithTimeout(command.Context(), completionPatience)
+func (f *clusterFlags) completeRoots(
+	command *cobra.Command, _ []string, typed string,
+) (ids []string, _ cobra.ShellCompDirective) {
+	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
 	if c, err := f.connect(ctx); err == nil {
 		page, _ := c.ListRoots(ctx, &apiv1.ListRootsRequest{Contains: typed, PageSize: completionPage})
@@ -37,8 +39,10 @@ func (f *clusterFlags) completeRoots(command *cobra.Command, _ []string, typed s
 }
 
 // completeServices offers the cluster's services.
-func (f *clusterFlags) completeServices(command *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	ctx, cancel := context.WithTimeout(command.Context(), completionPatience)
+func (f *clusterFlags) completeServices(
+	command *cobra.Command, _ []string, _ string,
+) (names []string, _ cobra.ShellCompDirective) {
+	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
 	if c, err := f.connect(ctx); err == nil {
 		for _, group := range c.Map().Groups {

@@ -23,7 +23,7 @@ const (
 	clusterVariable = "ROOTFENCE_CLUSTER"
 	keyVariable     = "ROOTFENCE_KEY"
 
-	callPatience = incident.Patience
+	callTimeout = incident.CallTimeout
 )
 
 // clusterFlags says which cluster a command talks to, and as whom.
@@ -36,8 +36,10 @@ type clusterFlags struct {
 func addClusterFlags(command *cobra.Command) *clusterFlags {
 	f := &clusterFlags{}
 	flags := command.PersistentFlags()
-	flags.StringVar(&f.cluster, "cluster", "", "the cluster's cluster.json, or URLs of its nodes separated by commas (default $"+clusterVariable+")")
-	flags.StringVar(&f.key, "key", "", "an API key; other users can see a flag, so prefer the variable (default $"+keyVariable+", then the cluster file's)")
+	flags.StringVar(&f.cluster, "cluster", "",
+		"the cluster's cluster.json, or URLs of its nodes separated by commas (default $"+clusterVariable+")")
+	flags.StringVar(&f.key, "key", "", "an API key; other users can see a flag, so prefer the variable (default $"+
+		keyVariable+", then the cluster file's)")
 	return f
 }
 
@@ -75,7 +77,7 @@ func (f *clusterFlags) connect(ctx context.Context) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	connecting, cancel := context.WithTimeout(ctx, callPatience)
+	connecting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	c, err := client.New(connecting, settings)
 	if err != nil {
@@ -87,29 +89,39 @@ func (f *clusterFlags) connect(ctx context.Context) (*client.Client, error) {
 }
 
 // clusterMethod is a method of apiv1.ClusterClient, such as apiv1.ClusterClient.GetHealth.
-type clusterMethod[Request, Reply any] func(apiv1.ClusterClient, context.Context, *Request, ...grpc.CallOption) (*Reply, error)
+type clusterMethod[Request, Reply any] func(
+	apiv1.ClusterClient, context.Context, *Request, ...grpc.CallOption,
+) (*Reply, error)
 
 // callCluster makes one call of the Cluster service, on any node that answers.
-func callCluster[Request, Reply any](ctx context.Context, f *clusterFlags, method clusterMethod[Request, Reply], request *Request) (*Reply, error) {
+func callCluster[Request, Reply any](
+	ctx context.Context, f *clusterFlags, method clusterMethod[Request, Reply], request *Request,
+) (*Reply, error) {
 	return callNode(ctx, f, "", method, request)
 }
 
 // callNode is callCluster on the node with that name.
-func callNode[Request, Reply any](ctx context.Context, f *clusterFlags, node string, method clusterMethod[Request, Reply], request *Request) (*Reply, error) {
+func callNode[Request, Reply any](
+	ctx context.Context, f *clusterFlags, node string, method clusterMethod[Request, Reply], request *Request,
+) (*Reply, error) {
 	c, err := f.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return method(c.Cluster(client.Options{Node: node, Timeout: callPatience}), ctx, request)
+	return method(c.Cluster(client.Options{Node: node, Timeout: callTimeout}), ctx, request)
 }
 
 // call makes one call of the client, such as (*client.Client).CreateRoot.
-func call[Request, Reply any](ctx context.Context, f *clusterFlags, method func(*client.Client, context.Context, Request) (Reply, error), request Request) (reply Reply, err error) {
+func call[Request, Reply any](
+	ctx context.Context, f *clusterFlags, method func(*client.Client, context.Context, Request) (Reply, error),
+	request Request,
+) (reply Reply, err error) {
 	c, err := f.connect(ctx)
 	if err != nil {
 		return reply, err
 	}
-	return incident.Patiently(ctx, func(ctx context.Context, request Request) (Reply, error) { return method(c, ctx, request) }, request)
+	return incident.Patiently(ctx,
+		func(ctx context.Context, request Request) (Reply, error) { return method(c, ctx, request) }, request)
 }
 
 func (f *clusterFlags) health(ctx context.Context) (*apiv1.Health, error) {
@@ -117,7 +129,9 @@ func (f *clusterFlags) health(ctx context.Context) (*apiv1.Health, error) {
 }
 
 // errNoPlan means that the command was not pointed at the directory that holds the cluster's secrets.
-var errNoPlan = errors.New("this command needs the cluster's secrets; give --cluster the cluster.json in the directory that rootfence init or dev wrote")
+var errNoPlan = errors.New(
+	"this command needs the cluster's secrets; " +
+		"give --cluster the cluster.json in the directory that rootfence init or dev wrote")
 
 // editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's.
 func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan, dir string) error) error {
@@ -127,7 +141,8 @@ func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan
 			return err
 		}
 		if ours, theirs := plan.Map.GetClusterId(), c.Map().ClusterId; ours != theirs {
-			return fmt.Errorf("%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
+			return fmt.Errorf(
+				"%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
 				dir, ours, theirs)
 		}
 		return edit(plan, dir)

@@ -26,7 +26,7 @@ const (
 	gatewayConnections = 8192
 	gatewayBytes       = 1 << 30
 	gatewayHeaderBytes = 64 << 10
-	gatewayPatience    = 30 * time.Second
+	gatewayTimeout     = 30 * time.Second
 )
 
 type gatewayFlags struct {
@@ -93,7 +93,7 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	if err != nil {
 		return err
 	}
-	sink := c.Sink(f.service, client.Options{Timeout: callPatience})
+	sink := c.Sink(f.service, client.Options{Timeout: callTimeout})
 	if _, err := sink.ListPermits(command.Context(), &apiv1.ListPermitsRequest{}); err != nil {
 		return fmt.Errorf("checking the service and the key: %w", err)
 	}
@@ -105,7 +105,7 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	say(command.OutOrStdout(), "listening on %s", url)
 	err = f.serve(command.Context(), listener, gateway)
 	gateway.Close()
-	settling, cancel := context.WithTimeout(life, callPatience)
+	settling, cancel := context.WithTimeout(life, callTimeout)
 	defer cancel()
 	return errors.Join(err, effects.Close(settling))
 }
@@ -152,7 +152,7 @@ func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 func (f *gatewayFlags) serve(ctx context.Context, listener net.Listener, gateway *mcpguard.Gateway) error {
 	server := &http.Server{
 		Handler: gateway, MaxHeaderBytes: gatewayHeaderBytes,
-		ReadTimeout: gatewayPatience, WriteTimeout: f.Timeout + 2*gatewayPatience, IdleTimeout: 4 * gatewayPatience,
+		ReadTimeout: gatewayTimeout, WriteTimeout: f.Timeout + 2*gatewayTimeout, IdleTimeout: 4 * gatewayTimeout,
 	}
 	connlimit.Watch(server, nil)
 	server.RegisterOnShutdown(gateway.EndStreams)

@@ -33,7 +33,7 @@ func (f *clusterFlags) sink(ctx context.Context, service string) (*client.Sink, 
 	if err != nil {
 		return nil, err
 	}
-	return c.Sink(service, client.Options{Timeout: callPatience}), nil
+	return c.Sink(service, client.Options{Timeout: callTimeout}), nil
 }
 
 // sinkOf returns the calls of the service that issued a permit.
@@ -162,7 +162,8 @@ func listPermits(
 	for {
 		page, err := call(ctx, cluster, (*client.Client).ListPermits, filter)
 		permits, unreachable = append(permits, page.GetPermits()...), append(unreachable, page.GetUnreachable()...)
-		if filter.PageToken = page.GetNextPageToken(); filter.PageToken == "" {
+		filter.PageToken = page.GetNextPageToken()
+		if filter.PageToken == "" {
 			return permits, unreachable, err
 		}
 	}

@@ -88,7 +88,10 @@ type route struct {
 }
 
 func newCalls(n *Node) *calls {
-	return &calls{node: n, run: n.nonce(), sent: map[attempt]*call{}, sequence: map[topology.NodeID]uint64{}, routes: map[topology.GroupID]*route{}}
+	return &calls{
+		node: n, run: n.nonce(), sent: map[attempt]*call{}, sequence: map[topology.NodeID]uint64{},
+		routes: map[topology.GroupID]*route{},
+	}
 }
 
 // unlock runs callbacks and sends outside the mutex, since either may come back here.
@@ -150,7 +153,8 @@ func (c *calls) complete(call *call, message proto.Message, err error) {
 func (c *calls) forward(call *call, now Instant) {
 	r := call.route
 	if r.leader == 0 || r.leader != c.node.self && now-r.heard > routeLife {
-		if r.parked = append(r.parked, call); len(r.parked) == 1 {
+		r.parked = append(r.parked, call)
+		if len(r.parked) == 1 {
 			c.ask(r, now, true)
 		}
 		return
@@ -286,9 +290,11 @@ func (c *calls) watch(call *call, now Instant) {
 func (c *calls) giveUp(call *call, when string) {
 	name := c.name(call.route.group)
 	if call.attempt == (attempt{}) {
-		c.complete(call, nil, reason.Unavailable.Errorf("no leader of %s was found %s; nothing was done, so try again", name, when))
+		c.complete(call, nil,
+			reason.Unavailable.Errorf("no leader of %s was found %s; nothing was done, so try again", name, when))
 	} else {
-		c.complete(call, nil, reason.OutcomeUnknown.Errorf("the leader of %s did not answer %s; try again with the same key", name, when))
+		c.complete(call, nil,
+			reason.OutcomeUnknown.Errorf("the leader of %s did not answer %s; try again with the same key", name, when))
 	}
 }
 

@@ -45,7 +45,8 @@ func TestFailoverFitsItsBudget(t *testing.T) {
 				fault(w)
 				worst = max(worst, w.resumes(D))
 			}
-			if t.Log("the longest outage:", worst); worst > time.Second {
+			t.Log("the longest outage:", worst)
+			if worst > time.Second {
 				t.Fail()
 			}
 		})
@@ -94,7 +95,8 @@ func TestTheLeadershipDoesNotReturnToAMemberThatIsStillApplying(t *testing.T) {
 func TestALongPollOutlastsTheSilenceLimit(t *testing.T) {
 	w := newWorld(t, 1, 4, A, B, C)
 	poll := w.call(D, replicatest.Wait(4*time.Second), 5*time.Second)
-	if w.await("the answer", func() bool { return poll.done }); poll.err != nil {
+	w.await("the answer", func() bool { return poll.done })
+	if poll.err != nil {
 		t.Fatal(poll.err)
 	}
 }
@@ -114,7 +116,8 @@ func TestACallWaitsThroughAnElection(t *testing.T) {
 	w := newWorld(t, 1, 4, A, B, C)
 	w.crash(A)
 	value := w.submit(D)
-	if w.run(time.Second, w.everyone()...); !w.confirmed(value) {
+	w.run(time.Second, w.everyone()...)
+	if !w.confirmed(value) {
 		t.Fatalf("the append ended with %v", w.outcomes[value])
 	}
 }
@@ -131,7 +134,8 @@ func TestACopyOfARefusedRequestIsNeverTaken(t *testing.T) {
 		return []packet{p}
 	}
 	value := w.submit(D)
-	if w.pump(w.everyone()...); !errors.Is(w.outcomes[value], reason.Overloaded) {
+	w.pump(w.everyone()...)
+	if !errors.Is(w.outcomes[value], reason.Overloaded) {
 		t.Fatalf("the append ended with %v", w.outcomes[value])
 	}
 	w.carry, w.node(A).log.Space = nil, 1<<30
@@ -153,7 +157,8 @@ func TestACopyOfATakenRequestIsNotRefusedAfterARestart(t *testing.T) {
 	w.pump(A, B, C) // It commits, and the answer is lost.
 	w.restore(A, w.node(A).disks, B, C)
 	w.packets = copies
-	if w.pump(w.everyone()...); !errors.Is(w.outcomes[value], reason.OutcomeUnknown) {
+	w.pump(w.everyone()...)
+	if !errors.Is(w.outcomes[value], reason.OutcomeUnknown) {
 		t.Fatalf("the append ended with %v", w.outcomes[value])
 	}
 	w.heal(A, B, C)
@@ -165,7 +170,8 @@ func TestADeposedLeaderAnswersNoRead(t *testing.T) {
 	w.mustWrite(1, B, B, C)
 	read := w.call(A, replicatest.Read(), time.Second)
 	w.pump(A)
-	if w.await("the answer", func() bool { return read.done }); read.err == nil {
+	w.await("the answer", func() bool { return read.done })
+	if read.err == nil {
 		t.Fatalf("it answered %v", replicatest.Values(read.reply))
 	}
 }
@@ -224,7 +230,8 @@ func TestTheSpareStepsInWithinMillisecondsForASilentFollower(t *testing.T) {
 		value := w.submit(A)
 		w.pump(A, left)
 		w.node(A).now += 3 * time.Millisecond
-		if w.pump(A, left); !w.confirmed(value) {
+		w.pump(A, left)
+		if !w.confirmed(value) {
 			t.Fatalf("with only node %d left, the append was not confirmed", left)
 		}
 	}
@@ -241,7 +248,8 @@ func TestAReadSurvivesAGroupShrinkingToOne(t *testing.T) {
 	w.carry = func(p packet) []packet {
 		return slices.DeleteFunc([]packet{p}, func(p packet) bool { return p.to == B })
 	}
-	if w.await("the answer", func() bool { return read.done }); read.err != nil {
+	w.await("the answer", func() bool { return read.done })
+	if read.err != nil {
 		t.Fatal(read.err)
 	}
 }

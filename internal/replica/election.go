@@ -24,9 +24,9 @@ const (
 // election replaces the library's timer, whose randomness cannot be seeded.
 type election struct {
 	campaignAt Instant
-	// patience is how long the present leader may be silent.
-	patience    time.Duration
-	leaderHeard Instant
+	// leaderTimeout is how long the present leader may be silent.
+	leaderTimeout time.Duration
+	leaderHeard   Instant
 	// wonAt is the tick at which this replica last became the leader.
 	wonAt uint64
 }
@@ -51,8 +51,8 @@ func (r *replica) postponeCampaign() {
 		}
 	}
 	now := r.node.shell.Now()
-	r.patience = electionTimeout + time.Duration(min(rank, 2))*electionSlot + r.jitter(electionSlot*3/4)
-	r.campaignAt = now + r.patience + r.diskAllowance(now)
+	r.leaderTimeout = electionTimeout + time.Duration(min(rank, 2))*electionSlot + r.jitter(electionSlot*3/4)
+	r.campaignAt = now + r.leaderTimeout + r.diskAllowance(now)
 }
 
 func (r *replica) stepElection() (wake Instant) {
@@ -101,7 +101,7 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 		if from == r.leader && m.GetTerm() > r.term {
 			// A leader that asks for votes leads no more. It gets one slot to win again.
 			must(r.raft.ForgetLeader())
-			r.campaignAt = min(r.campaignAt, r.node.shell.Now()+r.patience-electionTimeout+electionSlot)
+			r.campaignAt = min(r.campaignAt, r.node.shell.Now()+r.leaderTimeout-electionTimeout+electionSlot)
 		}
 		return !r.restart.underFloor(position{m.GetLogTerm(), m.GetIndex()})
 	case raftpb.MsgTimeoutNow:
@@ -113,7 +113,7 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 		}
 		if m.GetTerm() >= r.term {
 			r.leaderHeard = r.node.shell.Now()
-			r.campaignAt = r.leaderHeard + r.patience
+			r.campaignAt = r.leaderHeard + r.leaderTimeout
 		}
 		return len(m.Entries) == 0 || !r.checkpointsLag()
 	}

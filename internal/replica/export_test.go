@@ -15,7 +15,8 @@ func (n *Node) ExpireLeader(group topology.GroupID, campaign bool) {
 			return
 		}
 		must(r.raft.ForgetLeader())
-		if r.advance(); campaign {
+		r.advance()
+		if campaign {
 			r.campaignAt = 0
 		}
 	})

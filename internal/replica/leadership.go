@@ -92,7 +92,8 @@ func (r *replica) endLeadership() {
 	r.leadership = nil
 	r.node.calls.learn(r.id, r.node.self, r.location())
 	for l.requests.Len() > 0 {
-		l.answer(l.requests.Front(), nil, reason.OutcomeUnknown.Errorf("the leader of %s changed before it answered; try again with the same key", r.group().Name))
+		l.answer(l.requests.Front(), nil, reason.OutcomeUnknown.Errorf(
+			"the leader of %s changed before it answered; try again with the same key", r.group().Name))
 	}
 }
 
@@ -106,7 +107,8 @@ func (r *replica) onRequest(q *request) {
 	case l == nil || l.successor != 0 || q.term != r.term:
 		q.refuse()
 	case q.priority != Urgent && l.overloaded(q):
-		q.reply(nil, reason.Overloaded.Errorf("%s cannot write as fast as it is asked to; try again later", r.group().Name))
+		q.reply(nil,
+			reason.Overloaded.Errorf("%s cannot write as fast as it is asked to; try again later", r.group().Name))
 	default:
 		place := l.requests.PushBack(q)
 		l.inBackground = q.priority == Background
@@ -141,7 +143,8 @@ func (l *leadership) dropAbandoned() {
 	for place := l.requests.Front(); place != nil; {
 		next := place.Next()
 		if l.r.now > place.Value.(*request).deadline {
-			l.answer(place, nil, reason.OutcomeUnknown.Errorf("%s did not answer in time; try again with the same key", l.r.group().Name))
+			l.answer(place, nil, reason.OutcomeUnknown.Errorf("%s did not answer in time; try again with the same key",
+				l.r.group().Name))
 		}
 		place = next
 	}

@@ -141,7 +141,9 @@ func (n *Node) Vouch(group topology.GroupID) error {
 	case status.Role == RoleOpening:
 		return reason.Unavailable.Errorf("the replica of group %d is still opening its store; try again", group)
 	case status.Incomplete && len(status.WaitingFor) > 0:
-		return reason.Invalid.Errorf("the replica of group %d is empty or has lost entries, so nobody can vouch for it; bring back the members that it waits for, or remove those that are gone for good", group)
+		return reason.Invalid.Errorf(
+			"the replica of group %d is empty or has lost entries, so nobody can vouch for it; "+
+				"bring back the members that it waits for, or remove those that are gone for good", group)
 	}
 	r.post(Internal, func() { r.restart.vouch() })
 	return nil
@@ -195,14 +197,18 @@ func (n *Node) dispatch(from topology.NodeID, kind frameKind, group topology.Gro
 	case frameReply:
 		n.calls.receiveReply(from, group, body)
 	case frameLocate:
-		n.deliver(group, body, func(r *replica) { n.tellLocation(from, group, r.location()) }, func() { n.tellLocation(from, group, location{}) })
+		n.deliver(group, body, func(r *replica) { n.tellLocation(from, group, r.location()) }, func() {
+			n.tellLocation(from, group, location{})
+		})
 	case frameLocation:
 		if l := readLocation(body); !body.Failed && n.config.Peers.IsReplica(from, group) {
 			n.calls.learn(group, from, l)
 		}
 	case framePoll: // Anyone may poll: it changes no log, and a replica that has left needs the answer.
 		g := readGreeting(body)
-		n.deliver(group, body, func(r *replica) { r.restart.onPoll(from, g) }, func() { n.answerAbsent(from, group, g) })
+		n.deliver(group, body, func(r *replica) { r.restart.onPoll(from, g) }, func() {
+			n.answerAbsent(from, group, g)
+		})
 	case frameAnswer:
 		g := readGreeting(body)
 		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.restart.onAnswer(from, g) }), nil)

@@ -84,7 +84,8 @@ func TestADamagedStoreIsKeptUntilASnapshotReplacesIt(t *testing.T) {
 	if !errors.Is(read.err, reason.OutcomeUnknown) || !slices.Contains(w.stores(A), mainStore+"-damaged") {
 		t.Fatalf("the read ended with %v, and the stores are %v", read.err, w.stores(A))
 	}
-	if w.heal(A, B, C); !slices.Equal(w.stores(A), []string{mainStore}) {
+	w.heal(A, B, C)
+	if !slices.Equal(w.stores(A), []string{mainStore}) {
 		t.Fatalf("the stores are %v", w.stores(A))
 	}
 }
@@ -167,7 +168,8 @@ func TestAGroupThatCannotCommitDoesNotHoldTheSharedLog(t *testing.T) {
 	w.node(D).Call(stuck, replicatest.Read(), replica.CallOptions{}, func(reply proto.Message, _ error) {
 		values = replicatest.Values(reply)
 	})
-	if w.run(time.Second, w.everyone()...); !slices.Equal(values, []string{"held"}) {
+	w.run(time.Second, w.everyone()...)
+	if !slices.Equal(values, []string{"held"}) {
 		t.Fatalf("the second group has %q", values)
 	}
 }
@@ -187,7 +189,8 @@ func TestAMemberLowOnDiskIsKnownToTheLeader(t *testing.T) {
 	w.node(C).log.Space = 1000
 	w.run(time.Second, A, B, C)
 	value := w.submit(A)
-	if w.pump(A, B, C); !errors.Is(w.outcomes[value], reason.Overloaded) {
+	w.pump(A, B, C)
+	if !errors.Is(w.outcomes[value], reason.Overloaded) {
 		t.Fatalf("the append ended with %v", w.outcomes[value])
 	}
 	w.node(C).log.Space = 1 << 30
@@ -219,7 +222,8 @@ func TestAGroupMovesToOtherNodes(t *testing.T) {
 	if len(w.stores(A)) == 0 || len(w.stores(B)) == 0 {
 		t.Fatal("a replica was dropped before its successor had the data")
 	}
-	if w.heal(D, E, C); len(w.stores(A))+len(w.stores(B))+len(w.node(A).Status()) > 0 {
+	w.heal(D, E, C)
+	if len(w.stores(A))+len(w.stores(B))+len(w.node(A).Status()) > 0 {
 		t.Fatalf("the old members still have %v and %v", w.stores(A), w.stores(B))
 	}
 	w.setMap(newMap(100, 5, A, B, C), A)

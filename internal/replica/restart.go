@@ -30,7 +30,7 @@ func newRestartRule(r *replica, run uint64) restartRule {
 
 func (rule *restartRule) poll(p *peer) {
 	r := rule.replica
-	p.stranger = false
+	p.needsPoll = false
 	r.node.send(p.id, LaneRaft, greeting{run: rule.own, nonce: p.nonce, echo: p.echo}.frame(framePoll, r.id))
 }
 
@@ -125,7 +125,7 @@ func (rule *restartRule) tick() {
 		rule.endRound()
 	}
 	for _, p := range rule.peers {
-		if p.stranger || slices.Contains(awaited, p.id) {
+		if p.needsPoll || slices.Contains(awaited, p.id) {
 			rule.poll(p)
 		}
 	}

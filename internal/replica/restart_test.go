@@ -125,7 +125,8 @@ func TestAnAcknowledgementFromAnEarlierRunDoesNotCount(t *testing.T) {
 	w.carry = nil
 	w.restore(C, old, A, B)
 	w.packets = delayed
-	if w.round(A, C); w.node(A).work() && w.confirmed(value) {
+	w.round(A, C)
+	if w.node(A).work() && w.confirmed(value) {
 		t.Fatal("an entry that only the leader has was confirmed")
 	}
 	w.heal(A, B, C)
@@ -136,7 +137,8 @@ func TestALearnersTailDoesNotBarTheVoters(t *testing.T) {
 	w.setMap(newMap(2, 4, A, B, C, D), w.everyone()...)
 	w.await("D to catch up", func() bool { return w.ready(D) })
 	w.node(A).stalled = true
-	if w.write(A, A, D); w.node(D).status().Role != replica.RoleLearner {
+	w.write(A, A, D)
+	if w.node(D).status().Role != replica.RoleLearner {
 		t.Fatalf("D is %+v", w.node(D).status())
 	}
 	for _, id := range []nodeID{A, B, C} {
@@ -193,7 +195,8 @@ func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 		w.start(id)
 	}
 	value := w.submit(A)
-	if w.run(5*time.Second, A, B, C); !errors.Is(w.outcomes[value], reason.Unavailable) {
+	w.run(5*time.Second, A, B, C)
+	if !errors.Is(w.outcomes[value], reason.Unavailable) {
 		t.Fatalf("the append ended with %v", w.outcomes[value])
 	}
 }

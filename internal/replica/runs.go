@@ -8,7 +8,8 @@ import (
 )
 
 // runs keeps one life of a replica, from a start to its end, apart from all its others and from its peers' others.
-// A frame counts only between two runs that have greeted each other, so nothing sent before a restart is heard after it.
+// A frame counts only between two runs that have greeted each other, so nothing sent before a
+// restart is heard after it.
 type runs struct {
 	own   uint64
 	peers []*peer // ascending by id
@@ -24,8 +25,8 @@ type peer struct {
 	// echo is the peer's own nonce.
 	echo   uint64
 	report *report
-	// stranger asks for a poll at the next tick, because the runs do not agree.
-	stranger bool
+	// needsPoll asks for a poll at the next tick, because a frame showed that the two do not know each other's runs.
+	needsPoll bool
 
 	// heard is when it was last heard, and heardAt in which tick.
 	heard     Instant
@@ -69,7 +70,7 @@ func (r *replica) peer(id topology.NodeID) *peer { return r.restart.peer(id) }
 func (r *replica) beginFrame(kind frameKind, to topology.NodeID, bodySize int) []byte {
 	p := r.peer(to)
 	if p.run == 0 {
-		p.stranger = true
+		p.needsPoll = true
 		return nil
 	}
 	return envelope{r.restart.own, p.run, r.health()}.appendTo(newFrame(kind, r.id, bodySize))
@@ -79,7 +80,7 @@ func (r *replica) beginFrame(kind frameKind, to topology.NodeID, bodySize int) [
 func (r *replica) admit(from topology.NodeID, e envelope) bool {
 	p := r.peer(from)
 	if e.fromRun != p.run || e.toRun != r.restart.own {
-		p.stranger = true
+		p.needsPoll = true
 		return false
 	}
 	p.heard, p.heardAt, p.health = r.now, r.ticks, e.health

@@ -100,7 +100,8 @@ type actor struct {
 }
 
 func (a *actor) Post(priority replica.Priority, event func()) bool {
-	if a.events = append(a.events, event); priority != replica.Quiet {
+	a.events = append(a.events, event)
+	if priority != replica.Quiet {
 		a.wake = 0
 	}
 	return true
@@ -258,7 +259,8 @@ func (w *world) restore(id nodeID, d disks, peers ...nodeID) {
 func (w *world) setMap(m *topology.Map, ids ...nodeID) {
 	for _, id := range ids {
 		n := w.node(id)
-		if n.clusterMap = m; n.Node != nil {
+		n.clusterMap = m
+		if n.Node != nil {
 			n.SetMap(m)
 		}
 	}
@@ -413,7 +415,8 @@ func (w *world) heal(members ...nodeID) {
 	w.carry = nil
 	newest := w.nodes[0].clusterMap
 	for _, n := range w.nodes {
-		if n.stalled = false; n.Node == nil {
+		n.stalled = false
+		if n.Node == nil {
 			w.start(n.id)
 		}
 		if n.clusterMap.Proto.Version > newest.Proto.Version {
@@ -434,7 +437,8 @@ func (w *world) heal(members ...nodeID) {
 			w.everyone()...)
 		w.await("a member to lead", func() bool { return len(w.node(id).status().Progress) > 0 })
 		read := w.call(id, replicatest.Read(), time.Second)
-		if w.pump(w.everyone()...); !read.done || read.err != nil {
+		w.pump(w.everyone()...)
+		if !read.done || read.err != nil {
 			w.t.Fatalf("reading from node %d: %+v", id, read)
 		}
 		if err := replicatest.Check(w.outcomes, replicatest.Values(read.reply)); err != nil {

@@ -64,7 +64,8 @@ func openWriter(n *Node, wanted []topology.GroupID) (*writer, map[topology.Group
 	var err error
 	w.log, err = wal.Open(n.config.Disk, n.config.Tuning.SegmentBytes, n.shell.Random, func(batch wal.Batch) error {
 		if batch.AfterGap {
-			n.config.Log.Error("the log is damaged; replicas that lost entries will get them from their peers", "segment", batch.Segment)
+			n.config.Log.Error("the log is damaged; replicas that lost entries will get them from their peers",
+				"segment", batch.Segment)
 		}
 		records, err := decodeRecords(batch.Payload)
 		for _, rec := range records {

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	patience     = 5 * time.Minute
+	timeout      = 5 * time.Minute
 	pollInterval = 10 * time.Millisecond
 )
 
@@ -51,7 +51,7 @@ func Start(t *testing.T, spec local.Spec) *Fleet {
 	t.Helper()
 	f := &Fleet{T: t, Cluster: localtest.Start(t, spec)}
 	f.Client = localtest.Connect(t, f.Cluster.File)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	f.Ctx = ctx
 	trust, err := certificate.ReadTrust(f.Cluster.File.TrustFile)

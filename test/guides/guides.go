@@ -28,8 +28,8 @@ import (
 const (
 	// timeout bounds a guide, which may build programs on a small, busy machine.
 	timeout = 10 * time.Minute
-	// stopPatience is how long what a guide left running gets to end by itself.
-	stopPatience = 15 * time.Second
+	// stopTimeout is how long what a guide left running gets to end by itself.
+	stopTimeout = 15 * time.Second
 )
 
 // notCopied names what tools put in a checkout.
@@ -147,7 +147,7 @@ func run(ctx context.Context, steps []step, dir, logs string, env []string) erro
 }
 
 func endGroup(group int) {
-	deadline := time.Now().Add(stopPatience)
+	deadline := time.Now().Add(stopTimeout)
 	for err := syscall.Kill(-group, syscall.SIGTERM); err == nil; err = syscall.Kill(-group, 0) {
 		if time.Now().After(deadline) {
 			_ = syscall.Kill(-group, syscall.SIGKILL)

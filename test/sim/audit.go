@@ -77,9 +77,9 @@ func (w *world) awaitReplicas() {
 		stray := func(n *node) bool { return n.holds(g) != slices.Contains(g.Members, n.id) }
 		return !whole || applied < commit || slices.ContainsFunc(w.nodes, stray)
 	}
-	if !w.await(20*time.Millisecond, patience, func() bool { return !slices.ContainsFunc(w.layout.Groups, behind) }) {
+	if !w.await(20*time.Millisecond, timeout, func() bool { return !slices.ContainsFunc(w.layout.Groups, behind) }) {
 		history.Violate(history.Progress,
-			"the replicas have not caught up %v after the last fault\n%s", patience, w.describeReplicas())
+			"the replicas have not caught up %v after the last fault\n%s", timeout, w.describeReplicas())
 	}
 }
 

@@ -97,7 +97,8 @@ func (w *world) cut(root *history.Root, waitMs uint32) bool {
 	answered := w.history.Revoke(root)
 	request := &pb.Cut{Roots: [][]byte{[]byte(root.ID)}, Actor: "operator", Reason: "simulated", WaitMs: waitMs}
 	reply, err := call(w, w.shard(root.ID), request)
-	if expect(err, request); err == nil {
+	expect(err, request)
+	if err == nil {
 		w.note("revoke: " + reply.Revocations[0].State)
 		answered(reply.Revocations[0])
 	}
@@ -109,7 +110,8 @@ func (w *world) watch(root *history.Root) bool {
 	answered := w.history.Status(root)
 	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}, WaitMs: 300}
 	reply, err := call(w, w.shard(root.ID), request)
-	if expect(err, request); err == nil {
+	expect(err, request)
+	if err == nil {
 		if reply.Revocations[0].Unconfirmed {
 			w.note("status: unconfirmed")
 		}
@@ -125,20 +127,21 @@ func inspection(root *history.Root) *pb.Inspect {
 // certify fetches a certificate, and reports whether there was one.
 func (w *world) certify(root *history.Root) bool {
 	status, answered := w.history.Status(root), w.history.Certificate(root)
-	dossier, err := call(w, w.shard(root.ID), inspection(root))
-	if expect(err, inspection(root)); err != nil {
+	detail, err := call(w, w.shard(root.ID), inspection(root))
+	expect(err, inspection(root))
+	if err != nil {
 		return false
 	}
-	status(dossier.Root.Revocation)
-	issued, unstored, err := w.certifier(dossier).Render(dossier, 0)
-	if errors.Is(err, reason.Invalid) && dossier.Cut == nil {
+	status(detail.Root.Revocation)
+	issued, unstored, err := w.certifier(detail).Render(detail, 0)
+	if errors.Is(err, reason.Invalid) && detail.Cut == nil {
 		return false
 	}
 	if err != nil {
 		history.Violate(history.P4, "the certificate of %s cannot be issued: %v", root.ID, err)
 	}
 	verified := answered(issued.Envelope)
-	history.CheckSurvivors(root, dossier.Root.Revocation, verified)
+	history.CheckSurvivors(root, detail.Root.Revocation, verified)
 	w.note("certificate: " + string(verified.Verdict))
 	if unstored != nil {
 		w.storeSignature(root, unstored)

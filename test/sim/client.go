@@ -91,9 +91,9 @@ func (w *world) persist(goal any, attempt func() bool) {
 		if w.stormy {
 			calm = w.now
 		}
-		if w.now-calm > patience {
+		if w.now-calm > timeout {
 			history.Violate(history.Progress,
-				"no success %v after the last fault: %v\n%s", patience, goal, w.describeReplicas())
+				"no success %v after the last fault: %v\n%s", timeout, goal, w.describeReplicas())
 		}
 	}
 }

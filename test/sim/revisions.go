@@ -16,8 +16,8 @@ import (
 // amendmentsPerRun bounds the unknown outcomes that the audit amends.
 const amendmentsPerRun = 4
 
-// certifier has no key once the dossier has a signature, as after a retired key.
-func (w *world) certifier(d *pb.Dossier) authority.Certifier {
+// certifier has no key once the RootDetail has a signature, as after a retired key.
+func (w *world) certifier(d *pb.RootDetail) authority.Certifier {
 	if len(d.Revisions) > 0 {
 		w.note("certificate from a stored signature")
 		return authority.Certifier{Cluster: clusterID}
@@ -74,16 +74,16 @@ func (w *world) amend(row *apiv1.Receipt, outcome ident.Outcome) {
 
 // revise does what a front does before it hands out a certificate. The time tells the rivals' revisions apart.
 func (w *world) revise(root *history.Root, timeMs int64) {
-	dossier := insist(w, w.shard(root.ID), inspection(root))
+	detail := insist(w, w.shard(root.ID), inspection(root))
 	var news []*pb.PartitionAmendments
-	for _, r := range authority.AmendmentRequests(dossier) {
+	for _, r := range authority.AmendmentRequests(detail) {
 		if reply := insist(w, topology.GroupID(r.Partition), r.Request); reply.Signed != nil {
 			news = append(news, reply)
 		}
 	}
 	if len(news) > 0 {
 		certifier := authority.Certifier{Cluster: clusterID, Signers: w.signers, Active: certificate.Authority}
-		command, err := certifier.Amend(dossier, news, timeMs)
+		command, err := certifier.Amend(detail, news, timeMs)
 		if err != nil {
 			history.Violate(history.P4, "the certificate of %s cannot be amended: %v", root, err)
 		}
@@ -96,14 +96,14 @@ func (w *world) revise(root *history.Root, timeMs int64) {
 }
 
 func (w *world) checkRevisions(root *history.Root) {
-	dossier := insist(w, w.shard(root.ID), inspection(root))
+	detail := insist(w, w.shard(root.ID), inspection(root))
 	var envelopes []string
-	for number := range authority.NewestRevision(dossier) + 1 {
-		issued, _, err := w.certifier(dossier).Render(dossier, number)
+	for number := range authority.NewestRevision(detail) + 1 {
+		issued, _, err := w.certifier(detail).Render(detail, number)
 		if err != nil {
 			history.Violate(history.P4, "revision %d of the certificate of %s cannot be issued: %v", number, root, err)
 		}
 		envelopes = append(envelopes, issued.Envelope)
 	}
-	history.CheckSurvivors(root, dossier.Root.Revocation, w.history.Revisions(root, envelopes))
+	history.CheckSurvivors(root, detail.Root.Revocation, w.history.Revisions(root, envelopes))
 }

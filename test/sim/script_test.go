@@ -141,7 +141,7 @@ func (w *world) restore(id topology.NodeID, old media) {
 // begin starts a script of the restart rule: node 1 leads, and there is a carrier to pay with.
 func (w *world) begin() *history.Carrier {
 	_, carrier := w.agent()
-	w.await(10*ms, patience, w.leads(1))
+	w.await(10*ms, timeout, w.leads(1))
 	w.sleep(200 * ms)
 	return carrier
 }

@@ -30,8 +30,8 @@ import (
 )
 
 const (
-	// patience is the simulated time that each step of recovery may take once faults have ended.
-	patience = 40 * time.Second
+	// timeout is the simulated time that each step of recovery may take once faults have ended.
+	timeout = 40 * time.Second
 	// maxEvents is many times what a run needs, so that only a busy loop reaches it.
 	maxEvents = 5_000_000
 )

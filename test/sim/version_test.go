@@ -11,7 +11,7 @@ import (
 
 // raiseVersion does what the control group's leader does once every node knows the next version.
 func (w *world) raiseVersion() {
-	w.await(10*ms, patience, func() bool { return !w.changingMap })
+	w.await(10*ms, timeout, func() bool { return !w.changingMap })
 	w.changingMap = true
 	w.persist("the next version", func() bool {
 		state := insist(w, topology.Control, &pb.WatchControl{})

@@ -24,7 +24,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const patience = 2 * time.Minute
+const timeout = 2 * time.Minute
 
 // Authority is the Call.To of the authority's nodes.
 const Authority = "authority"
@@ -109,7 +109,7 @@ func (c *Cluster) Stop(signal syscall.Signal) {
 
 // Eventually calls try until it succeeds, or returns its last error after two minutes.
 func Eventually(try func() error) error {
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(20 * time.Millisecond) {
 		if err := try(); err == nil || time.Now().After(deadline) {
 			return err
 		}

@@ -47,7 +47,7 @@ func streamBundle(ctx context.Context, c *client.Client, set Epochs, title strin
 	var index *apiv1.SignIndexResponse
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, Patience+time.Duration(len(set))*client.IndexTimePerRoot)
+		ctx, cancel := context.WithTimeout(ctx, CallTimeout+time.Duration(len(set))*client.IndexTimePerRoot)
 		defer cancel()
 		index, err = c.SignIndex(ctx, &apiv1.SignIndexRequest{Roots: set.refs(), Incident: title})
 		return err

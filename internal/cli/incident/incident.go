@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// Patience is how long one call is retried. It outlasts a failover.
-	Patience = 10 * time.Second
+	// CallTimeout is how long one call is retried. It outlasts a failover.
+	CallTimeout = 10 * time.Second
 	// callsAtOnce keeps every authority shard busy, and leaves room for live traffic.
 	callsAtOnce = 64
 )
@@ -92,7 +92,7 @@ func (e Epochs) distinct() Epochs {
 func Patiently[Request, Reply any](
 	ctx context.Context, call func(context.Context, Request) (Reply, error), request Request,
 ) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	return call(ctx, request)
 }

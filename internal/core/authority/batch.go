@@ -33,9 +33,9 @@ func (r *role) submitLive(root ident.Root, cost int, c command) {
 }
 
 // submit queues a command about a number of roots or carriers. Such commands go ahead of live work, in order, and
-// are never refused. In a storm of revokes, it waits up to patience for an entry that is made anyway.
-func (r *role) submit(entry *pb.ShardEntry, items int, patience time.Duration, applied func(result)) {
-	until := min(r.leader.Now()+patience, r.stormUntil)
+// are never refused. In a storm of revokes, it waits up to maxDelay for an entry that is made anyway.
+func (r *role) submit(entry *pb.ShardEntry, items int, maxDelay time.Duration, applied func(result)) {
+	until := min(r.leader.Now()+maxDelay, r.stormUntil)
 	cost := schedule.Cost(max(items, 1), proto.Size(entry))
 	r.scheduler.AddRequired(cost, until, command{entry: entry, applied: applied})
 }

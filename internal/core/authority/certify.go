@@ -12,7 +12,7 @@ import (
 // certificateFormat is what this version's leaders make final. Evidence that names none is of the first format.
 const certificateFormat = 2
 
-// Certifier renders certificates from dossiers that have their manifests and evidence. It runs outside the shard.
+// Certifier renders certificates from RootDetails that have their manifests and evidence. It runs outside the shard.
 type Certifier struct {
 	Cluster string
 	// Signers has the authority's keys, by id. Active names the one that signs what is new.
@@ -20,28 +20,28 @@ type Certifier struct {
 	Active  string
 }
 
-// Certify returns the dossier's newest certificate.
+// Certify returns the RootDetail's newest certificate.
 func Certify(
-	cluster string, d *pb.Dossier, signers map[string]certificate.Signer, active string,
+	cluster string, d *pb.RootDetail, signers map[string]certificate.Signer, active string,
 ) (*apiv1.GetCertificateResponse, error) {
 	response, _, err := Certifier{cluster, signers, active}.Render(d, NewestRevision(d))
 	return response, err
 }
 
-// NewestRevision returns the number of the dossier's last certificate.
-func NewestRevision(d *pb.Dossier) uint32 { return uint32(max(len(d.Revisions)-1, 0)) }
+// NewestRevision returns the number of the RootDetail's last certificate.
+func NewestRevision(d *pb.RootDetail) uint32 { return uint32(max(len(d.Revisions)-1, 0)) }
 
 // Render returns one revision of the certificate. If that is final and its signature is not yet stored,
 // it also returns what the shard should store. It then signs with the key that the evidence names, so
 // that the bytes are the same on every node.
-func (c Certifier) Render(d *pb.Dossier, number uint32) (*apiv1.GetCertificateResponse, *pb.RootRevision, error) {
+func (c Certifier) Render(d *pb.RootDetail, number uint32) (*apiv1.GetCertificateResponse, *pb.RootRevision, error) {
 	switch {
 	case d.Cut == nil:
 		return nil, nil, reason.Invalid.Errorf("epoch %d of root %q is live, so it has no certificate; revoke it first",
 			d.Root.Epoch, d.Root.Root)
 	case number > NewestRevision(d):
 		return nil, nil, reason.NotFound.Errorf("the certificate of %s has no revision %d; ask for 0 to %d",
-			dossierRoot(d), number, NewestRevision(d))
+			rootOfDetail(d), number, NewestRevision(d))
 	}
 	var envelope []byte
 	var unstored *pb.RootRevision
@@ -51,7 +51,7 @@ func (c Certifier) Render(d *pb.Dossier, number uint32) (*apiv1.GetCertificateRe
 		stored := d.Revisions[number]
 		envelope, err = certificate.Reissue(c.input(d, d.Revisions[:number+1]), stored.KeyId, stored.Signature)
 	case d.Evidence.GetFinal():
-		unstored = &pb.RootRevision{Root: []byte(dossierRoot(d)), Revision: &pb.Revision{KeyId: d.Evidence.KeyId}}
+		unstored = &pb.RootRevision{Root: []byte(rootOfDetail(d)), Revision: &pb.Revision{KeyId: d.Evidence.KeyId}}
 		envelope, unstored.Revision.Signature, err = c.sign(c.input(d, nil), d.Evidence.KeyId)
 	default:
 		envelope, _, err = c.sign(c.input(d, nil), c.Active)
@@ -74,14 +74,14 @@ func (c Certifier) sign(in *certificate.Input, keyID string) (envelope, signatur
 	return certificate.IssueWithSignature(in, signer)
 }
 
-// AmendmentRequest asks one partition for the amendments that a dossier lacks.
+// AmendmentRequest asks one partition for the amendments that a RootDetail lacks.
 type AmendmentRequest struct {
 	Partition uint32
 	Request   *pb.GetAmendments
 }
 
 // AmendmentRequests returns one for each partition at which a final certificate still has an unknown outcome.
-func AmendmentRequests(d *pb.Dossier) []AmendmentRequest {
+func AmendmentRequests(d *pb.RootDetail) []AmendmentRequest {
 	if !d.Evidence.GetFinal() || d.Root.Revocation.GetIndeterminate() == 0 {
 		return nil
 	}
@@ -89,16 +89,16 @@ func AmendmentRequests(d *pb.Dossier) []AmendmentRequest {
 	for _, leaf := range amendedLeaves(d.Evidence.Leaves, d.Revisions) {
 		if len(unknownCarriers(leaf)) > 0 {
 			after := lastAmendments(d.Revisions, leaf.Partition).GetThrough()
-			request := &pb.GetAmendments{Root: []byte(dossierRoot(d)), After: after}
+			request := &pb.GetAmendments{Root: []byte(rootOfDetail(d)), After: after}
 			requests = append(requests, AmendmentRequest{leaf.Partition, request})
 		}
 	}
 	return requests
 }
 
-// Amend signs the certificate that follows the dossier's newest, and returns what the shard must store.
-// Another node's may be stored in its place, so only a later dossier gives a certificate to hand out.
-func (c Certifier) Amend(d *pb.Dossier, news []*pb.PartitionAmendments, timeMs int64) (*pb.StoreRevisions, error) {
+// Amend signs the certificate that follows the RootDetail's newest, and returns what the shard must store.
+// Another node's may be stored in its place, so only a later RootDetail gives a certificate to hand out.
+func (c Certifier) Amend(d *pb.RootDetail, news []*pb.PartitionAmendments, timeMs int64) (*pb.StoreRevisions, error) {
 	newest, unstored, err := c.Render(d, NewestRevision(d))
 	if err != nil {
 		return nil, err
@@ -115,22 +115,22 @@ func (c Certifier) Amend(d *pb.Dossier, news []*pb.PartitionAmendments, timeMs i
 	if err != nil {
 		return nil, err
 	}
-	stored := &pb.RootRevision{Root: []byte(dossierRoot(d)), Number: newest.Revision + 1, Revision: next}
+	stored := &pb.RootRevision{Root: []byte(rootOfDetail(d)), Number: newest.Revision + 1, Revision: next}
 	command.Revisions = append(command.Revisions, stored)
 	return command, nil
 }
 
 // input returns what the last of the revisions is made from, or with none what the first is.
-func (c Certifier) input(d *pb.Dossier, revisions []*pb.Revision) *certificate.Input {
+func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificate.Input {
 	e := d.Evidence
 	in := &certificate.Input{
-		Cluster: c.Cluster, Root: dossierRoot(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
+		Cluster: c.Cluster, Root: rootOfDetail(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
 		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
 		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
 		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
 		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
 	}
-	for entry := range dossierEntries(d) {
+	for entry := range entriesOfDetail(d) {
 		in.Manifest = append(in.Manifest, *entry)
 	}
 	for _, leaf := range e.GetLeaves() {

@@ -16,11 +16,11 @@ const evidenceWait = 750 * time.Millisecond
 
 // takeInspect needs no confirmed leadership for an epoch about which nothing can change any more.
 // That is one that is final, and has no outcome that a person could amend.
-func (r *role) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Dossier]) {
+func (r *role) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
 	if record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
-		reply(r.dossier(root, request), nil)
+		reply(r.rootDetail(root, request), nil)
 		return
 	}
 	r.leader.Read(func() {
@@ -35,11 +35,11 @@ func (r *role) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Dossier
 
 // inspect shows only evidence that is committed. Otherwise a carrier that one provisional certificate
 // settles could be indeterminate in the next leader's. No provisional one follows an acknowledgement.
-func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.Dossier], mayWait bool) {
+func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	v := r.revokes[root]
 	switch {
 	case v == nil || !request.Evidence:
-		reply(r.dossier(root, request), nil)
+		reply(r.rootDetail(root, request), nil)
 	case mayWait && (v.acknowledged || v.inDoubt || v.finishing != gathering):
 		r.awaitFinal(v, func() { r.inspect(root, request, reply, false) })
 	case v.acknowledged || v.inDoubt:
@@ -54,11 +54,11 @@ func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Answe
 			if v.acknowledged {
 				r.inspect(root, request, reply, mayWait)
 			} else {
-				reply(r.dossier(root, request), nil)
+				reply(r.rootDetail(root, request), nil)
 			}
 		})
 	default:
-		reply(r.dossier(root, request), nil)
+		reply(r.rootDetail(root, request), nil)
 	}
 }
 
@@ -87,9 +87,9 @@ func (r *role) lacksEvidence(v *revoke) error {
 		"the certificate of %s waits for evidence from %s; try again, and check that their nodes are up", v.root, names)
 }
 
-func (r *role) dossier(root ident.Root, request *pb.Inspect) *pb.Dossier {
+func (r *role) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
 	record := r.root(root)
-	d := &pb.Dossier{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
+	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
 	_, d.Partitions = r.extent(root, record)
 	if request.Manifest {
 		d.Manifest = r.manifests.data(root, record)

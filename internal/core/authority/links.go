@@ -119,7 +119,7 @@ func (r *role) deliveryDue(l *link) replica.Instant {
 	case l.deliveries > 0:
 		return replica.Never
 	}
-	return max(l.retryAt, min(l.deliveredAt+grantPatience, r.stormUntil))
+	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.stormUntil))
 }
 
 func (l *link) fetchDue() replica.Instant {

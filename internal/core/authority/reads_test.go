@@ -93,7 +93,7 @@ func TestDeadRootsLeaveMemory(t *testing.T) {
 		reply, err := g.ask(root, &pb.Inspect{Root: epoch, Manifest: true, Evidence: true})
 		g.want(err, "")
 		if size := proto.Size(reply); size < evidenceBytes+manifestLimit {
-			t.Fatalf("the dossier has %d bytes", size)
+			t.Fatalf("the RootDetail has %d bytes", size)
 		}
 	}
 	if grown := heapBytes() - before; grown > cachedManifestBytes+4*cachedRecordBytes {

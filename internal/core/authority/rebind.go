@@ -18,9 +18,9 @@ const (
 
 	// In a storm of revokes, each step of a rebind waits for an entry or a fence that is made anyway. An adoption
 	// waits little, since a cut may overtake it. The later steps stay ahead of every cut that comes after them.
-	adoptionPatience = 10 * time.Millisecond
-	holdPatience     = 50 * time.Millisecond
-	grantPatience    = 80 * time.Millisecond
+	adoptionDelay = 10 * time.Millisecond
+	holdDelay     = 50 * time.Millisecond
+	grantDelay    = 80 * time.Millisecond
 )
 
 // rebind is one request, for carriers whose home is here, on its way through the three steps.
@@ -155,7 +155,7 @@ func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.AdoptResu
 		}
 		decide(r, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
-			r.submit(entry, len(a.Carriers), adoptionPatience, func(res result) { done(res.carrierErrors) })
+			r.submit(entry, len(a.Carriers), adoptionDelay, func(res result) { done(res.carrierErrors) })
 		})
 	}
 }
@@ -178,7 +178,7 @@ func (r *role) proposeHold(b *rebind) {
 	}
 	decide(r, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}
-		r.submit(entry, len(hold.Carriers), holdPatience, func(res result) { done(res.carrierErrors) })
+		r.submit(entry, len(hold.Carriers), holdDelay, func(res result) { done(res.carrierErrors) })
 	})
 }
 

@@ -24,14 +24,15 @@ func formerLeader(w *coretest.World, root ident.Root) *coretest.Group {
 func TestADeposedLeaderDoesNotDenyItsSuccessorsCarrier(t *testing.T) {
 	w, r, q, known := rebindWorld(t)
 	former := formerLeader(w, r)
-	sibling, stranger := w.Carrier(r, "sibling", coretest.Both...), w.Carrier(w.Root("new", 0, coretest.Both...), "c", coretest.Both...)
+	sibling := w.Carrier(r, "sibling", coretest.Both...)
+	stranger := w.Carrier(w.Root("new", 0, coretest.Both...), "c", coretest.Both...)
 	for _, carriers := range [][][]byte{{sibling.Key()}, {stranger.Key()}, {known.Key(), sibling.Key()}} {
 		rebind := w.SendTo(former, &pb.Rebind{Carriers: carriers, To: []byte(q), Actor: "issuer"})
 		for end := w.Now + coretest.Lease; w.Now < end; w.Run(coretest.Tick) {
 			former.Role.Step()
 		}
 		w.Check(!rebind.Done, "the deposed leader answered %v, %v", rebind.Reply, rebind.Err)
-		w.Check(len(w.Dossier(q).Adopted) == 0, "the deposed leader acted on its own list of carriers")
+		w.Check(len(w.RootDetail(q).Adopted) == 0, "the deposed leader acted on its own list of carriers")
 	}
 	w.Must(w.Rebind(sibling, q))
 	w.Must(w.Rebind(stranger, q))

@@ -160,7 +160,7 @@ func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Answer[*p
 
 func (r *role) proposeRevisions(command *pb.StoreRevisions, then func()) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_StoreRevisions{StoreRevisions: command}}
-	r.submit(entry, len(command.Revisions), adoptionPatience, func(res result) {
+	r.submit(entry, len(command.Revisions), adoptionDelay, func(res result) {
 		for _, root := range res.unsigned {
 			r.watchlist.add(root, r.leader.Now())
 		}

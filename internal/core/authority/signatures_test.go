@@ -20,7 +20,7 @@ func certifier(w *coretest.World) authority.Certifier {
 
 func storeSignature(w *coretest.World, root ident.Root) {
 	w.T.Helper()
-	_, unstored, err := certifier(w).Render(w.Dossier(root), 0)
+	_, unstored, err := certifier(w).Render(w.RootDetail(root), 0)
 	w.Must(err)
 	w.Ask(w.Shard(root), &pb.StoreRevisions{Revisions: []*pb.RootRevision{unstored}})
 }
@@ -37,7 +37,7 @@ func TestAShardAsksForASignatureUntilItIsStored(t *testing.T) {
 	w.Check(unsigned(w, r) == 0, "a live root lacks a signature")
 	w.Acknowledge(r)
 	envelope, keyless := w.Envelope(r), authority.Certifier{Cluster: coretest.Cluster}
-	_, _, err := keyless.Render(w.Dossier(r), 0)
+	_, _, err := keyless.Render(w.RootDetail(r), 0)
 	w.Want(err, reason.Unavailable)
 
 	for round := range 3 {
@@ -56,7 +56,7 @@ func TestAShardAsksForASignatureUntilItIsStored(t *testing.T) {
 	gauges = w.Ask(w.Shard(r), &pb.GetGauges{}).(*pb.Gauges)
 	w.Check(unsigned(w, r) == 0 && len(gauges.SigningKeysNeeded) == 0, "it still lacks one: %v", gauges)
 	w.Restart()
-	again, unstored, err := keyless.Render(w.Dossier(r), 0)
+	again, unstored, err := keyless.Render(w.RootDetail(r), 0)
 	w.Must(err)
 	w.Check(again.Envelope == envelope && unstored == nil, "without the key it has other bytes")
 }
@@ -64,7 +64,7 @@ func TestAShardAsksForASignatureUntilItIsStored(t *testing.T) {
 // revise returns what a front would ask the shard to store for the amendments that there are now.
 func revise(w *coretest.World, root ident.Root, timeMs int64) *pb.StoreRevisions {
 	w.T.Helper()
-	d := w.Dossier(root)
+	d := w.RootDetail(root)
 	requests := authority.AmendmentRequests(d)
 	w.Check(len(requests) == 1, "%d partitions are asked for amendments", len(requests))
 	news := w.Ask(w.Layout.Partition("mail", root.Slot()), requests[0].Request).(*pb.PartitionAmendments)
@@ -105,9 +105,10 @@ func TestOfTwoRevisionsWithOneNumberTheFirstStands(t *testing.T) {
 	w.Ask(w.Shard(r), revise(w, r, 3))
 	got = w.Certified(r, c, certificate.AcceptedBeforeCut, 2)
 	w.Check(got.Revision == 2 && got.Follows == certificate.EnvelopeDigest([]byte(revised)), "got %+v", got)
-	w.Check(w.Revoke(r).Indeterminate == 0 && authority.AmendmentRequests(w.Dossier(r)) == nil, "it is still in doubt")
+	w.Check(w.Revoke(r).Indeterminate == 0 && authority.AmendmentRequests(w.RootDetail(r)) == nil,
+		"it is still in doubt")
 	for number, want := range []string{original, revised} {
-		earlier, _, err := certifier(w).Render(w.Dossier(r), uint32(number))
+		earlier, _, err := certifier(w).Render(w.RootDetail(r), uint32(number))
 		w.Must(err)
 		w.Check(earlier.Envelope == want, "revision %d has changed its bytes", number)
 	}

@@ -61,10 +61,10 @@ func TestAManifestIsFullBeforeItsEvidenceCouldOutgrowAFrame(t *testing.T) {
 	// What these carriers leave at one service stands for what all could leave at both.
 	doForEach(w, first, func(c ident.Carrier) sink.Op { return coretest.Commit(c, "k") }, sink.Recorded)
 	w.Acknowledge(r)
-	d := w.Dossier(r)
+	d := w.RootDetail(r)
 	tallies := len(coretest.Both) * int(d.Root.Revocation.Carriers)
 	most := len(d.Manifest) + proto.Size(d.Evidence)*tallies/len(first)
-	w.Check(most < replica.MaxFrame, "a full manifest can have a dossier of %d bytes", most)
+	w.Check(most < replica.MaxFrame, "a full manifest can have a detail of %d bytes", most)
 
 	// It is full where docs/api.md says, and not a spawn sooner.
 	const documented, tallyBytes = 48 << 20, 71
@@ -86,7 +86,7 @@ func TestLargeEvidenceIsCommittedInSeveralEntries(t *testing.T) {
 	}
 	w.Check(!w.Revoke(r).Acknowledged, "acknowledged with open permits")
 	w.Certified(r, last, certificate.Indeterminate, 1)
-	leaves := w.Dossier(r).Evidence.Leaves
+	leaves := w.RootDetail(r).Evidence.Leaves
 	w.Check(len(leaves) == 2, "%d leaves were committed", len(leaves))
 	w.Check(w.LargestEntry < proto.Size(leaves[0])+proto.Size(leaves[1]),
 		"one entry of %d bytes held both leaves", w.LargestEntry)

@@ -126,18 +126,18 @@ func (w *World) Acknowledge(root ident.Root) {
 	w.Check(status.Acknowledged, "%s is not acknowledged: %v", root, status)
 }
 
-// Dossier returns all that the shard stores about the root.
-func (w *World) Dossier(root ident.Root) *pb.Dossier {
+// RootDetail returns all that the shard stores about the root.
+func (w *World) RootDetail(root ident.Root) *pb.RootDetail {
 	w.T.Helper()
 	epoch := &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()}
 	request := &pb.Inspect{Root: epoch, Manifest: true, Evidence: true}
-	return w.Ask(w.Shard(root), request).(*pb.Dossier)
+	return w.Ask(w.Shard(root), request).(*pb.RootDetail)
 }
 
 // Envelope returns the root's signed certificate.
 func (w *World) Envelope(root ident.Root) string {
 	w.T.Helper()
-	issued, err := authority.Certify(Cluster, w.Dossier(root), w.Signers, "authority")
+	issued, err := authority.Certify(Cluster, w.RootDetail(root), w.Signers, "authority")
 	w.Must(err)
 	return issued.Envelope
 }

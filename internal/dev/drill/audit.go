@@ -55,12 +55,13 @@ func (r *run) judge(ctx context.Context) (check.Findings, error) {
 	return check.Run(ctx, r.rec, product{r, r.generator.Payload})
 }
 
-// awaitPermits waits for the run's permits to settle. Each service has a resolver, so one that never does is a complaint.
+// awaitPermits waits for the run's permits to settle.
+// Each service has a resolver, so one that never does is a complaint.
 func (r *run) awaitPermits(ctx context.Context) {
 	if len(r.upstreams) == 0 || r.permitsStuck {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, load.Patience+2*r.w.SlowEffect.High.Duration())
+	ctx, cancel := context.WithTimeout(ctx, load.DrainTimeout+2*r.w.SlowEffect.High.Duration())
 	defer cancel()
 	for {
 		err := r.openPermit(ctx)
@@ -81,7 +82,8 @@ func (r *run) openPermit(ctx context.Context) error {
 			return err
 		}
 		if strings.HasPrefix(permit.Root, r.rec.Prefix) {
-			return fmt.Errorf("attempt %s of %s at %s has been open for %d ms", permit.AttemptId, permit.Carrier, permit.Service, permit.AgeMs)
+			return fmt.Errorf("attempt %s of %s at %s has been open for %d ms",
+				permit.AttemptId, permit.Carrier, permit.Service, permit.AgeMs)
 		}
 	}
 	return nil
@@ -96,7 +98,7 @@ type product struct {
 func (p product) Ledger(ctx context.Context, root string, visit func(*apiv1.Receipt)) error {
 	request := &apiv1.ListAcceptancesRequest{Root: root, Epoch: record.Epoch}
 	for {
-		ctx, cancel := context.WithTimeout(ctx, load.Patience)
+		ctx, cancel := context.WithTimeout(ctx, load.DrainTimeout)
 		page, err := p.client.ListAcceptances(ctx, request)
 		cancel()
 		if err != nil {
@@ -105,7 +107,8 @@ func (p product) Ledger(ctx context.Context, root string, visit func(*apiv1.Rece
 		for _, receipt := range page.Acceptances {
 			visit(receipt)
 		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			return nil
 		}
 	}

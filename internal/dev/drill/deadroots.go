@@ -31,7 +31,7 @@ func (r *run) createDeadRoots(ctx context.Context) error {
 }
 
 func (r *run) createAndRevoke(ctx context.Context, from, to int) error {
-	ctx, cancel := context.WithTimeout(ctx, load.Patience)
+	ctx, cancel := context.WithTimeout(ctx, load.DrainTimeout)
 	defer cancel()
 	revoke := &apiv1.RevokeRequest{Reason: "the run has finished"}
 	for n := from; n < to; n++ {
@@ -51,7 +51,7 @@ func (r *run) createAndRevoke(ctx context.Context, from, to int) error {
 // slowestList reads, once a second in timed traffic, the first page of each list that an operator
 // looks at in an incident. It returns the longest wait, in milliseconds.
 func (r *run) slowestList(ctx context.Context) measure.Value {
-	ctx, cancel := context.WithTimeout(ctx, r.rec.End-r.rec.Now()+load.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.rec.End-r.rec.Now()+load.DrainTimeout)
 	defer cancel()
 	roots := func(states ...string) func() error {
 		return func() error {

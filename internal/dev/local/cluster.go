@@ -236,12 +236,12 @@ func (c *Cluster) Stop() (err error) {
 	for _, p := range c.processes {
 		err = errors.Join(err, p.end(syscall.SIGTERM))
 	}
-	patience, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	timeout, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	for _, p := range c.processes {
 		select {
 		case <-p.exited:
-		case <-patience.Done():
+		case <-timeout.Done():
 			err = errors.Join(err, p.end(syscall.SIGKILL))
 			<-p.exited
 		}

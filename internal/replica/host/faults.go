@@ -112,7 +112,8 @@ func (f *faultyFile) Write(data []byte, offset int64) error {
 }
 
 func (f *faultyFile) Sync() error {
-	if f.in.stall(); f.in.Load().FailSyncs {
+	f.in.stall()
+	if f.in.Load().FailSyncs {
 		return disk.ErrSync
 	}
 	for _, write := range f.unsynced {

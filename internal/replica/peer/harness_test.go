@@ -21,7 +21,7 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-const patience = time.Minute
+const timeout = time.Minute
 
 // cluster has the keys of three nodes, and a map that tests change.
 type cluster struct {
@@ -110,7 +110,7 @@ func (e *endpoint) next() delivery {
 	select {
 	case d := <-e.inbox:
 		return d
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		e.t.Fatalf("node %d received nothing", e.id)
 		panic("unreachable")
 	}
@@ -118,7 +118,7 @@ func (e *endpoint) next() delivery {
 
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}

@@ -32,7 +32,7 @@ func TestVersionOneIsNoPeerInEitherDirection(t *testing.T) {
 
 	dialled := must.Get(tls.Dial("tcp", c.entry(1).PeerAddress, versionOne(c.config(2))))
 	defer dialled.Close()
-	must.Do(t, dialled.SetDeadline(time.Now().Add(patience)))
+	must.Do(t, dialled.SetDeadline(time.Now().Add(timeout)))
 	_, _ = dialled.Write(append(binary.BigEndian.AppendUint32(nil, 1), 'x'))
 	if welcome, _ := io.ReadAll(dialled); len(welcome) > 0 || len(member.inbox) > 0 {
 		t.Errorf("version 1 got %d heartbeats, and passed %d frames", len(welcome), len(member.inbox))
@@ -41,7 +41,7 @@ func TestVersionOneIsNoPeerInEitherDirection(t *testing.T) {
 	member.Send(3, replica.LaneRaft, []byte("entry"))
 	accepted := must.Get(listener.Accept())
 	defer accepted.Close()
-	must.Do(t, accepted.SetDeadline(time.Now().Add(patience)))
+	must.Do(t, accepted.SetDeadline(time.Now().Add(timeout)))
 	_, _ = accepted.Write([]byte{0})
 	if frames, _ := io.ReadAll(accepted); len(frames) > 0 {
 		t.Errorf("version 1 was sent %q", frames)

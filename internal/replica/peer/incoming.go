@@ -58,7 +58,8 @@ func (t *Transport) accept(listener net.Listener, receive func(topology.NodeID, 
 			}
 			if err != nil && t.ctx.Err() == nil {
 				complaints.Do(func() {
-					t.log.Warn("refused a connection to the peer port", "from", socket.RemoteAddr().String(), "error", err)
+					t.log.Warn(
+						"refused a connection to the peer port", "from", socket.RemoteAddr().String(), "error", err)
 				})
 			}
 		})

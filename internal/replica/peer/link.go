@@ -37,7 +37,10 @@ type link struct {
 
 func (t *Transport) startLink(r route, address string) *link {
 	ctx, stop := context.WithCancel(t.ctx)
-	l := &link{route: r, transport: t, address: address, stop: stop, filled: make(chan struct{}, 1), heard: make(chan struct{}, 1)}
+	l := &link{
+		route: r, transport: t, address: address, stop: stop, filled: make(chan struct{}, 1),
+		heard: make(chan struct{}, 1),
+	}
 	t.workers.Go(func() { l.run(ctx) })
 	return l
 }
@@ -96,7 +99,8 @@ func (l *link) connect(ctx context.Context) bool {
 		return true
 	}
 	if l.retry == 0 && ctx.Err() == nil {
-		t.log.Warn("cannot reach a peer", "peer", t.clusterMap.Load().Node(l.to).GetName(), "lane", l.lane, "error", err)
+		t.log.Warn(
+			"cannot reach a peer", "peer", t.clusterMap.Load().Node(l.to).GetName(), "lane", l.lane, "error", err)
 	}
 	l.retry = min(max(firstRetry, 2*l.retry), lastRetry)
 	pause(ctx, l.retry, l.heard)

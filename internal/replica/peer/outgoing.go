@@ -113,15 +113,17 @@ func (t *Transport) introduce(out *outgoing, to topology.NodeID, address string)
 
 func (t *Transport) tunnel(socket net.Conn, to topology.NodeID, address string) error {
 	m := t.clusterMap.Load()
-	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{
-		FromHeader: {m.Node(t.self).GetName()},
-		ToHeader:   {m.Node(to).GetName()},
-	}}
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address,
+		Header: http.Header{
+			FromHeader: {m.Node(t.self).GetName()},
+			ToHeader:   {m.Node(to).GetName()},
+		}}
 	if err := request.Write(socket); err != nil {
 		return err
 	}
 	// The node says nothing until it is spoken to, so the buffer cannot swallow any of its bytes.
-	reply, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxProxyReply)), request) //nolint:bodyclose // The body is the tunnel.
+	//nolint:bodyclose // The body is the tunnel.
+	reply, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxProxyReply)), request)
 	if err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func TestAConnectionThatBreaksTheProtocolIsClosed(t *testing.T) {
 			Certificates: []tls.Certificate{identity.Certificate}, RootCAs: identity.Authorities,
 			ServerName: peer.ServerName, NextProtos: test.protocols,
 		}))
-		_ = conn.SetDeadline(time.Now().Add(patience))
+		_ = conn.SetDeadline(time.Now().Add(timeout))
 		_, _ = conn.Write(test.send)
 		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) || len(member.inbox) > 0 {
 			t.Errorf("%s: the connection ended with %v, after %d frames", name, err, len(member.inbox))

@@ -165,7 +165,10 @@ type Stats struct {
 
 // Stats returns the counts so far.
 func (t *Transport) Stats() Stats {
-	return Stats{SentBytes: t.sent.Load(), ReceivedBytes: t.received.Load(), DroppedFrames: t.dropped.Load(), Dials: t.dials.Load()}
+	return Stats{
+		SentBytes: t.sent.Load(), ReceivedBytes: t.received.Load(), DroppedFrames: t.dropped.Load(),
+		Dials: t.dials.Load(),
+	}
 }
 
 // Close ends every connection. No frame is received after it has returned.

@@ -48,7 +48,8 @@ func scan(content []byte, salt uint64, visit func(sequence uint64, payload []byt
 		}
 		content = content[at:]
 		end := headerSize + int64(order.Uint32(content[lengthAt:]))
-		if end > int64(len(content)) || crc32.Checksum(content[lengthAt:end], castagnoli) != order.Uint32(content[checksumAt:]) {
+		if end > int64(len(content)) ||
+			crc32.Checksum(content[lengthAt:end], castagnoli) != order.Uint32(content[checksumAt:]) {
 			content = content[1:]
 			continue
 		}

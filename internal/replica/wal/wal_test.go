@@ -132,7 +132,8 @@ func TestATornTailAtEveryByteAndASecondCrash(t *testing.T) {
 			for _, fs := range tears(t, fs, log, "torn-2") {
 				_, second := open(t, fs)
 				want := slices.Concat(first, []string{"fence", "acceptance"})
-				if !slices.Contains(first, "confirmed") || slices.Contains(second, "!") || !slices.Equal(second, want) && !slices.Equal(second, append(want, "torn-2")) {
+				if !slices.Contains(first, "confirmed") || slices.Contains(second, "!") ||
+					!slices.Equal(second, want) && !slices.Equal(second, append(want, "torn-2")) {
 					t.Fatalf("read %q, and then %q", first, second)
 				}
 			}
@@ -186,7 +187,8 @@ func TestSegmentsAreReusedOnARealDisk(t *testing.T) {
 	write(t, log, large, "last")
 	names, _ := dir.List()
 	_, read := open(t, dir)
-	if len(names) > 3 || slices.Contains(read, "!") || !slices.Equal(read[len(read)-3:], []string{"old-199", large, "last"}) {
+	if len(names) > 3 || slices.Contains(read, "!") ||
+		!slices.Equal(read[len(read)-3:], []string{"old-199", large, "last"}) {
 		t.Fatalf("%d files hold %.20q", len(names), read)
 	}
 }
@@ -200,10 +202,11 @@ func FuzzScan(f *testing.F) {
 	f.Add(append(valid[:lengthAt:lengthAt], 0xff, 0xff, 0xff, 0xff), []byte{}, valid)
 	f.Fuzz(func(t *testing.T, before, payload, after []byte) {
 		found := false
-		err := scan(slices.Concat(before, appendBatch(nil, salt, 2, payload), after), salt, func(sequence uint64, read []byte) error {
-			found = found || sequence == 2 && bytes.Equal(read, payload)
-			return nil
-		})
+		err := scan(slices.Concat(before, appendBatch(nil, salt, 2, payload), after), salt,
+			func(sequence uint64, read []byte) error {
+				found = found || sequence == 2 && bytes.Equal(read, payload)
+				return nil
+			})
 		if err == nil && !found {
 			t.Fatal("an intact batch was missed")
 		}

@@ -82,7 +82,7 @@ func (s *Server) Run(ctx context.Context) {
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	answering.Go(func() { s.answerQuestions(ctx) })
-	answering.Go(func() { s.oversee(ctx) })
+	answering.Go(func() { s.monitor(ctx) })
 
 	tick := time.NewTicker(upkeepInterval)
 	defer tick.Stop()

@@ -18,8 +18,8 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// checkPatience is how long a change waits for its groups to be fit for it.
-const checkPatience = 2 * time.Second
+// checkTimeout is how long a change waits for its groups to be fit for it.
+const checkTimeout = 2 * time.Second
 
 // AddNode implements apiv1.ClusterServer.
 func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*apiv1.MapChange, error) {
@@ -110,7 +110,7 @@ func (s *Server) checkPatiently(ctx context.Context, m *topology.Map, check func
 		if !ok || !obstacle.Reason.Temporary() {
 			return err
 		}
-		if time.Since(began) > checkPatience || !backoff.Wait(ctx, failures) {
+		if time.Since(began) > checkTimeout || !backoff.Wait(ctx, failures) {
 			return reason.Invalid.Errorf("%s", obstacle.Message)
 		}
 	}

@@ -25,7 +25,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/config"
 )
 
-const patience = time.Minute
+const timeLimit = time.Minute
 
 var (
 	tickets = local.Service{Name: "tickets", Handler: "tickets"}
@@ -68,7 +68,7 @@ func (r *rig) connect(key string) *client.Client {
 }
 
 func (r *rig) ctx() context.Context {
-	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.t.Context(), timeLimit)
 	r.t.Cleanup(cancel)
 	return ctx
 }
@@ -99,7 +99,7 @@ func (r *rig) refused(command, why string) {
 // await repeats a command until its output has the text.
 func (r *rig) await(command, text string) {
 	r.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(timeLimit); ; time.Sleep(50 * time.Millisecond) {
 		stdout, stderr, _ := r.try(command)
 		if strings.Contains(stdout, text) {
 			return
@@ -210,7 +210,7 @@ func (r *rig) traffic(services ...string) (finish func()) {
 				for last := false; !last; time.Sleep(10 * time.Millisecond) {
 					last = stop.Load()
 					key := fmt.Sprint(len(receipts))
-					ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+					ctx, cancel := context.WithTimeout(r.t.Context(), timeLimit)
 					reply, err := c.Commit(
 						ctx,
 						service,
@@ -247,7 +247,8 @@ func (r *rig) checkLedger(root string, receipts map[string]string) {
 		if row.Outcome == "failed" {
 			continue
 		}
-		if found++; receipts[row.Key] != row.Id {
+		found++
+		if receipts[row.Key] != row.Id {
 			r.t.Errorf("the ledger of %s has %v, and the client was told %q", root, row, receipts[row.Key])
 		}
 	}

@@ -12,43 +12,43 @@ import (
 )
 
 const (
-	// amendmentPatience is how long a certificate waits for a partition that may have amendments. Without
+	// amendmentTimeout is how long a certificate waits for a partition that may have amendments. Without
 	// them it is still true: it calls unknown what a person has since found out.
-	amendmentPatience = 500 * time.Millisecond
+	amendmentTimeout = 500 * time.Millisecond
 	// amendmentBytes bounds the amendments in one entry of a shard's log.
 	amendmentBytes = 1 << 20
 )
 
-func wholeDossier(epoch *apiv1.RootEpoch) *pb.Inspect {
+func inspectAll(epoch *apiv1.RootEpoch) *pb.Inspect {
 	return &pb.Inspect{Root: epoch, Manifest: true, Evidence: true}
 }
 
 func (a *Server) GetCertificate(
 	ctx context.Context, r *apiv1.RootEpoch,
 ) (*apiv1.GetCertificateResponse, error) {
-	dossier, err := a.inspect(ctx, wholeDossier(r))
+	detail, err := a.inspect(ctx, inspectAll(r))
 	if err != nil {
 		return nil, err
 	}
-	return a.newestCertificate(ctx, dossier)
+	return a.newestCertificate(ctx, detail)
 }
 
 func (a *Server) GetCertificateRevision(
 	ctx context.Context, r *apiv1.GetCertificateRevisionRequest,
 ) (*apiv1.GetCertificateResponse, error) {
-	dossier, err := a.inspect(ctx, wholeDossier(&apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}))
+	detail, err := a.inspect(ctx, inspectAll(&apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}))
 	if err != nil {
 		return nil, err
 	}
-	return a.render(dossier, r.Revision)
+	return a.render(detail, r.Revision)
 }
 
 func (a *Server) certifier() authority.Certifier {
 	return authority.Certifier{Cluster: a.cluster, Signers: a.config.Signers, Active: a.config.ActiveSigner}
 }
 
-func (a *Server) render(dossier *pb.Dossier, revision uint32) (*apiv1.GetCertificateResponse, error) {
-	response, unstored, err := a.certifier().Render(dossier, revision)
+func (a *Server) render(detail *pb.RootDetail, revision uint32) (*apiv1.GetCertificateResponse, error) {
+	response, unstored, err := a.certifier().Render(detail, revision)
 	if unstored != nil {
 		a.unstored.add(unstored)
 	}
@@ -56,42 +56,42 @@ func (a *Server) render(dossier *pb.Dossier, revision uint32) (*apiv1.GetCertifi
 }
 
 func (a *Server) newestCertificate(
-	ctx context.Context, dossier *pb.Dossier,
+	ctx context.Context, detail *pb.RootDetail,
 ) (*apiv1.GetCertificateResponse, error) {
-	dossier, err := a.withAmendments(ctx, dossier)
+	detail, err := a.withAmendments(ctx, detail)
 	if err != nil {
 		return nil, err
 	}
-	return a.render(dossier, authority.NewestRevision(dossier))
+	return a.render(detail, authority.NewestRevision(detail))
 }
 
 // reviseCertificate makes an amendment show in the epoch's status at once. If that fails, or the epoch
 // has no final certificate yet, the next request for its certificate does so.
 func (a *Server) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
-	dossier, err := a.read(ctx, wholeDossier(epoch))
+	detail, err := a.read(ctx, inspectAll(epoch))
 	if err == nil {
-		_, err = a.withAmendments(ctx, dossier)
+		_, err = a.withAmendments(ctx, detail)
 	}
 	if err != nil {
 		a.config.Log.Warn("an amendment is not in its certificate yet", "root", epoch.Root, "error", err)
 	}
 }
 
-// withAmendments has the shard store a revision for the amendments that the dossier lacks, and reads it again.
-func (a *Server) withAmendments(ctx context.Context, dossier *pb.Dossier) (*pb.Dossier, error) {
+// withAmendments has the shard store a revision for the amendments that the RootDetail lacks, and reads it again.
+func (a *Server) withAmendments(ctx context.Context, detail *pb.RootDetail) (*pb.RootDetail, error) {
 	for {
-		news := a.newAmendments(ctx, dossier)
+		news := a.newAmendments(ctx, detail)
 		if len(news) == 0 {
-			return dossier, nil
+			return detail, nil
 		}
-		command, err := a.certifier().Amend(dossier, news, time.Now().UnixMilli())
+		command, err := a.certifier().Amend(detail, news, time.Now().UnixMilli())
 		if err != nil {
 			return nil, err
 		}
-		epoch := &apiv1.RootEpoch{Root: dossier.Root.Root, Epoch: dossier.Root.Epoch}
+		epoch := &apiv1.RootEpoch{Root: detail.Root.Root, Epoch: detail.Root.Epoch}
 		_, err = relay.Ask(ctx, a.config.Caller, command, &relay.Call{To: a.shardOf(epoch.Root)})
 		if err == nil {
-			dossier, err = a.read(ctx, wholeDossier(epoch))
+			detail, err = a.read(ctx, inspectAll(epoch))
 		}
 		if err != nil {
 			return nil, err
@@ -99,12 +99,12 @@ func (a *Server) withAmendments(ctx context.Context, dossier *pb.Dossier) (*pb.D
 	}
 }
 
-func (a *Server) newAmendments(ctx context.Context, dossier *pb.Dossier) []*pb.PartitionAmendments {
-	requests := authority.AmendmentRequests(dossier)
+func (a *Server) newAmendments(ctx context.Context, detail *pb.RootDetail) []*pb.PartitionAmendments {
+	requests := authority.AmendmentRequests(detail)
 	if len(requests) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, amendmentPatience)
+	ctx, cancel := context.WithTimeout(ctx, amendmentTimeout)
 	defer cancel()
 	replies := make([]*pb.PartitionAmendments, len(requests))
 	relay.Concurrently(len(requests), func(i int) error {

@@ -46,20 +46,20 @@ func (a *Server) confirmedState(ctx context.Context, state *apiv1.Revocation) (*
 func (a *Server) ListAcceptances(
 	ctx context.Context, r *apiv1.ListAcceptancesRequest,
 ) (*apiv1.ListAcceptancesResponse, error) {
-	dossier, err := a.inspect(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}})
+	detail, err := a.inspect(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}})
 	if err != nil {
 		return nil, err
 	}
-	partitions, err := a.groups(dossier.Partitions)
+	partitions, err := a.groups(detail.Partitions)
 	if err != nil {
 		return nil, err
 	}
-	list := relay.ListingOf(&apiv1.RootEpoch{Root: r.Root, Epoch: dossier.Root.GetEpoch()})
+	list := relay.ListingOf(&apiv1.RootEpoch{Root: r.Root, Epoch: detail.Root.GetEpoch()})
 	partitions, at, err := list.Resume(r.PageToken, partitions)
 	if err != nil {
 		return nil, err
 	}
-	root, out := ident.NewRoot(r.Root, dossier.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
+	root, out := ident.NewRoot(r.Root, detail.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
 	for len(partitions) > 0 && len(out.Acceptances) < relay.FullPage && proto.Size(out) < relay.FullPageBytes {
 		// Pages double, so that a glance costs a partition little, and a long list few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.Number, Rows: max(relay.FullPage, at.Listed)}

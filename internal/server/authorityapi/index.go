@@ -71,11 +71,11 @@ func (a *Server) indexEntries(ctx context.Context, roots []ident.Root) ([]certif
 			if failed.Err() != nil {
 				return reason.Unavailable.Errorf("the call ended before every certificate was read; try again")
 			}
-			dossier, err := a.read(failed, wholeDossier(epochOf(root)))
+			detail, err := a.read(failed, inspectAll(epochOf(root)))
 			if err != nil {
 				return err
 			}
-			final, err := a.newestCertificate(failed, dossier)
+			final, err := a.newestCertificate(failed, detail)
 			entries[i] = certificate.NewIndexEntry(root, []byte(final.GetEnvelope()))
 			return err
 		})

@@ -70,23 +70,23 @@ func (a *Server) shardOf(name string) *topology.Group {
 }
 
 // inspect reads one epoch for a caller who may read.
-func (a *Server) inspect(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
+func (a *Server) inspect(ctx context.Context, request *pb.Inspect) (*pb.RootDetail, error) {
 	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(request.Root.Root)); err != nil {
 		return nil, err
 	}
 	return a.read(ctx, request)
 }
 
-func (a *Server) read(ctx context.Context, request *pb.Inspect) (*pb.Dossier, error) {
+func (a *Server) read(ctx context.Context, request *pb.Inspect) (*pb.RootDetail, error) {
 	return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(request.Root.Root)})
 }
 
 func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
-	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r})
+	detail, err := a.inspect(ctx, &pb.Inspect{Root: r})
 	if err != nil {
 		return nil, err
 	}
-	root := proto.CloneOf(dossier.Root)
+	root := proto.CloneOf(detail.Root)
 	root.Revocation, err = a.confirmedState(ctx, root.Revocation)
 	if err != nil {
 		return nil, err
@@ -95,11 +95,11 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 }
 
 func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.ListCarriersResponse, error) {
-	dossier, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true})
+	detail, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true})
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.ListCarriersResponse{Carriers: authority.Carriers(dossier)}, nil
+	return &apiv1.ListCarriersResponse{Carriers: authority.Carriers(detail)}, nil
 }
 
 func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {

@@ -97,11 +97,11 @@ func (a *Server) signUnaskedIn(ctx context.Context, shard *topology.Group) error
 
 // signOne fails only if the shard does not answer, so that one bad certificate holds up no other.
 func (a *Server) signOne(ctx context.Context, shard *topology.Group, root ident.Root) error {
-	dossier, err := relay.Ask(ctx, a.config.Caller, wholeDossier(epochOf(root)), inBackground(shard))
+	detail, err := relay.Ask(ctx, a.config.Caller, inspectAll(epochOf(root)), inBackground(shard))
 	if err != nil {
 		return err
 	}
-	_, unstored, err := a.certifier().Render(dossier, 0)
+	_, unstored, err := a.certifier().Render(detail, 0)
 	if err != nil {
 		a.config.Log.Error("a final certificate cannot be signed", "root", root.String(), "error", err)
 	} else if unstored != nil {

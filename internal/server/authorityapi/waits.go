@@ -13,8 +13,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// explainPatience is how long an answer about a revoke waits for what the partitions know of its permits.
-const explainPatience = 300 * time.Millisecond
+// explainTimeout is how long an answer about a revoke waits for what the partitions know of its permits.
+const explainTimeout = 300 * time.Millisecond
 
 // explainWaits returns the states, with what would end each permit that they wait for. It asks each
 // partition for one page, and leaves a wait as it is if that does not come or does not have it.
@@ -56,11 +56,11 @@ func (a *Server) explainWaits(ctx context.Context, states ...*apiv1.Revocation) 
 func (a *Server) firstPermits(
 	ctx context.Context, partitions []*topology.Group, request *pb.ListPermits,
 ) map[string]*apiv1.Permit {
-	patience := explainPatience
+	timeout := explainTimeout
 	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
+		timeout = min(timeout, time.Until(deadline)/2)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	pages := make([]*pb.PermitPage, len(partitions))
 	relay.Concurrently(len(partitions), func(i int) (err error) {

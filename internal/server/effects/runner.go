@@ -19,8 +19,8 @@ const (
 	maxActing = 1 << 14
 	// actTimeout frees the place of an effect whose upstream hangs. Its permit stays open.
 	actTimeout = time.Minute
-	// stopPatience is how long a stopping node waits for its external effects to settle.
-	stopPatience = 10 * time.Second
+	// stopTimeout is how long a stopping node waits for its external effects to settle.
+	stopTimeout = 10 * time.Second
 )
 
 // Runner carries out Commit for one service. The token of each effect that it is given must have been verified.
@@ -109,7 +109,7 @@ func (r *Runner) Run(ctx context.Context) {
 	}
 	<-ctx.Done()
 	defer r.end()
-	defer time.AfterFunc(stopPatience, r.end).Stop()
+	defer time.AfterFunc(stopTimeout, r.end).Stop()
 	r.places.Close()
 	if err := r.guard.Close(r.life); err != nil {
 		r.log.Warn("stopping with unsettled permits", "err", err)

@@ -40,7 +40,9 @@ func TestOneEpochIsOneCut(t *testing.T) {
 func TestARevokeOutlastsFailovers(t *testing.T) {
 	t.Parallel()
 	steps := make(chan any, 8)
-	for _, step := range []any{errLost, errNoLeader, reason.Overloaded.Errorf("full"), "cut", errLost, "fenced", errNoLeader, "acknowledged"} {
+	for _, step := range []any{
+		errLost, errNoLeader, reason.Overloaded.Errorf("full"), "cut", errLost, "fenced", errNoLeader, "acknowledged",
+	} {
 		steps <- step
 	}
 	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
@@ -51,7 +53,9 @@ func TestARevokeOutlastsFailovers(t *testing.T) {
 			reply(revocations(request, step), nil)
 		}
 	})
-	reply := got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: epochs(1, "a"), WaitMs: new(uint32(60_000))})).ok(t)
+	reply := got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{
+		Roots: epochs(1, "a"), WaitMs: new(uint32(60_000)),
+	})).ok(t)
 	equal(t, "acknowledged", reply.Revocations[0].Acknowledged, true)
 }
 
@@ -64,7 +68,9 @@ func TestPendingNeedsEveryCutCommitted(t *testing.T) {
 		}
 		reply(revocations(request, "cut"), nil)
 	})
-	got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: epochs(1, numbered("r", 20)...), WaitMs: new(uint32(0))})).
+	got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{
+		Roots: epochs(1, numbered("r", 20)...), WaitMs: new(uint32(0)),
+	})).
 		fails(t, reason.OutcomeUnknown, "of 20 epochs is not confirmed", "no leader")
 }
 
@@ -74,7 +80,8 @@ func TestCutsGoOnWhenTheCallerHangsUp(t *testing.T) {
 	var attempts, cut atomic.Int32
 	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
 		if request, cuts := request.(*pb.Cut); cuts {
-			if hangUp(); attempts.Add(1) < 30 {
+			hangUp()
+			if attempts.Add(1) < 30 {
 				reply(nil, errNoLeader)
 				return
 			}
@@ -102,9 +109,13 @@ func TestTheLargestRevokeNamesEveryEpoch(t *testing.T) {
 		reply(states, nil)
 	})
 	names := numbered("r", limits.RootsPerRevoke)
-	failure := got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: epochs(1, names...), WaitMs: new(uint32(0))})).
+	failure := got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{
+		Roots: epochs(1, names...), WaitMs: new(uint32(0)),
+	})).
 		fails(t, reason.Pending, "r0/1 (waiting for fence at mail)")
-	if !slices.EqualFunc(failure.Revocations, names, func(s *apiv1.Revocation, name string) bool { return s.Root == name && len(s.WaitingOn) == 1 }) {
+	if !slices.EqualFunc(failure.Revocations, names, func(s *apiv1.Revocation, name string) bool {
+		return s.Root == name && len(s.WaitingOn) == 1
+	}) {
 		t.Errorf("the details have %d epochs, or not in request order", len(failure.Revocations))
 	}
 }
@@ -116,7 +127,9 @@ func TestALostSpawnIsNeverCalledHarmless(t *testing.T) {
 		if attempts.Add(1) == 1 {
 			reply(nil, errLost)
 		} else {
-			reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{{Error: reason.ToProto(reason.Overloaded.Errorf("full"))}}}, nil)
+			reply(&pb.SpawnReplies{
+				Replies: []*pb.SpawnReply{{Error: reason.ToProto(reason.Overloaded.Errorf("full"))}},
+			}, nil)
 		}
 	})
 	request := &apiv1.SpawnRequest{Token: r.token("a", "mail"), Carriers: []*apiv1.CarrierSpec{task("child", "mail")}}
@@ -128,7 +141,9 @@ func TestALostSpawnIsNeverCalledHarmless(t *testing.T) {
 // A shard's REVOKED speaks for the attempt whose answer was lost too. Its temporary refusals do not.
 func TestALostRebindIsSettledOnlyByAFinalAnswer(t *testing.T) {
 	t.Parallel()
-	for second, want := range map[reason.Reason]reason.Reason{reason.Revoked: reason.Revoked, reason.Overloaded: reason.OutcomeUnknown} {
+	for second, want := range map[reason.Reason]reason.Reason{
+		reason.Revoked: reason.Revoked, reason.Overloaded: reason.OutcomeUnknown,
+	} {
 		var attempts atomic.Int32
 		r := newRig(t, nil, func(_ *topology.Group, _ proto.Message, reply replica.Reply) {
 			if attempts.Add(1) == 1 {
@@ -147,7 +162,7 @@ func TestListsNeverHideAPartition(t *testing.T) {
 	r := newRig(t, nil, func(to *topology.Group, request proto.Message, reply replica.Reply) {
 		switch request := request.(type) {
 		case *pb.Inspect:
-			reply(&pb.Dossier{Root: &apiv1.Root{Root: "a", Epoch: 1}, Partitions: []uint32{4, 6}}, nil)
+			reply(&pb.RootDetail{Root: &apiv1.Root{Root: "a", Epoch: 1}, Partitions: []uint32{4, 6}}, nil)
 		case *pb.ListAcceptances:
 			if to.Service == "tickets" {
 				reply(&pb.AcceptancePage{Packed: []byte{0, 0}}, nil)
@@ -168,7 +183,8 @@ func TestListsNeverHideAPartition(t *testing.T) {
 		len(second.Permits) != 1 || second.Permits[0].AgeMs != 1 || second.NextPageToken != "" {
 		t.Errorf("the pages are %v and %v", first, second)
 	}
-	got(r.authority.ListAcceptances(t.Context(), &apiv1.ListAcceptancesRequest{Root: "a"})).fails(t, reason.Unavailable, "mail.0")
+	got(r.authority.ListAcceptances(t.Context(), &apiv1.ListAcceptancesRequest{Root: "a"})).fails(t, reason.Unavailable,
+		"mail.0")
 }
 
 func TestOnlyAPartitionsLeaderResolvesItsPermits(t *testing.T) {
@@ -177,7 +193,8 @@ func TestOnlyAPartitionsLeaderResolvesItsPermits(t *testing.T) {
 		reply(&pb.PermitPage{Permits: []*apiv1.Permit{{AttemptId: to.Name}}}, nil)
 	})
 	due := &apiv1.ListPermitsRequest{DueOnly: true}
-	if own := got(r.Sink("mail").ListPermits(t.Context(), due)).ok(t).Permits; len(own) != 1 || own[0].AttemptId != "mail.0" {
+	own := got(r.Sink("mail").ListPermits(t.Context(), due)).ok(t).Permits
+	if len(own) != 1 || own[0].AttemptId != "mail.0" {
 		t.Errorf("the node's own resolver gets %v", own)
 	}
 	equal(t, "permits for a remote resolver", len(got(r.sink.ListPermits(t.Context(), due)).ok(t).Permits), 2)

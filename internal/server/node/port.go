@@ -19,10 +19,10 @@ import (
 
 const (
 	maxHeaderBytes = 64 << 10
-	// defaultPatience is how long a client may take to send its headers, or to take a part of a reply.
-	defaultPatience = 10 * time.Second
-	// patiencePerMessage times that is how long it may take to send a whole request.
-	patiencePerMessage = 3
+	// defaultTimeout is how long a client may take to send its headers, or to take a part of a reply.
+	defaultTimeout = 10 * time.Second
+	// timeoutPerMessage times that is how long it may take to send a whole request.
+	timeoutPerMessage = 3
 	// drainTimeout is how long calls get to end when the node stops.
 	drainTimeout = 2 * time.Second
 	// effectDrainTimeout is that for a service's own port. It outlasts the proxy's
@@ -41,7 +41,7 @@ const (
 type port struct {
 	listener net.Listener
 	security *tls.Config
-	patience time.Duration
+	timeout  time.Duration
 	drain    time.Duration
 	// byKey, if set, says who has an API key.
 	byKey func(string) connlimit.Caller
@@ -49,7 +49,7 @@ type port struct {
 
 func newPort(listener net.Listener, security *tls.Config, pool *connlimit.Pool) *port {
 	return &port{
-		listener: pool.Listener(listener), security: security.Clone(), patience: defaultPatience, drain: drainTimeout,
+		listener: pool.Listener(listener), security: security.Clone(), timeout: defaultTimeout, drain: drainTimeout,
 	}
 }
 
@@ -58,8 +58,8 @@ func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 	web := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: p.patience,
-		ReadTimeout:       patiencePerMessage * p.patience,
+		ReadHeaderTimeout: p.timeout,
+		ReadTimeout:       timeoutPerMessage * p.timeout,
 		IdleTimeout:       rpcserver.IdleTimeout,
 	}
 	connlimit.Watch(web, p.identify)
@@ -118,10 +118,10 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 			case err != nil:
 				socket.Close()
 			case isHTTP2 && toRPC != toWeb:
-				wholeMessage := patiencePerMessage * p.patience
+				wholeMessage := timeoutPerMessage * p.timeout
 				toRPC.give(rpcserver.Meter(&impatient{conn, wholeMessage}, wholeMessage))
 			default:
-				toWeb.give(&impatient{conn, p.patience})
+				toWeb.give(&impatient{conn, p.timeout})
 			}
 		})
 	}
@@ -129,7 +129,7 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 
 // greet ends TLS, or reads the first bytes, to learn what the client speaks.
 func (p *port) greet(socket net.Conn) (conn net.Conn, isHTTP2 bool, err error) {
-	if err := socket.SetDeadline(time.Now().Add(p.patience)); err != nil {
+	if err := socket.SetDeadline(time.Now().Add(p.timeout)); err != nil {
 		return nil, false, err
 	}
 	if p.security == nil {
@@ -168,7 +168,7 @@ func (r *replayed) Read(p []byte) (int, error) {
 // which is all that net/http has, would also cut off a revoke that waits.
 type impatient struct {
 	net.Conn
-	patience time.Duration
+	timeout time.Duration
 }
 
 func (c *impatient) NetConn() net.Conn { return c.Conn }
@@ -180,7 +180,7 @@ func (c *impatient) Write(p []byte) (written int, err error) {
 		defer connlimit.Of(c.Conn).Hold(len(p)).Release()
 	}
 	for written < len(p) && err == nil {
-		if err = c.SetWriteDeadline(time.Now().Add(c.patience)); err == nil {
+		if err = c.SetWriteDeadline(time.Now().Add(c.timeout)); err == nil {
 			var n int
 			n, err = c.Conn.Write(p[written:min(len(p), written+part)])
 			written += n

@@ -34,12 +34,12 @@ func testTLS() (server, client *tls.Config) {
 
 // servePort serves the handler and gRPC's health service, until stop or the end of the test.
 func servePort(
-	t *testing.T, security *tls.Config, patience time.Duration, handler http.HandlerFunc,
+	t *testing.T, security *tls.Config, timeout time.Duration, handler http.HandlerFunc,
 ) (address string, stop func()) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 16 << 20, AnonymousBytes: 16 << 20})
 	p, rpc := newPort(listener, security, pool), grpc.NewServer()
-	p.patience = patience
+	p.timeout = timeout
 	grpc_health_v1.RegisterHealthServer(rpc, health.NewServer())
 	stop = start(func(ctx context.Context) { p.serve(ctx, handler, rpc) })
 	t.Cleanup(stop)

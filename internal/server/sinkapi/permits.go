@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// listPatience is how long a list of permits waits for a partition before it calls it unreachable.
-	listPatience = 1500 * time.Millisecond
+	// listTimeout is how long a list of permits waits for a partition before it calls it unreachable.
+	listTimeout  = 1500 * time.Millisecond
 	maxFenceWait = time.Second
 )
 
@@ -83,7 +83,7 @@ func (s *Server) Permits(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	pages := make([]*pb.PermitPage, len(partitions))
 	failures := relay.Concurrently(len(partitions), func(i int) (err error) {

@@ -22,7 +22,7 @@ func (*Await) ReplyType() *Revocations         { return nil }
 func (*Pin) ReplyType() *Pin                   { return nil }
 func (*SelectRoots) ReplyType() *RootPage      { return nil }
 func (*ListRoots) ReplyType() *RootPage        { return nil }
-func (*Inspect) ReplyType() *Dossier           { return nil }
+func (*Inspect) ReplyType() *RootDetail        { return nil }
 func (*StoreRevisions) ReplyType() *Empty      { return nil }
 func (*ListUnsigned) ReplyType() *UnsignedPage { return nil }
 

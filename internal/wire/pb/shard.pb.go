@@ -1000,8 +1000,8 @@ func (x *RootPage) GetNext() []byte {
 	return nil
 }
 
-// A linearizable read of one epoch; epoch 0 means the newest. Reply: Dossier.
-// With evidence, what the leader has gathered is committed first, so a later dossier never knows less.
+// A linearizable read of one epoch; epoch 0 means the newest. Reply: RootDetail.
+// With evidence, what the leader has gathered is committed first, so a later RootDetail never knows less.
 type Inspect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          *commonv1.RootEpoch    `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -1063,7 +1063,7 @@ func (x *Inspect) GetEvidence() bool {
 }
 
 // Read it with the functions in package authority.
-type Dossier struct {
+type RootDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  *apiv1.Root            `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The sink partitions that the manifest reaches, ascending.
@@ -1080,20 +1080,20 @@ type Dossier struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Dossier) Reset() {
-	*x = Dossier{}
+func (x *RootDetail) Reset() {
+	*x = RootDetail{}
 	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Dossier) String() string {
+func (x *RootDetail) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Dossier) ProtoMessage() {}
+func (*RootDetail) ProtoMessage() {}
 
-func (x *Dossier) ProtoReflect() protoreflect.Message {
+func (x *RootDetail) ProtoReflect() protoreflect.Message {
 	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1105,68 +1105,68 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
-func (*Dossier) Descriptor() ([]byte, []int) {
+// Deprecated: Use RootDetail.ProtoReflect.Descriptor instead.
+func (*RootDetail) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Dossier) GetRoot() *apiv1.Root {
+func (x *RootDetail) GetRoot() *apiv1.Root {
 	if x != nil {
 		return x.Root
 	}
 	return nil
 }
 
-func (x *Dossier) GetPartitions() []uint32 {
+func (x *RootDetail) GetPartitions() []uint32 {
 	if x != nil {
 		return x.Partitions
 	}
 	return nil
 }
 
-func (x *Dossier) GetManifest() []byte {
+func (x *RootDetail) GetManifest() []byte {
 	if x != nil {
 		return x.Manifest
 	}
 	return nil
 }
 
-func (x *Dossier) GetShared() []uint32 {
+func (x *RootDetail) GetShared() []uint32 {
 	if x != nil {
 		return x.Shared
 	}
 	return nil
 }
 
-func (x *Dossier) GetAdopted() []*Adoption {
+func (x *RootDetail) GetAdopted() []*Adoption {
 	if x != nil {
 		return x.Adopted
 	}
 	return nil
 }
 
-func (x *Dossier) GetCut() *CutRecord {
+func (x *RootDetail) GetCut() *CutRecord {
 	if x != nil {
 		return x.Cut
 	}
 	return nil
 }
 
-func (x *Dossier) GetEvidence() *Evidence {
+func (x *RootDetail) GetEvidence() *Evidence {
 	if x != nil {
 		return x.Evidence
 	}
 	return nil
 }
 
-func (x *Dossier) GetShard() string {
+func (x *RootDetail) GetShard() string {
 	if x != nil {
 		return x.Shard
 	}
 	return ""
 }
 
-func (x *Dossier) GetRevisions() []*Revision {
+func (x *RootDetail) GetRevisions() []*Revision {
 	if x != nil {
 		return x.Revisions
 	}
@@ -1753,8 +1753,9 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x86\x03\n" +
-	"\aDossier\x12&\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x89\x03\n" +
+	"\n" +
+	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\rR\n" +
@@ -1837,7 +1838,7 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*ListRoots)(nil),              // 16: rootfence.internal.v1.ListRoots
 	(*RootPage)(nil),               // 17: rootfence.internal.v1.RootPage
 	(*Inspect)(nil),                // 18: rootfence.internal.v1.Inspect
-	(*Dossier)(nil),                // 19: rootfence.internal.v1.Dossier
+	(*RootDetail)(nil),             // 19: rootfence.internal.v1.RootDetail
 	(*Adoption)(nil),               // 20: rootfence.internal.v1.Adoption
 	(*CutRecord)(nil),              // 21: rootfence.internal.v1.CutRecord
 	(*Evidence)(nil),               // 22: rootfence.internal.v1.Evidence
@@ -1874,11 +1875,11 @@ var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	33, // 11: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
 	34, // 12: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
 	31, // 13: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	34, // 14: rootfence.internal.v1.Dossier.root:type_name -> rootfence.v1.Root
-	20, // 15: rootfence.internal.v1.Dossier.adopted:type_name -> rootfence.internal.v1.Adoption
-	21, // 16: rootfence.internal.v1.Dossier.cut:type_name -> rootfence.internal.v1.CutRecord
-	22, // 17: rootfence.internal.v1.Dossier.evidence:type_name -> rootfence.internal.v1.Evidence
-	35, // 18: rootfence.internal.v1.Dossier.revisions:type_name -> rootfence.internal.v1.Revision
+	34, // 14: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	20, // 15: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	21, // 16: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	22, // 17: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	35, // 18: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
 	29, // 19: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
 	23, // 20: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
 	24, // 21: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release

@@ -26,8 +26,8 @@ const (
 // that the caller has not. grpc-go neither bounds nor reports their sum, so the meter follows the frames both ways.
 type meter struct {
 	net.Conn
-	limited  *connlimit.Conn
-	patience time.Duration
+	limited *connlimit.Conn
+	timeout time.Duration
 
 	// These belong to the connection's reader. grpc-go has no buffer of its own, so when it opens a stream, the
 	// meter has seen no later frame.
@@ -55,12 +55,12 @@ type meteredStream struct {
 }
 
 // Meter returns a connection, which must be in a connlimit.Pool, for a GRPCServer to serve. What the server keeps
-// for it then counts in the pool. It is closed if a message has not arrived whole, or been taken, within patience.
-func Meter(conn net.Conn, patience time.Duration) net.Conn {
+// for it then counts in the pool. It is closed if a message has not arrived whole, or been taken, within timeout.
+func Meter(conn net.Conn, timeout time.Duration) net.Conn {
 	limited := connlimit.Of(conn)
 	limited.HandOver()
 	return &meter{
-		Conn: conn, limited: limited, patience: patience, reader: bufio.NewReaderSize(conn, smallReadBuffer),
+		Conn: conn, limited: limited, timeout: timeout, reader: bufio.NewReaderSize(conn, smallReadBuffer),
 		incoming: frameScanner{skip: len(http2.ClientPreface)},
 		streams:  map[uint32]*meteredStream{},
 	}
@@ -143,7 +143,7 @@ func (m *meter) open(id uint32) {
 	m.newest, m.newestID = &meteredStream{meter: m, hold: m.limited.Hold(streamCost)}, id
 	m.streams[id] = m.newest
 	if m.watchdog == nil {
-		m.watchdog = time.AfterFunc(m.patience/4, m.checkProgress)
+		m.watchdog = time.AfterFunc(m.timeout/4, m.checkProgress)
 	}
 }
 
@@ -156,12 +156,12 @@ func (m *meter) checkProgress() {
 	m.mu.Lock()
 	overdue := false
 	for _, s := range m.streams {
-		overdue = overdue || s.unread > 0 && time.Since(s.waitingSince) > m.patience
+		overdue = overdue || s.unread > 0 && time.Since(s.waitingSince) > m.timeout
 	}
 	if len(m.streams) == 0 {
 		m.watchdog = nil
 	} else {
-		m.watchdog.Reset(m.patience / 4)
+		m.watchdog.Reset(m.timeout / 4)
 	}
 	m.mu.Unlock()
 	if overdue {

@@ -46,7 +46,7 @@ func (mirror) Stream(s apiv1.Sink_StreamServer) error {
 
 type meteredListener struct {
 	net.Listener
-	patience time.Duration
+	timeout time.Duration
 }
 
 func (l meteredListener) Accept() (net.Conn, error) {
@@ -54,18 +54,18 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Meter(conn, l.patience), nil
+	return Meter(conn, l.timeout), nil
 }
 
 func smallPool() *connlimit.Pool {
 	return connlimit.New(connlimit.Limits{Connections: 8, AnonymousBytes: 1 << 20})
 }
 
-func serveMirror(t *testing.T, pool *connlimit.Pool, patience time.Duration) (address string) {
+func serveMirror(t *testing.T, pool *connlimit.Pool, timeout time.Duration) (address string) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	server := NewGRPCServer(func(string, error) {}, Callers{})
 	apiv1.RegisterSinkServer(server, mirror{})
-	go func() { _ = server.Serve(meteredListener{pool.Listener(listener), patience}) }()
+	go func() { _ = server.Serve(meteredListener{pool.Listener(listener), timeout}) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
 }

@@ -20,8 +20,8 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-// patience bounds every wait. It is generous, since the machine may be busy.
-const patience = 2 * time.Minute
+// timeout bounds every wait. It is generous, since the machine may be busy.
+const timeout = 2 * time.Minute
 
 // Driver is the command line of a driver.
 type Driver []string
@@ -132,7 +132,7 @@ func (a *agent) begin(r request) func() reply {
 		case got := <-answer:
 			return got
 		case <-a.t.Context().Done():
-		case <-time.After(patience):
+		case <-time.After(timeout):
 		}
 		return reply{Reason: "no reply", Kind: "final"}
 	}
@@ -140,7 +140,7 @@ func (a *agent) begin(r request) func() reply {
 
 // decide repeats a request, as an agent should, until it has a receipt or a final error.
 func (a *agent) decide(r request) reply {
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(20 * time.Millisecond) {
 		if got := a.begin(r)(); got.Reason == "" || got.Kind == "final" || time.Now().After(deadline) {
 			return got
 		}

@@ -68,7 +68,7 @@ func (u *upstream) catch(a *agent, effect request, path string) (finish func() r
 	wait := a.begin(effect)
 	select {
 	case <-h.reached:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		a.t.Fatalf("the act never reached %s: %+v", path, wait())
 	}
 	return func() reply {

@@ -103,7 +103,7 @@ func (w *world) cut() {
 // revoke returns once the revoke is acknowledged.
 func (w *world) revoke() {
 	w.t.Helper()
-	ctx, cancel := context.WithTimeout(w.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(w.t.Context(), timeout)
 	defer cancel()
 	_, err := w.operator.RevokeAndWait(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}})
 	must.Do(w.t, err)

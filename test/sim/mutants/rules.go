@@ -138,7 +138,7 @@ var mutants = []mutant{
 		{restart, "		r.term++\n", ""},
 	}},
 	{"dropOld", []edit{
-		{"internal/replica/runs.go", "		p.stranger = true\n		return false\n", "		p.stranger = true\n"},
+		{"internal/replica/runs.go", "		p.needsPoll = true\n		return false\n", "		p.needsPoll = true\n"},
 	}},
 	{"repoll", []edit{
 		{restart, "if !rule.polled || floor.less(rule.floor) {", "if !rule.polled {"},

@@ -24,9 +24,9 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
-// Patience is how long a request that must succeed is retried, and how long the
+// DrainTimeout is how long a request that must succeed is retried, and how long the
 // run waits for stragglers after timed traffic, storms and faults have ended.
-const Patience = 90 * time.Second
+const DrainTimeout = 90 * time.Second
 
 // Config is what a Generator needs.
 type Config struct {
@@ -102,7 +102,9 @@ func New(ctx context.Context, config Config) *Generator {
 	g.ctx, g.stop = context.WithCancelCause(ctx)
 	g.agenda = newAgenda(g.ctx, g.rec)
 	for i, s := range g.rec.Services {
-		g.services = append(g.services, service{s.Name, nodesOf(config.Client, s.Name), time.Second + w.LongestEffect(i), new(counter)})
+		g.services = append(g.services, service{
+			s.Name, nodesOf(config.Client, s.Name), time.Second + w.LongestEffect(i), new(counter),
+		})
 		g.serviceNames = append(g.serviceNames, s.Name)
 	}
 	g.planSurges()
@@ -113,7 +115,8 @@ func nodesOf(c *client.Client, service string) (names []string) {
 	m := c.Map()
 	for _, node := range m.Nodes {
 		for _, group := range m.Groups {
-			if group.Service == service && slices.Contains(group.Members, node.Id) && !slices.Contains(names, node.Name) {
+			if group.Service == service && slices.Contains(group.Members, node.Id) &&
+				!slices.Contains(names, node.Name) {
 				names = append(names, node.Name)
 			}
 		}
@@ -138,7 +141,8 @@ func (g *Generator) Progress() (effects, revokes int64) {
 // Shortfalls describes the parts of the workload that found no root to act on.
 func (g *Generator) Shortfalls() (notes []string) {
 	if n := g.unplaced.Load(); n > 0 {
-		notes = append(notes, fmt.Sprintf("%d effects were not offered, because no root that could send them was live", n))
+		notes = append(notes,
+			fmt.Sprintf("%d effects were not offered, because no root that could send them was live", n))
 	}
 	if n := g.unpicked.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d revokes were not made, because no live root fitted the storm's pick", n))
@@ -189,7 +193,7 @@ func (g *Generator) Run(alongside func(context.Context) error) error {
 	return g.settle()
 }
 
-var errOutOfPatience = errors.New("the drill stopped waiting")
+var errGaveUp = errors.New("the drill stopped waiting")
 
 // settle waits for every request to end, and ends those that take too long.
 func (g *Generator) settle() error {
@@ -200,10 +204,10 @@ func (g *Generator) settle() error {
 	for _, storm := range g.w.Storms {
 		longest = max(longest, g.rec.Start+(storm.At+storm.Over).Duration()-g.rec.Now())
 	}
-	timer := time.AfterFunc(Patience+longest, func() { g.stop(errOutOfPatience) })
+	timer := time.AfterFunc(DrainTimeout+longest, func() { g.stop(errGaveUp) })
 	defer timer.Stop()
 	g.busy.Wait()
-	if err := context.Cause(g.ctx); !errors.Is(err, errOutOfPatience) {
+	if err := context.Cause(g.ctx); !errors.Is(err, errGaveUp) {
 		return err
 	}
 	return nil

@@ -49,7 +49,7 @@ func (g *Generator) revoke(jobs []*job, why string) {
 		now, pending := g.rec.Now(), errors.Is(err, reason.Pending)
 		if callersMistake(err) && !pending {
 			g.unexpected("revoke", err)
-			g.stop(errOutOfPatience)
+			g.stop(errGaveUp)
 			return
 		}
 		jobs = slices.DeleteFunc(jobs, func(j *job) bool {
@@ -72,7 +72,9 @@ func (g *Generator) revoke(jobs []*job, why string) {
 	}
 }
 
-func (g *Generator) askRevoke(jobs []*job, why string, wait time.Duration) (map[record.RootID]*apiv1.Revocation, error) {
+func (g *Generator) askRevoke(
+	jobs []*job, why string, wait time.Duration,
+) (map[record.RootID]*apiv1.Revocation, error) {
 	request := &apiv1.RevokeRequest{Reason: why, WaitMs: new(uint32(wait.Milliseconds()))}
 	for _, j := range jobs {
 		request.Roots = append(request.Roots, g.epochOf(j))
@@ -134,7 +136,8 @@ func (g *Generator) fetchFinal(r *root) (envelope string, err error) {
 		return err
 	})
 	if err != nil && g.ctx.Err() == nil {
-		g.rec.Complaints.Add(record.CertificateComplete, "an acknowledged root's certificate could not be fetched", err.Error)
+		g.rec.Complaints.Add(record.CertificateComplete,
+			"an acknowledged root's certificate could not be fetched", err.Error)
 	}
 	return envelope, err
 }

@@ -46,7 +46,7 @@ func (r *retries) failed(g *Generator, sent record.Time, err error) (pause time.
 	why := reason.Of(err)
 	r.made++
 	r.uncertain = r.uncertain || why.Uncertain()
-	more := r.made < r.limit || r.limit == untilDone && g.rec.Now() < sent+Patience
+	more := r.made < r.limit || r.limit == untilDone && g.rec.Now() < sent+DrainTimeout
 	switch {
 	case why == reason.Revoked:
 		return 0, record.Revoked
@@ -175,7 +175,8 @@ func (d *delivery) answered(response *apiv1.CommitResponse, err error) {
 
 func (d *delivery) confirmed(receipt *apiv1.Receipt, outcome ident.Outcome) {
 	rec := d.g.rec
-	d.reply.Receipt, d.reply.Root, d.reply.Outcome = rec.Receipt(receipt.GetId()), rec.RootNamed(receipt.GetRoot(), receipt.GetEpoch()), outcome
+	d.reply.Receipt, d.reply.Root, d.reply.Outcome = rec.Receipt(receipt.GetId()), rec.RootNamed(receipt.GetRoot(),
+		receipt.GetEpoch()), outcome
 	if d.reply.Receipt == 0 || outcome == 0 {
 		rec.Complaints.Add(record.Progress, "a receipt is malformed", receipt.String)
 	}
@@ -216,7 +217,8 @@ func (g *Generator) spawnVia(via *client.Client, r *root, brood []record.Carrier
 	specs := make([]apiv1.CarrierSpec, len(brood))
 	b.request.Carriers = make([]*apiv1.CarrierSpec, len(brood))
 	for i, id := range brood {
-		specs[i].Name, specs[i].Kind, specs[i].Services = record.CarrierName(id), kinds[int(id)%len(kinds)], g.serviceNames
+		specs[i].Name, specs[i].Kind, specs[i].Services = record.CarrierName(id), kinds[int(id)%len(kinds)],
+			g.serviceNames
 		b.request.Carriers[i] = &specs[i]
 	}
 	g.busy.Add(1)
@@ -241,7 +243,8 @@ func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
 			b.g.unexpected("spawn", err)
 		}
 		var pause time.Duration
-		if pause, end = b.failed(b.g, b.sent, err); end == record.Unsent {
+		pause, end = b.failed(b.g, b.sent, err)
+		if end == record.Unsent {
 			b.g.later(b.g.rec.Now()+pause, b.attempt)
 			return
 		}
@@ -257,12 +260,14 @@ func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
 
 func (b *birth) keep(spawned []*apiv1.SpawnedCarrier) error {
 	if len(spawned) != len(b.brood) {
-		return fmt.Errorf("%w: %d carriers were asked for, and %d came back", reason.Invalid, len(b.brood), len(spawned))
+		return fmt.Errorf("%w: %d carriers were asked for, and %d came back",
+			reason.Invalid, len(b.brood), len(spawned))
 	}
 	for i, id := range b.brood {
 		born, ordinal := b.g.rec.ParseAddress(spawned[i].Id)
 		if born == record.NoRoot || spawned[i].Token == "" {
-			return fmt.Errorf("%w: the new carrier %q has no token, or is under no root of this run", reason.Invalid, spawned[i].Id)
+			return fmt.Errorf("%w: the new carrier %q has no token, or is under no root of this run",
+				reason.Invalid, spawned[i].Id)
 		}
 		c := b.g.rec.Carriers.At(id)
 		c.Root, c.Ordinal = born, ordinal

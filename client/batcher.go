@@ -30,8 +30,8 @@ const (
 	maxStreamed = 4 << 20
 )
 
-// lane batches one group's calls to one node. Its state is guarded by the group's lock.
-type lane struct {
+// batcher batches one group's calls to one node. Its state is guarded by the group's lock.
+type batcher struct {
 	group *group
 	node  *node
 	queue []queued
@@ -53,49 +53,51 @@ type stream struct {
 	unanswered int
 }
 
-func (g *group) laneTo(n *node) *lane {
-	l := g.lanes[n]
-	if l == nil {
-		l = &lane{group: g, node: n, ready: make(chan struct{}, 1)}
-		g.lanes[n] = l
-		g.client.start(l.run)
+func (g *group) batcherFor(n *node) *batcher {
+	b := g.batchers[n]
+	if b == nil {
+		b = &batcher{group: g, node: n, ready: make(chan struct{}, 1)}
+		g.batchers[n] = b
+		g.client.start(b.run)
 	}
-	return l
+	return b
 }
 
-func (l *lane) enqueue(c *call) {
-	l.awaited = l.awaited || c.awaited
-	if l.queue = append(l.queue, queued{c.id, c}); len(l.queue) == 1 {
-		l.signal()
+func (b *batcher) enqueue(c *call) {
+	b.awaited = b.awaited || c.awaited
+	b.queue = append(b.queue, queued{c.id, c})
+	if len(b.queue) == 1 {
+		b.signal()
 	}
 }
 
-func (l *lane) signal() {
+func (b *batcher) signal() {
 	select {
-	case l.ready <- struct{}{}:
+	case b.ready <- struct{}{}:
 	default:
 	}
 }
 
-func (l *lane) dropEnded() {
-	l.queue = slices.DeleteFunc(l.queue, func(q queued) bool { return q.call.id != q.id })
+func (b *batcher) dropEnded() {
+	b.queue = slices.DeleteFunc(b.queue, func(q queued) bool { return q.call.id != q.id })
 }
 
-func (l *lane) run() {
-	client := l.group.client
+func (b *batcher) run() {
+	client := b.group.client
 	var batch []byte
 	for nextAt := instant(0); ; {
 		select {
 		case <-client.life.Done():
 			return
-		case <-l.ready:
+		case <-b.ready:
 		}
-		s, queued, busy, awaited := l.peek()
+		s, queued, busy, awaited := b.peek()
 		if !queued {
 			continue
 		}
 		if s == nil {
-			if s = l.open(); s == nil {
+			s = b.open()
+			if s == nil {
 				continue
 			}
 		}
@@ -106,7 +108,8 @@ func (l *lane) run() {
 			time.Sleep(nextAt - client.now())
 		}
 		now, calls := client.now(), 0
-		if batch, calls = l.take(s, batch[:0], now); len(batch) > 0 {
+		batch, calls = b.take(s, batch[:0], now)
+		if len(batch) > 0 {
 			nextAt = now + min(time.Duration(calls)*lingerPerCall, maxLinger)
 			_ = s.SendMsg(raw(batch)) // a failure ends the stream, and the receiver hears why
 		}
@@ -114,50 +117,52 @@ func (l *lane) run() {
 }
 
 // peek reports whether calls wait, whether more would be worth waiting for, and whether a caller is blocked on one.
-func (l *lane) peek() (s *stream, queued, busy, awaited bool) {
-	l.group.mu.Lock()
-	defer l.group.mu.Unlock()
-	l.group.dispatchArrivals(l.group.client.now())
-	s = l.stream
-	full := len(l.queue) >= batchCalls || len(l.queue) > 0 && len(l.queue)*len(l.queue[0].call.body) >= batchBytes
-	return s, len(l.queue) > 0, s != nil && s.unanswered > 0 && !full, l.awaited
+func (b *batcher) peek() (s *stream, queued, busy, awaited bool) {
+	b.group.mu.Lock()
+	defer b.group.mu.Unlock()
+	b.group.dispatchArrivals(b.group.client.now())
+	s = b.stream
+	full := len(b.queue) >= batchCalls || len(b.queue) > 0 && len(b.queue)*len(b.queue[0].call.body) >= batchBytes
+	return s, len(b.queue) > 0, s != nil && s.unanswered > 0 && !full, b.awaited
 }
 
 // open returns a new stream, or fails the queued calls and returns nil.
-func (l *lane) open() *stream {
-	g := l.group
+func (b *batcher) open() *stream {
+	g := b.group
 	ctx, cancel := context.WithCancel(g.client.life)
-	s, err := &stream{cancel: cancel}, l.node.unusable
+	s, err := &stream{cancel: cancel}, b.node.unusable
 	if err == nil {
 		method := apiv1.Sink_Stream_FullMethodName
 		if g.service == "" {
 			method = apiv1.Authority_SpawnStream_FullMethodName
 		}
-		s.ClientStream, err = l.node.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+		s.ClientStream, err = b.node.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
+			method)
 	}
 	var out endings
 	defer func() { g.deliver(out) }()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil {
-		l.stream = s
-		g.client.start(func() { l.receive(s) })
+		b.stream = s
+		g.client.start(func() { b.receive(s) })
 		return s
 	}
 	cancel()
-	l.node.suspect.Store(true)
-	err = reason.Unavailable.Errorf("%s: %s", l.node.url, messageOf(rpc.FromGRPC(err)))
-	l.dropEnded()
-	for _, q := range l.queue {
+	b.node.suspect.Store(true)
+	err = reason.Unavailable.Errorf("%s: %s", b.node.url, messageOf(rpc.FromGRPC(err)))
+	b.dropEnded()
+	for _, q := range b.queue {
 		g.conclude(q.call, nil, err, g.client.now(), &out)
 	}
-	l.queue = nil
+	b.queue = nil
 	return nil
 }
 
-// take puts the next batch together from requests that their callers have encoded, and marks its calls as sent. It returns nothing if there are none.
-func (l *lane) take(s *stream, batch []byte, now instant) (encoded []byte, calls int) {
-	g := l.group
+// take puts the next batch together from requests that their callers have encoded, and marks its calls as sent.
+// It returns nothing if there are none.
+func (b *batcher) take(s *stream, batch []byte, now instant) (encoded []byte, calls int) {
+	g := b.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.dispatchArrivals(now)
@@ -165,26 +170,29 @@ func (l *lane) take(s *stream, batch []byte, now instant) (encoded []byte, calls
 	if g.service == "" {
 		field = rpc.FieldSpawnCalls
 	}
-	for ; l.stream == s && taken < min(len(l.queue), batchCalls) && len(batch) < batchBytes; taken++ {
-		if q := l.queue[taken]; q.call.id == q.id {
+	for ; b.stream == s && taken < min(len(b.queue), batchCalls) && len(batch) < batchBytes; taken++ {
+		if q := b.queue[taken]; q.call.id == q.id {
 			q.call.sentAt, q.call.stream = now, s
 			s.unanswered++
 			batch = appendCall(batch, field, q.call)
 		}
 	}
-	if l.queue = slices.Delete(l.queue, 0, taken); len(l.queue) > 0 {
-		l.signal()
+	b.queue = slices.Delete(b.queue, 0, taken)
+	if len(b.queue) > 0 {
+		b.signal()
 	} else {
-		l.awaited = false
+		b.awaited = false
 	}
 	if len(batch) == 0 || g.service == "" {
 		return batch, taken
 	}
-	return protowire.AppendString(protowire.AppendTag(batch, rpc.FieldSinkService, protowire.BytesType), g.service), taken
+	return protowire.AppendString(protowire.AppendTag(batch, rpc.FieldSinkService, protowire.BytesType),
+		g.service), taken
 }
 
 func appendCall(b []byte, field protowire.Number, c *call) []byte {
-	size := protowire.SizeTag(rpc.FieldID) + protowire.SizeVarint(c.id) + protowire.SizeTag(c.field) + protowire.SizeBytes(len(c.body))
+	size := protowire.SizeTag(rpc.FieldID) + protowire.SizeVarint(c.id) + protowire.SizeTag(c.field) +
+		protowire.SizeBytes(len(c.body))
 	b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(size))
 	b = protowire.AppendVarint(protowire.AppendTag(b, rpc.FieldID, protowire.VarintType), c.id)
 	return protowire.AppendBytes(protowire.AppendTag(b, c.field, protowire.BytesType), c.body)
@@ -197,25 +205,25 @@ func raw(encoded []byte) proto.Message {
 	return m
 }
 
-func (l *lane) receive(s *stream) {
+func (b *batcher) receive(s *stream) {
 	defer s.cancel()
 	var out endings
 	for err := error(nil); err == nil; out = out[:0] {
-		if l.group.service == "" {
+		if b.group.service == "" {
 			var m apiv1.SpawnAnswers
 			if err = s.RecvMsg(&m); err == nil {
-				match(l, m.Answers, m.Leaders, &out)
+				match(b, m.Answers, m.Leaders, &out)
 			}
 		} else {
 			var m apiv1.SinkAnswers
 			if err = s.RecvMsg(&m); err == nil {
-				match(l, m.Answers, m.Leaders, &out)
+				match(b, m.Answers, m.Leaders, &out)
 			}
 		}
 		if err != nil {
-			l.fail(s, err, &out)
+			b.fail(s, err, &out)
 		}
-		l.group.deliver(out)
+		b.group.deliver(out)
 		clear(out)
 	}
 }
@@ -226,15 +234,15 @@ type streamedAnswer interface {
 }
 
 // match concludes the attempts that the answers name, and follows the node's hint.
-func match[A streamedAnswer](l *lane, answers []A, leaders map[uint32]uint64, out *endings) {
-	g := l.group
+func match[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64, out *endings) {
+	g := b.group
 	now := g.client.now()
-	l.node.hear(now)
+	b.node.hear(now)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	routed := false
 	for _, a := range answers {
-		if c := g.calls.find(a.GetId()); c != nil && c.node == l.node {
+		if c := g.calls.find(a.GetId()); c != nil && c.node == b.node {
 			routed = routed || c.pinned == nil && c.sentAt > g.learntAt
 			g.conclude(c, a, reason.FromProto(a.GetError()), now, out)
 		}
@@ -246,12 +254,12 @@ func match[A streamedAnswer](l *lane, answers []A, leaders map[uint32]uint64, ou
 }
 
 // fail ends the attempts on a broken stream. Whatever its error says, the node may have taken them.
-func (l *lane) fail(s *stream, cause error, out *endings) {
-	g := l.group
-	err := reason.OutcomeUnknown.Errorf("the stream to %s broke: %s", l.node.url, messageOf(rpc.FromGRPC(cause)))
+func (b *batcher) fail(s *stream, cause error, out *endings) {
+	g := b.group
+	err := reason.OutcomeUnknown.Errorf("the stream to %s broke: %s", b.node.url, messageOf(rpc.FromGRPC(cause)))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.stream = nil
+	b.stream = nil
 	for c := range g.calls.all() {
 		if c.stream == s {
 			g.conclude(c, nil, err, g.client.now(), out)

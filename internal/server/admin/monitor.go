@@ -11,11 +11,11 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const overseeInterval = 2 * time.Second
+const monitorInterval = 2 * time.Second
 
-// oversee has the node that leads the control group look at all the others now and then, until ctx ends.
-func (s *Server) oversee(ctx context.Context) {
-	tick := time.NewTicker(overseeInterval)
+// monitor has the node that leads the control group look at all the others now and then, until ctx ends.
+func (s *Server) monitor(ctx context.Context) {
+	tick := time.NewTicker(monitorInterval)
 	defer tick.Stop()
 	for {
 		select {

@@ -48,16 +48,16 @@ func entries(
 	}
 }
 
-func dossierRoot(d *pb.Dossier) ident.Root { return ident.NewRoot(d.Root.Root, d.Root.Epoch) }
+func rootOfDetail(d *pb.RootDetail) ident.Root { return ident.NewRoot(d.Root.Root, d.Root.Epoch) }
 
-func dossierEntries(d *pb.Dossier) iter.Seq[*certificate.Entry] {
-	return entries(dossierRoot(d), d.Root.Services, d.Manifest, d.Shared, d.Adopted)
+func entriesOfDetail(d *pb.RootDetail) iter.Seq[*certificate.Entry] {
+	return entries(rootOfDetail(d), d.Root.Services, d.Manifest, d.Shared, d.Adopted)
 }
 
-// Carriers lists the manifest in a dossier.
-func Carriers(d *pb.Dossier) []*apiv1.Carrier {
+// Carriers lists the manifest in a RootDetail.
+func Carriers(d *pb.RootDetail) []*apiv1.Carrier {
 	var carriers []*apiv1.Carrier
-	for e := range dossierEntries(d) {
+	for e := range entriesOfDetail(d) {
 		c := &apiv1.Carrier{Id: e.Carrier.String(), Name: e.Name, Kind: e.Kind, Services: e.Services, Shared: e.Shared}
 		if e.Parent.Ordinal != 0 {
 			c.Parent = e.Parent.String()
