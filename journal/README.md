@@ -26,6 +26,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One log for all of a node's groups](shared-log.md)
 - [The store is Pebble with no log of its own](store.md)
 - [The duplicate index is per root, in merged runs behind filters](duplicate-index.md)
+- [Operators get a port of their own, and a full port closes its heaviest caller](room-for-operators.md)
 - [The transport between nodes](peer-transport.md)
 - [A node's identity limits what it can say](peer-identity.md)
 - [A version in each group's log](versions.md)

@@ -1,8 +1,11 @@
+// Package apiv1 has the API's messages, and its gRPC clients and servers.
 package apiv1
 
 import "github.com/rootfence/rootfence/api/commonv1"
 
 // The messages of common.proto. They are generated into a package of their own, which does not import gRPC.
+//
+//nolint:revive // each is described where it is defined
 type (
 	RootEpoch           = commonv1.RootEpoch
 	Error               = commonv1.Error

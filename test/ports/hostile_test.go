@@ -97,7 +97,8 @@ func TestAProxysCallerKeepsItsConnection(t *testing.T) {
 	order := func() bool {
 		request := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, url+"/orders", nil))
 		request.Header.Set("Rootfence-Token", carrier.Token)
-		reply := must.Get(web.Do(request))
+		reply, err := web.Do(request)
+		r.Must(err)
 		defer reply.Body.Close()
 		return reply.StatusCode == http.StatusOK
 	}

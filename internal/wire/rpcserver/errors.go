@@ -42,9 +42,11 @@ func unreadable(cause error) error {
 	if refusal, ok := errors.AsType[*reason.Error](cause); ok {
 		return refusal
 	}
-	return reason.Invalid.Errorf("the request cannot be read (%.300s); check its syntax, and its fields' names and types", cause.Error())
+	return reason.Invalid.Errorf("the request cannot be read (%.300s); "+
+		"check its syntax, and its fields' names and types", cause.Error())
 }
 
 func errNoSuchCall(path string) error {
-	return reason.NotFound.Errorf("there is no call %.100q; use /rootfence.v1.SERVICE/METHOD, such as /rootfence.v1.Sink/Commit", path)
+	return reason.NotFound.Errorf("there is no call %.100q; "+
+		"use /rootfence.v1.SERVICE/METHOD, such as /rootfence.v1.Sink/Commit", path)
 }
