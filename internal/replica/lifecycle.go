@@ -74,7 +74,7 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 	return true
 }
 
-// beginRun starts the replica as a stranger to its peers, which the restart rule then applies to.
+// beginRun starts the replica under a run that its peers do not know, so the restart rule applies to it.
 func (r *replica) beginRun(change func() error) {
 	r.log, r.restart = nil, newRestartRule(r, r.node.nonce())
 	r.reopen(change, func() {

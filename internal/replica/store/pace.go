@@ -3,6 +3,8 @@ package store
 import (
 	"bufio"
 	"errors"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,8 @@ const (
 	// bytes a second or more.
 	paceFactor = 8
 	minPace    = 32 << 20
+	// A store whose newest tables lie deeper than maxPacedDepth is behind with its compactions, and is not paced.
+	maxPacedDepth = 16
 	// A file is synced after each syncBytes, unless syncs would then take over one part in syncShare of its time.
 	syncBytes = 1 << 20
 	syncShare = 4
@@ -33,10 +37,13 @@ type pace struct {
 func newPace() *pace { return &pace{lastCommit: time.Now()} }
 
 // noteCommit follows the store's load. Commits that come back to back, as a snapshot's do, soon lift any limit.
-func (p *pace) noteCommit(bytes int) {
-	now := time.Now()
+func (p *pace) noteCommit(now time.Time, bytes, depth int) {
 	interval := max(now.Sub(p.lastCommit), time.Millisecond)
-	p.bytesPerSecond.Store(int64(paceFactor * float64(bytes) / interval.Seconds()))
+	rate := int64(paceFactor * float64(bytes) / interval.Seconds())
+	if depth > maxPacedDepth {
+		rate = math.MaxInt64
+	}
+	p.bytesPerSecond.Store(rate)
 	p.lastCommit = now
 }
 
@@ -64,7 +71,7 @@ func (w *pacedWriter) Write(piece []byte) (int, error) {
 	w.written += int64(n)
 	switch {
 	case err != nil || n < pieceBytes: // A short piece is the last, and a sync follows it.
-	case w.written-w.synced >= syncBytes && began.After(w.nextSync):
+	case w.written-w.synced >= syncBytes && !began.Before(w.nextSync):
 		err = w.file.SyncData()
 		w.synced, w.nextSync = w.written, began.Add(syncShare*time.Since(began))
 	default:
@@ -83,7 +90,17 @@ func newPacedFile(file vfs.File, p *pace) *pacedFile {
 	return &pacedFile{File: file, buffer: bufio.NewWriterSize(&pacedWriter{file: file, pace: p}, pieceBytes)}
 }
 
-func (f *pacedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+// Write cuts a large block up, since the buffer would pass it on whole.
+func (f *pacedFile) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, pieceBytes) {
+		n, err := f.buffer.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
 
 func (f *pacedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
 

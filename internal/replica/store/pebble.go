@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -65,8 +66,8 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 func (p *pebbleDB) Close() error {
 	p.pace.lifted.Store(true)
 	p.stopPrefetch()
+	p.jobs.all.Wait() // A job's reads may start to build a filter.
 	p.filters.close()
-	p.jobs.all.Wait()
 	return p.db.Close()
 }
 
@@ -148,7 +149,7 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 	w := batchWriter{batch: batch, filters: p.filters}
 	fill(&w)
 	p.lastBatch = batch.Len()
-	p.pace.noteCommit(batch.Len())
+	p.pace.noteCommit(time.Now(), batch.Len(), int(p.db.Metrics().Levels[0].Sublevels))
 	if err := errors.Join(w.err, p.health.writeError()); err != nil || batch.Empty() {
 		return err
 	}
