@@ -19,7 +19,8 @@ func main() {
 	var b bench
 	flag.StringVar(&b.out, "out", "bin/bench", "directory for the reports, logs and plots")
 	flag.StringVar(&b.source, "source", ".", "the checkout whose rootfence is built and measured")
-	flag.StringVar(&b.workloads, "workloads", "workloads", "directory of the workload files; workloads/small suits two cores")
+	flag.StringVar(&b.workloads, "workloads", "workloads",
+		"directory of the workload files; workloads/small suits two cores")
 	flag.Float64Var(&b.rate, "rate", 0, "effects a second, in place of the files' (open-loop rows only)")
 	repeats := flag.Int("repeats", 1, "how often to go through the rows")
 	plot := flag.String("plot", "", "run nothing, and print the latency over time in this report as SVG")
@@ -99,7 +100,8 @@ func (b *bench) runRows(ctx context.Context, names []string, repeats int) error 
 		}
 	}
 	if failed > 0 {
-		return fmt.Errorf("%d of %d runs did not pass; their reports and logs are in %s", failed, repeats*len(picked), b.out)
+		return fmt.Errorf("%d of %d runs did not pass; their reports and logs are in %s",
+			failed, repeats*len(picked), b.out)
 	}
 	return nil
 }

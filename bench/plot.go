@@ -56,19 +56,22 @@ func plot(series []measure.Point) []byte {
 
 	var svg bytes.Buffer
 	add := func(format string, args ...any) { fmt.Fprintf(&svg, format+"\n", args...) }
-	add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`, width, height)
+	add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`,
+		width, height)
 	add(`<title>Latency over time</title><rect width="100%%" height="100%%" fill="white"/>`)
 	for decade := range int(decades) + 1 {
 		for _, step := range []float64{1, 2, 5} {
 			if ms := measure.Value(step * math.Pow10(decade)); step == 1 || decade < int(decades) {
-				add(`<path d="M%d %.1fH%d" stroke="#ddd"/><text x="%d" y="%.1f" text-anchor="end">%.0f ms</text>`, left, y(ms), right, left-6, y(ms)+4, float64(ms))
+				add(`<path d="M%d %.1fH%d" stroke="#ddd"/><text x="%d" y="%.1f" text-anchor="end">%.0f ms</text>`,
+					left, y(ms), right, left-6, y(ms)+4, float64(ms))
 			}
 		}
 	}
 	for second := 0; second <= len(series); second += 10 * (1 + len(series)/200) {
 		add(`<text x="%.1f" y="%d" text-anchor="middle">%d</text>`, x(float64(second)), bottom+18, second)
 	}
-	add(`<text x="%d" y="%d" text-anchor="middle">second in which the request was due</text>`, (left+right)/2, bottom+40)
+	add(`<text x="%d" y="%d" text-anchor="middle">second in which the request was due</text>`,
+		(left+right)/2, bottom+40)
 	for i, curve := range curves {
 		legend := left + i*(right-left)/len(curves)
 		path, pen := fmt.Appendf(nil, "M%d 20h20", legend), "M"
@@ -80,7 +83,8 @@ func plot(series []measure.Point) []byte {
 				pen = "M"
 			}
 		}
-		add(`<path d="%s" fill="none" stroke="%s" stroke-width="2" stroke-linecap="round"/><text x="%d" y="24">%s</text>`, path, curve.colour, legend+26, curve.name)
+		add(`<path d="%s" fill="none" stroke="%s" stroke-width="2" stroke-linecap="round"/><text x="%d" `+
+			`y="24">%s</text>`, path, curve.colour, legend+26, curve.name)
 	}
 	add(`</svg>`)
 	return svg.Bytes()

@@ -55,7 +55,8 @@ func ledgerBytes(ctx context.Context, cluster *local.Cluster) (total float64, er
 		at := slices.IndexFunc(cluster.File.Nodes, func(n client.ClusterNode) bool { return n.Name == node.Name })
 		for _, group := range c.Map().Groups {
 			if group.Kind == topology.KindSink && slices.Contains(group.Members, node.Id) {
-				size, err := sizeOf(filepath.Join(cluster.File.Nodes[at].DataDir, "stores", fmt.Sprint("group-", group.Id)))
+				size, err := sizeOf(
+					filepath.Join(cluster.File.Nodes[at].DataDir, "stores", fmt.Sprint("group-", group.Id)))
 				if err != nil {
 					return 0, err
 				}

@@ -22,11 +22,18 @@ type row struct {
 }
 
 var (
-	load    = []string{"effects_per_second", "cpu_us_per_effect", "live_p50_ms", "live_p99_ms", "live_failed_fraction", "generator_lateness_p99_ms", "memory_gib"}
-	revokes = slices.Concat(load, []string{"ack_p99_ms", "certificate_p50_ms", "certificate_p99_ms", "certificate_max_ms"})
-	storm   = slices.Concat(revokes, []string{"live_calm_p99_ms", "live_storm_p99_ms", "live_p99_ratio"})
-	faults  = slices.Concat(load, []string{"live_outage_ms", "ack_max_ms", "certificate_max_ms", "first_report_p99_ms", "recovery_ms"})
-	flood   = slices.Concat(revokes, []string{
+	load = []string{
+		"effects_per_second", "cpu_us_per_effect", "live_p50_ms", "live_p99_ms", "live_failed_fraction",
+		"generator_lateness_p99_ms", "memory_gib",
+	}
+	revokes = slices.Concat(load, []string{
+		"ack_p99_ms", "certificate_p50_ms", "certificate_p99_ms", "certificate_max_ms",
+	})
+	storm  = slices.Concat(revokes, []string{"live_calm_p99_ms", "live_storm_p99_ms", "live_p99_ratio"})
+	faults = slices.Concat(load, []string{
+		"live_outage_ms", "ack_max_ms", "certificate_max_ms", "first_report_p99_ms", "recovery_ms",
+	})
+	flood = slices.Concat(revokes, []string{
 		"live_calm_p99_ms", "live_flood_p99_ms", "flood_p99_ratio", "flooder_ack_max_ms", "refusal_p99_ms",
 	})
 	overload = []string{
@@ -43,9 +50,14 @@ var (
 
 var rows = []row{
 	{name: "storm", figures: storm},
-	{name: "bulk-revoke", figures: slices.Concat(revokes, []string{"ack_max_ms", "live_outage_ms", "setup_spawns_per_second"})},
+	{name: "bulk-revoke", figures: slices.Concat(revokes, []string{
+		"ack_max_ms", "live_outage_ms", "setup_spawns_per_second",
+	})},
 	{name: "hot-root", figures: revokes},
-	{name: "throughput", flags: []string{"--colocate", "--in-flight", "40000"}, restart: true, figures: slices.Concat(load, []string{storedBytes, restartSeconds, "generator_cpu_us_per_effect"})},
+	{
+		name: "throughput", flags: []string{"--colocate", "--in-flight", "40000"}, restart: true,
+		figures: slices.Concat(load, []string{storedBytes, restartSeconds, "generator_cpu_us_per_effect"}),
+	},
 	{name: "postgres-copy", workload: "throughput", postgres: true, figures: postgres},
 	{
 		name: "postgres-insert", workload: "throughput", postgres: true, figures: postgres,

@@ -46,7 +46,8 @@ func main() {
 	if *target != "" {
 		attack(must.Get(client.ReadClusterFile(*target)), func() *hostile.Client {
 			return &hostile.Client{
-				Kind: hostile.Kind(*kind), Token: *show, Connections: *connections, Streams: *streams, Bytes: *mib << 20,
+				Kind: hostile.Kind(*kind), Token: *show, Connections: *connections, Streams: *streams,
+				Bytes: *mib << 20,
 			}
 		})
 		return
@@ -124,7 +125,9 @@ func revoke(config client.Config, root string) error {
 		return err
 	}
 	defer operator.Close()
-	_, err = operator.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: root, Epoch: 1}}, Reason: "test"})
+	_, err = operator.Revoke(ctx, &apiv1.RevokeRequest{
+		Roots: []*apiv1.RootEpoch{{Root: root, Epoch: 1}}, Reason: "test",
+	})
 	return err
 }
 
@@ -148,7 +151,8 @@ func (t *tally) add(began time.Time, err error) {
 func (t *tally) print(what string) {
 	slices.Sort(t.times)
 	if n := len(t.times); n > 0 {
-		log.Printf("%s: %d failed, %d took a median of %v and at most %v", what, t.failed, n, t.times[n/2], t.times[n-1])
+		log.Printf("%s: %d failed, %d took a median of %v and at most %v",
+			what, t.failed, n, t.times[n/2], t.times[n-1])
 	} else {
 		log.Printf("%s: all %d failed", what, t.failed)
 	}

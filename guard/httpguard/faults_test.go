@@ -111,7 +111,8 @@ func TestAResolverEndsTheWait(t *testing.T) {
 					a.body != "made "+root.Name+"/held" {
 					t.Errorf("the replay of a found effect is %v", a)
 				}
-				if root.CheckCertified(want); upstream.madeFor(root) != want {
+				root.CheckCertified(want)
+				if upstream.madeFor(root) != want {
 					t.Errorf("the upstream made %d orders, want %d", upstream.madeFor(root), want)
 				}
 			}
@@ -147,7 +148,8 @@ func (f *traffic) run(t *testing.T, r *rig, root *guardtest.Root, agent int) {
 		q := order(root, fmt.Sprintf("%d-%d", agent, n))
 		switch a := q.sendOnce(t.Context(), r.proxies[try%len(r.proxies)]); {
 		case a.status == http.StatusCreated && a.body == "made "+q.body || a.reason() == reason.Revoked:
-			if f.answers.Store(q.body, a.reason()); a.reason() != "" {
+			f.answers.Store(q.body, a.reason())
+			if a.reason() != "" {
 				return
 			}
 			n++
@@ -201,7 +203,8 @@ func TestRevokesRaceTrafficWhileProxiesFail(t *testing.T) {
 	f.agents.Wait()
 	r.upstream.Close()
 	for root, made := range madeAtAck {
-		if root.CheckCertified(made); upstream.madeFor(root) != made {
+		root.CheckCertified(made)
+		if upstream.madeFor(root) != made {
 			t.Errorf("%s made %d orders after its revoke was acknowledged", root.Name, upstream.madeFor(root)-made)
 		}
 	}

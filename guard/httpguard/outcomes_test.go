@@ -43,7 +43,8 @@ func (m mirrored) runsAgain(t *testing.T) {
 	}
 	// A client follows a 307 with the same key.
 	a := request{line: "POST /moved", token: root.Token, key: "status=307"}.send(t, m.proxies[0], "")
-	if m.take(t, 1); a.outcome() != "committed" {
+	m.take(t, 1)
+	if a.outcome() != "committed" {
 		t.Errorf("got %v", a)
 	}
 	root.Revoke()
@@ -68,7 +69,8 @@ func (m mirrored) givesFailures(t *testing.T) {
 				a.outcome() == want.outcome
 		}
 		first, again := q.send(t, m.proxies[0], ""), q.send(t, m.proxies[1], want.retry)
-		if m.take(t, 1); !isUpstreams(first) || want.retry == "" && !isUpstreams(again) {
+		m.take(t, 1)
+		if !isUpstreams(first) || want.retry == "" && !isUpstreams(again) {
 			t.Errorf("%d came as %v, and then as %v", status, first, again)
 		}
 		if want.outcome == "open" {

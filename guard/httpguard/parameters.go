@@ -62,7 +62,8 @@ func (p parameterRules) checkQuery(query string) error {
 
 // checkBody checks the fields of a form, and the outermost members of a JSON object.
 func (p parameterRules) checkBody(contentType string, body io.Reader) (err error) {
-	switch contentType = strings.ToLower(contentType); {
+	contentType = strings.ToLower(contentType)
+	switch {
 	// Some servers read a body without a type as a form.
 	case contentType == "" || strings.Contains(contentType, "x-www-form-urlencoded"):
 		_, err = io.Copy(&formScanner{rules: p}, body)

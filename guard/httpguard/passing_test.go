@@ -76,7 +76,8 @@ func (m mirrored) masksNoData(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "headers")
 	must.Do(t, os.WriteFile(file, []byte("X-Widget: "+account), 0o600))
 	a := q.send(t, m.embed(t, httpguard.Config{CredentialFile: file}), reason.AnswerUnavailable)
-	if m.take(t, 2); strings.Contains(fmt.Sprint(a), account) || !strings.Contains(a.body, "X-Widget") {
+	m.take(t, 2)
+	if strings.Contains(fmt.Sprint(a), account) || !strings.Contains(a.body, "X-Widget") {
 		t.Errorf("got %v", a)
 	}
 }

@@ -58,7 +58,8 @@ func (m *mirror) take(t *testing.T, n int) (taken []seen) {
 	t.Helper()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if taken, m.seen = m.seen, nil; len(taken) != n {
+	taken, m.seen = m.seen, nil
+	if len(taken) != n {
 		t.Fatalf("the upstream got %d requests, want %d: %.500v", len(taken), n, taken)
 	}
 	return taken
@@ -276,7 +277,8 @@ func (m mirrored) leavesPermitsOpen(t *testing.T) {
 	}
 	root.Force()
 	a := request{line: lines[0], token: root.Token, key: lines[0]}.send(t, m.proxies[0], reason.OutcomeUnknown)
-	if m.take(t, 0); a.header.Get("Rootfence-Outcome") != "abandoned" {
+	m.take(t, 0)
+	if a.header.Get("Rootfence-Outcome") != "abandoned" {
 		t.Errorf("an abandoned key got %v", a)
 	}
 }

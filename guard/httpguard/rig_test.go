@@ -253,7 +253,8 @@ func (s *shop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		_ = json.NewEncoder(w).Encode(found)
 	default:
-		if s.before(order); s.decide(r.Header.Get("Rootfence-Attempt"), order) == void {
+		s.before(order)
+		if s.decide(r.Header.Get("Rootfence-Attempt"), order) == void {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else if !s.after(w, order) {
 			w.WriteHeader(http.StatusCreated)

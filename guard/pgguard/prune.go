@@ -52,7 +52,8 @@ func (db *DB) Prune(ctx context.Context) (deleted int64, err error) {
 		gone, err := db.strings(ctx, `DELETE FROM rootfence.attempts_v1
 			WHERE id IN (SELECT id FROM rootfence.attempts_v1 WHERE id = ANY($1) FOR UPDATE SKIP LOCKED) RETURNING id`,
 			slices.DeleteFunc(ids, func(id string) bool { return open[id] }))
-		if deleted += int64(len(gone)); err != nil || last {
+		deleted += int64(len(gone))
+		if err != nil || last {
 			return deleted, err
 		}
 	}
@@ -87,7 +88,8 @@ func (db *DB) openAttempts(ctx context.Context) (map[string]bool, error) {
 		for _, permit := range page.Permits {
 			open[permit.AttemptId] = true
 		}
-		if pageToken = page.NextPageToken; pageToken == "" {
+		pageToken = page.NextPageToken
+		if pageToken == "" {
 			return open, nil
 		}
 	}

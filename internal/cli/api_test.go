@@ -30,7 +30,8 @@ func aRootsLife(s *shift) {
 	root := s.run("root", "create", "life", "--service", "payments,crm", "--label", "team=a,b").ends(0)
 	s.run("root", "create", "heir", "--service", "payments,crm").ends(0)
 	parent := s.run("spawn", "planner", "--service", "payments,crm", "--token", root).ends(0)
-	children := strings.Fields(s.run("spawn", "payer", "survivor", "--kind", "job", "--service", "payments", "--token", parent).ends(0))
+	children := strings.Fields(
+		s.run("spawn", "payer", "survivor", "--kind", "job", "--service", "payments", "--token", parent).ends(0))
 	narrowed := s.run("token", "narrow", "--service", "crm", "--token", parent).ends(0)
 	commit := func(token, key, payload string) *job {
 		return s.start(strings.NewReader(payload), "commit", "payments", key, "--payload-file", "-", "--token", token)
@@ -45,21 +46,25 @@ func aRootsLife(s *shift) {
 	commit(children[0], "large", strings.Repeat("x", 2<<20)).ends(1, "TOO_LARGE")
 
 	s.run("rebind", "life/1/3", "--to-root", "heir", "--to-epoch", "1").ends(0, "life/1/3 is rebound to heir/1")
-	s.run("root", "tree", "life").ends(0, `\nplanner +life/1/1 +task.*\n  payer +life/1/2 +job.*\n  survivor +life/1/3 +job +payments +yes`)
+	s.run("root", "tree", "life").ends(0,
+		`\nplanner +life/1/1 +task.*\n  payer +life/1/2 +job.*\n  survivor +life/1/3 +job +payments +yes`)
 	s.run("root", "tree", "heir").ends(0, `\nsurvivor +life/1/3`)
 	s.run("certificate", "life").ends(1, "live root has no certificate")
-	s.run("revoke", "--issuer", "operator", "--label", "team=a,b", "--reason", "done", "--yes", "--out", "out").ends(0, "look at life/1 .*1 rebound")
+	s.run("revoke", "--issuer", "operator", "--label", "team=a,b", "--reason", "done", "--yes", "--out", "out").ends(0,
+		"look at life/1 .*1 rebound")
 	commit(children[0], "late", deposit).ends(1, "REVOKED")
 	commit(children[1], "late", deposit).ends(0, "root +heir")
 
 	s.run("root", "reauthorize", "life", "--after-epoch", "1", "--json").ends(0, `"epoch":2`)
-	s.run("root", "list", "--contains", "lif").ends(0, `life +1 +acknowledged +3 .*team=a,b +1 rebound carrier\nlife +2 +live +0`)
+	s.run("root", "list", "--contains", "lif").ends(0,
+		`life +1 +acknowledged +3 .*team=a,b +1 rebound carrier\nlife +2 +live +0`)
 	s.run("root", "show", "life", "--epoch", "1").ends(0, "revoked .* by operator", "reason +done")
 	s.run("revocation", "life").ends(3, "live")
 	s.run("certificate", "life", "--epoch", "1").ends(0, "payer .*accepted-before-cut, 1 effect")
 	s.run("certificate", "--label", "team=a,b", "--out", "again").ends(0, "1 final certificate")
 	name := filepath.Base(s.files("again/*", 1)[0])
-	if envelope := s.run("certificate", "life", "--epoch", "1", "--json").ends(0); envelope != s.read("out/"+name) || envelope != s.read("again/"+name) {
+	envelope := s.run("certificate", "life", "--epoch", "1", "--json").ends(0)
+	if envelope != s.read("out/"+name) || envelope != s.read("again/"+name) {
 		s.Fatal("the three commands give different bytes for one certificate")
 	}
 }
@@ -67,16 +72,20 @@ func aRootsLife(s *shift) {
 func anExternalEffect(s *shift) {
 	token := localtest.Carrier(s, s.api, "external", "crm")
 	admit := func(key, holder string, more ...string) *job {
-		return s.run(append([]string{"permit", "admit", "crm", key, "--payload", "x", "--holder", holder, "--token", token}, more...)...)
+		return s.run(
+			append([]string{"permit", "admit", "crm", key, "--payload", "x", "--holder", holder, "--token", token},
+				more...)...)
 	}
 	permit := admit("k", "first", "--operation", "update").ends(0)
 	var open struct{ Permit, Operation string }
-	if s.decode(s.run("permit", "list", "--service", "crm", "--json").ends(0), &open); open.Permit != permit || open.Operation != "update" {
+	s.decode(s.run("permit", "list", "--service", "crm", "--json").ends(0), &open)
+	if open.Permit != permit || open.Operation != "update" {
 		s.Fatalf("the open permit is %v, want %s", open, permit)
 	}
 	s.run("permit", "check", permit).ends(0, "Proceed")
 	s.run("permit", "settle", permit, "--outcome", "unknown", "--as-holder").ends(1, "INVALID")
-	s.run("permit", "settle", permit, "--outcome", "committed", "--as-holder", "--external-ref", "crm-7").ends(0, "reference +crm-7")
+	s.run("permit", "settle", permit, "--outcome", "committed", "--as-holder", "--external-ref", "crm-7").ends(0,
+		"reference +crm-7")
 	s.run("permit", "settle", permit, "--outcome", "failed", "--as-holder").ends(3, "outcome +committed")
 	admit("k", "second").ends(3, "replayed +yes")
 
@@ -94,7 +103,9 @@ func evidenceForAnAuditor(s *shift) {
 		token := localtest.Carrier(s, s.api, id, "payments")
 		for n := range rows[i] {
 			commits.Go(func() error {
-				_, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: token, Key: fmt.Sprint("=\u202e", n), Payload: []byte(`{"to":"a","cents":1}`)})
+				_, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{
+					Token: token, Key: fmt.Sprint("=\u202e", n), Payload: []byte(`{"to":"a","cents":1}`),
+				})
 				return err
 			})
 		}
@@ -116,7 +127,8 @@ func evidenceForAnAuditor(s *shift) {
 	s.verify("bundle.zip", "--ledger", "rows.jsonl").ends(0, "export .*digests: 12002")
 	s.run("ledger", "export", "--from", "out", "--out", "rows.csv").ends(0)
 	sheet, err := csv.NewReader(strings.NewReader(s.read("rows.csv"))).ReadAll()
-	if err != nil || len(sheet) != 12003 || !strings.HasPrefix(sheet[1][5], `'=\u202e`) || strings.Contains(s.read("rows.jsonl"), "\u202e") {
+	if err != nil || len(sheet) != 12003 || !strings.HasPrefix(sheet[1][5], `'=\u202e`) ||
+		strings.Contains(s.read("rows.jsonl"), "\u202e") {
 		s.Fatalf("the export has %d rows (%v), from %q", len(sheet), err, sheet[:min(len(sheet), 2)])
 	}
 	s.run("revocation", "--from", "rows.csv").ends(0, "2 of 2 acknowledged")

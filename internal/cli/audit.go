@@ -26,7 +26,8 @@ decided them. If a group does not answer, it prints the rest and exits 1.`,
 	}
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.Flags().StringVar(&request.Actor, "actor", "", "only what the key with this name did")
-	command.Flags().StringVar(&request.Action, "action", "", "only this action, such as revoke, abandon, create-key or vouch")
+	command.Flags().StringVar(&request.Action, "action", "",
+		"only this action, such as revoke, abandon, create-key or vouch")
 	command.Flags().StringVar(&since, "since", "", "only since this time (RFC 3339), or for this long (such as 24h)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if request.SinceMs, err = parseSince(since); err != nil {
@@ -37,7 +38,9 @@ decided them. If a group does not answer, it prints the rest and exits 1.`,
 	return command
 }
 
-func listAudit(command *cobra.Command, cluster *clusterFlags, output *outputFlags, request *apiv1.ListAuditEventsRequest) error {
+func listAudit(
+	command *cobra.Command, cluster *clusterFlags, output *outputFlags, request *apiv1.ListAuditEventsRequest,
+) error {
 	var events *table
 	for {
 		page, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.ListAuditEvents, request)
@@ -70,7 +73,8 @@ func incomplete(unreachable []string) error {
 	if len(unreachable) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the list is incomplete, because %s did not answer; see `rootfence status`, and try again", strings.Join(unreachable, ", "))
+	return fmt.Errorf("the list is incomplete, because %s did not answer; see `rootfence status`, and try again",
+		strings.Join(unreachable, ", "))
 }
 
 func parseSince(text string) (ms int64, err error) {
@@ -82,7 +86,8 @@ func parseSince(text string) (ms int64, err error) {
 	}
 	at, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return 0, fmt.Errorf("--since %q is neither a time nor a length of time; write it like 2026-01-31T09:00:00Z or 24h", text)
+		return 0, fmt.Errorf(
+			"--since %q is neither a time nor a length of time; write it like 2026-01-31T09:00:00Z or 24h", text)
 	}
 	return at.UnixMilli(), nil
 }

@@ -36,7 +36,8 @@ up from its peers.`,
 			if len(groups) == 0 {
 				groups = []string{"no group"}
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s starts with %s, in %s\n", c.Name, strings.Join(groups, ", "), c.DataDir)
+			_, err = fmt.Fprintf(command.OutOrStdout(),
+				"%s starts with %s, in %s\n", c.Name, strings.Join(groups, ", "), c.DataDir)
 			return err
 		},
 	}

@@ -22,7 +22,8 @@ type payloadFlags struct{ text, file string }
 func addPayloadFlags(command *cobra.Command) *payloadFlags {
 	f := &payloadFlags{}
 	command.Flags().StringVar(&f.text, "payload", "", "the effect's payload")
-	command.Flags().StringVar(&f.file, "payload-file", "", "take the payload from this `file` byte for byte, or from standard input with -")
+	command.Flags().StringVar(&f.file, "payload-file", "",
+		"take the payload from this `file` byte for byte, or from standard input with -")
 	command.MarkFlagsMutuallyExclusive("payload", "payload-file")
 	return f
 }
@@ -50,7 +51,9 @@ func (f *payloadFlags) read(command *cobra.Command) ([]byte, error) {
 }
 
 // completeServiceFirst completes the first argument of a command that takes SERVICE KEY.
-func (f *clusterFlags) completeServiceFirst(command *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
+func (f *clusterFlags) completeServiceFirst(
+	command *cobra.Command, args []string, typed string,
+) ([]string, cobra.ShellCompDirective) {
 	if len(args) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
@@ -77,11 +80,14 @@ Exit status: 0 if committed; 3 if the receipt has another outcome, such as decli
 		if request.Payload, err = payload.read(command); err != nil {
 			return err
 		}
-		response, err := call(command.Context(), cluster, func(c *client.Client, ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
-			return c.Commit(ctx, args[0], r)
-		}, request)
+		response, err := call(command.Context(), cluster,
+			func(c *client.Client, ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
+				return c.Commit(ctx, args[0], r)
+			}, request)
 		if err == nil {
-			err = output.print(command, response, func(w io.Writer) error { return writeReceipt(w, response.Receipt, response.Replayed) })
+			err = output.print(command, response, func(w io.Writer) error {
+				return writeReceipt(w, response.Receipt, response.Replayed)
+			})
 		}
 		return withOutcome(err, response.GetReceipt(), ident.Committed.String())
 	}

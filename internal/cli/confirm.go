@@ -14,18 +14,22 @@ import (
 
 var errInterrupted = errors.New("interrupted")
 
-// confirm asks a person. A pipe is no person: it could block for ever, or hold a "yes" that was meant for something else.
+// confirm asks a person. A pipe is no person: it could block for ever, or hold a "yes" that was
+// meant for something else.
 func confirm(command *cobra.Command, question string) error {
 	terminal, isFile := command.InOrStdin().(*os.File)
 	if !isFile || !term.IsTerminal(int(terminal.Fd())) {
 		return errors.New("there is no terminal to confirm on; add --yes")
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%s This cannot be undone. Type yes to go on: ", question)
-	answer, err := interruptible(command.Context(), func() (string, error) { return bufio.NewReader(terminal).ReadString('\n') })
+	answer, err := interruptible(command.Context(), func() (string, error) {
+		return bufio.NewReader(terminal).ReadString('\n')
+	})
 	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr())
 	}
-	if answer = strings.ToLower(strings.TrimSpace(answer)); err != nil || answer != "yes" && answer != "y" {
+	answer = strings.ToLower(strings.TrimSpace(answer))
+	if err != nil || answer != "yes" && answer != "y" {
 		return errors.New("not confirmed")
 	}
 	return nil

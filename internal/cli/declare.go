@@ -50,7 +50,8 @@ func addStatuses(d *config.Declarations, list string) error {
 func setTime(d *config.Declarations, text string) error {
 	within, err := time.ParseDuration(text)
 	if err != nil || within <= 0 || within > declared.MaxTime {
-		return fmt.Errorf("%q is not a time of at most %v; write one with its unit, such as 30s", text, declared.MaxTime)
+		return fmt.Errorf("%q is not a time of at most %v; write one with its unit, such as 30s",
+			text, declared.MaxTime)
 	}
 	d.FinishedWithinMs = uint32((within + time.Millisecond - 1).Milliseconds())
 	return nil
@@ -144,7 +145,8 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 			offers = append(offers, [2]string{"  " + flag, buys})
 		}
 	}
-	offer(!declared.IsFinal(d, 500), "--final-status 500", "a 500 holds no revoke; true if nothing in between sends one")
+	offer(!declared.IsFinal(d, 500), "--final-status 500",
+		"a 500 holds no revoke; true if nothing in between sends one")
 	offer(!declared.IsFinal(d, declared.Accepted), "--final-status 202",
 		"a 202 holds no revoke; true if it is the effect")
 	offer(!d.GetReadsHaveNoEffects(), "--reads-have-no-effects", "a read is no effect, and its errors hold no revoke")

@@ -57,7 +57,8 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	}
 	flags := command.Flags()
 	flags.StringVar(&spec.Dir, "dir", "", "the `DIR` for the cluster's configuration, data and logs")
-	flags.StringSliceVar(&services, "services", []string{"payments", "tickets", "mail", "jobs"}, "the services' `names`")
+	flags.StringSliceVar(&services, "services", []string{"payments", "tickets", "mail", "jobs"},
+		"the services' `names`")
 	proxies.register(command)
 	declarations.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))

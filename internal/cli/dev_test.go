@@ -49,7 +49,8 @@ func stopCleanly(t *testing.T, command *exec.Cmd, signal os.Signal) {
 func awaitClusterFile(t *testing.T, dir string, before *client.ClusterFile) (file *client.ClusterFile) {
 	t.Helper()
 	localtest.Eventually(t, func() (err error) {
-		if file, err = client.ReadClusterFile(filepath.Join(dir, "cluster.json")); err == nil && before != nil && file.Nodes[0].PID == before.Nodes[0].PID {
+		file, err = client.ReadClusterFile(filepath.Join(dir, "cluster.json"))
+		if err == nil && before != nil && file.Nodes[0].PID == before.Nodes[0].PID {
 			return errors.New("the file is still the old one")
 		}
 		return err
@@ -95,7 +96,8 @@ func TestDevRunsTheDefaultCluster(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if want := map[string]int{"authority ": 3, "sink payments": 3, "sink tickets": 3, "sink mail": 3, "sink jobs": 3}; !maps.Equal(counts, want) {
+	want := map[string]int{"authority ": 3, "sink payments": 3, "sink tickets": 3, "sink mail": 3, "sink jobs": 3}
+	if !maps.Equal(counts, want) {
 		t.Errorf("the nodes are %v", counts)
 	}
 
@@ -109,11 +111,13 @@ func TestDevRunsTheDefaultCluster(t *testing.T) {
 		}
 	}
 
-	if output, err := exec.Command(binary, "dev", "--dir", dir).CombinedOutput(); err == nil || !bytes.Contains(output, []byte("already running")) {
+	if output, err := exec.Command(binary, "dev", "--dir", dir).CombinedOutput(); err == nil ||
+		!bytes.Contains(output, []byte("already running")) {
 		t.Errorf("a second dev ended with %v: %s", err, output)
 	}
 	stopCleanly(t, dev, os.Interrupt)
-	if console := file.Nodes[0].URL + "/console/"; !bytes.Contains(dev.Stdout.(*bytes.Buffer).Bytes(), []byte(console)) {
+	console := file.Nodes[0].URL + "/console/"
+	if !bytes.Contains(dev.Stdout.(*bytes.Buffer).Bytes(), []byte(console)) {
 		t.Errorf("dev did not print %s", console)
 	}
 	for _, node := range file.Nodes {

@@ -60,7 +60,9 @@ only if every promise and each of the file's limits holds.`,
 				return fmt.Errorf("--report %s is a directory; name a file", flags.report)
 			}
 			defer paceCollector()()
-			options.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{ReplaceAttr: briefLog(time.Now())}))
+			options.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{
+				ReplaceAttr: briefLog(time.Now()),
+			}))
 			report, err := drill.Run(command.Context(), w, options)
 			if report == nil {
 				return err
@@ -73,18 +75,22 @@ only if every promise and each of the file's limits holds.`,
 		},
 	}
 	set := command.Flags()
-	set.StringVar(&options.Cluster, "cluster", "", "cluster.json `FILE` of a running cluster (default: start a local one)")
-	set.StringVar(&options.Dir, "dir", "", "keep the local cluster's data and logs in `DIR` (default: a temporary directory)")
+	set.StringVar(&options.Cluster, "cluster", "",
+		"cluster.json `FILE` of a running cluster (default: start a local one)")
+	set.StringVar(&options.Dir, "dir", "",
+		"keep the local cluster's data and logs in `DIR` (default: a temporary directory)")
 	set.IntVar(&options.Shards, "shards", 0, "authority shards of the local cluster")
 	set.IntVar(&options.Partitions, "partitions", 0, "partitions of each service of the local cluster")
 	set.BoolVar(&options.Colocate, "colocate", false, "let three processes host every group")
-	set.IntVar(&options.InFlight, "in-flight", 0, "keep `N` live effects in flight in place of the file's rate, to find the most that the cluster takes")
+	set.IntVar(&options.InFlight, "in-flight", 0,
+		"keep `N` live effects in flight in place of the file's rate, to find the most that the cluster takes")
 	set.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of every node into `DIR`")
 	set.Float64Var(&flags.rate, "rate", 0, "effects a second, in place of the file's")
 	set.Int64Var(&flags.seed, "seed", 0, "the seed, in place of the file's")
 	set.Int64Var(&flags.draw, "draw", 0, "run the workload that `SEED` stands for, in place of a file")
 	set.StringVar(&flags.share, "share", "", "carry part `I/N` of the workload, as one of N generators")
-	set.StringVar(&flags.startAt, "start-at", "", "start timed traffic at `TIME` (RFC 3339 or Unix seconds), and keep what \"drill merge\" needs")
+	set.StringVar(&flags.startAt, "start-at", "",
+		"start timed traffic at `TIME` (RFC 3339 or Unix seconds), and keep what \"drill merge\" needs")
 	command.MarkFlagsMutuallyExclusive("rate", "in-flight")
 	addReportFlag(command, &flags.report)
 	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand())
@@ -120,7 +126,9 @@ func (f *drillFlags) readOrDraw(command *cobra.Command, paths []string) (*worklo
 	return workload.Read(paths[0])
 }
 
-func (f *drillFlags) workload(command *cobra.Command, args []string, options *drill.Options) (*workload.Workload, error) {
+func (f *drillFlags) workload(
+	command *cobra.Command, args []string, options *drill.Options,
+) (*workload.Workload, error) {
 	w, err := f.readOrDraw(command, args)
 	if err != nil {
 		return nil, err

@@ -15,8 +15,9 @@ import (
 func runDrill(t *testing.T, limit string, flags ...string) (status int, output, report string) {
 	t.Helper()
 	file, report := filepath.Join(t.TempDir(), "w.json"), filepath.Join(t.TempDir(), "new", "report.json")
-	text := `{"name": "tiny\u001b[2J", "roots": 4, "carriers_per_root": 2, "start_carriers": [2, 2], "services": 1, "duration_s": 0.5,
-		"effects_per_second": 1, "storms": [{"at_s": 0.2, "roots": 1, "pick": "busiest"}], "limits": {"certificate_bytes": ` + limit + `}}`
+	text := `{"name": "tiny\u001b[2J", "roots": 4, "carriers_per_root": 2, "start_carriers": [2, 2],
+		"services": 1, "duration_s": 0.5, "effects_per_second": 1,
+		"storms": [{"at_s": 0.2, "roots": 1, "pick": "busiest"}], "limits": {"certificate_bytes": ` + limit + `}}`
 	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +39,8 @@ func TestDrillExitsZeroOnlyIfItsLimitsHold(t *testing.T) {
 			Runs       []map[string]any
 		}
 		data, _ := os.ReadFile(path)
-		if err := json.Unmarshal(data, &report); err != nil || report.Violations == nil || report.Measures["certificate_bytes"] < 100 ||
+		err := json.Unmarshal(data, &report)
+		if err != nil || report.Violations == nil || report.Measures["certificate_bytes"] < 100 ||
 			report.Runs[0]["offered_effects_per_second"] != 200.0 {
 			t.Errorf("the report is wrong (%v):\n%s", err, data)
 		}
@@ -48,7 +50,8 @@ func TestDrillExitsZeroOnlyIfItsLimitsHold(t *testing.T) {
 func TestDrillRefusesBadFlagsBeforeItStarts(t *testing.T) {
 	for flag, want := range map[string]string{
 		"--share=3/2": "I from 1 to N", "--share=1/2x": "I from 1 to N", "--share=5/5": "roots is 0",
-		"--rate=-1": "effects_per_second is -1", "--start-at=noon": "is not a time", "--in-flight=-1": "cannot be negative",
+		"--rate=-1": "effects_per_second is -1", "--start-at=noon": "is not a time",
+		"--in-flight=-1": "cannot be negative",
 	} {
 		if status, output, _ := runDrill(t, "1", flag); status != 1 || !strings.Contains(output, want) {
 			t.Errorf("%s: status %d, output %q, want %q", flag, status, output, want)

@@ -20,8 +20,10 @@ func TestInitBootstrapAndServe(t *testing.T) {
 		t.Helper()
 		command := exec.Command(binary, args...)
 		command.Dir = dir
-		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != wantStatus || !strings.Contains(string(output), wantText) {
-			t.Fatalf("%v ended with %v, want status %d and %q: %s", args, command.ProcessState, wantStatus, wantText, output)
+		output, _ := command.CombinedOutput()
+		if command.ProcessState.ExitCode() != wantStatus || !strings.Contains(string(output), wantText) {
+			t.Fatalf("%v ended with %v, want status %d and %q: %s",
+				args, command.ProcessState, wantStatus, wantText, output)
 		}
 	}
 	ports, claim, err := local.ClaimPorts(6)
@@ -29,8 +31,10 @@ func TestInitBootstrapAndServe(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer claim.Close()
-	description := fmt.Sprintf("\ufeff"+`{"version": 1, "dataDir": "data", "firstPort": %d, "tls": true, "colocate": true, "shards": 1,
-		"machines": [{"host": "127.0.0.1"}], "services": [{"name": "tickets", "handler": "tickets"}]}`+"\r\n", ports.First)
+	description := fmt.Sprintf("\ufeff"+
+		`{"version": 1, "dataDir": "data", "firstPort": %d, "tls": true, "colocate": true, "shards": 1,
+		"machines": [{"host": "127.0.0.1"}], "services": [{"name": "tickets", "handler": "tickets"}]}`+"\r\n",
+		ports.First)
 	if err := os.WriteFile(filepath.Join(dir, "description.json"), []byte(description), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -50,12 +54,15 @@ func TestInitBootstrapAndServe(t *testing.T) {
 	}
 	for _, node := range file.Nodes {
 		localtest.Eventually(t, func() error {
-			return probeReadiness(&http.Client{Transport: &http.Transport{TLSClientConfig: access.TLS, DisableKeepAlives: true}}, node)
+			return probeReadiness(
+				&http.Client{Transport: &http.Transport{TLSClientConfig: access.TLS, DisableKeepAlives: true}}, node)
 		})
 	}
 	run(1, "not running already", "serve", "--config", file.Nodes[0].Config)
 	operator := localtest.Connect(t, file)
-	if _, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{Token: localtest.Carrier(t, operator, "r", "tickets"), Key: "k"}); err != nil {
+	if _, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{
+		Token: localtest.Carrier(t, operator, "r", "tickets"), Key: "k",
+	}); err != nil {
 		t.Error(err)
 	}
 }

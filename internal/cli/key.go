@@ -15,7 +15,8 @@ import (
 func newKeyCommand() *cobra.Command {
 	command := newParentCommand("key", "Create, list and revoke API keys")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
-	command.AddCommand(newKeyCreateCommand(cluster, output), newKeyListCommand(cluster, output), newKeyRevokeCommand(cluster, output))
+	command.AddCommand(newKeyCreateCommand(cluster, output), newKeyListCommand(cluster, output),
+		newKeyRevokeCommand(cluster, output))
 	return command
 }
 
@@ -82,7 +83,8 @@ The roots that the key issued stay live until they are revoked too.`,
 		Example: "  rootfence key revoke on-call",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.RevokeKey, &apiv1.RevokeKeyRequest{Name: args[0]})
+			change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.RevokeKey,
+				&apiv1.RevokeKeyRequest{Name: args[0]})
 			if err != nil {
 				return err
 			}
@@ -94,7 +96,8 @@ The roots that the key issued stay live until they are revoked too.`,
 
 func warnUnconfirmed(command *cobra.Command, change *apiv1.KeyChange) {
 	if len(change.Unconfirmed) > 0 {
-		say(command.ErrOrStderr(), "Not confirmed by %s. Such a node learns of the change, or refuses every key, within %s.",
+		say(command.ErrOrStderr(),
+			"Not confirmed by %s. Such a node learns of the change, or refuses every key, within %s.",
 			strings.Join(change.Unconfirmed, ", "), control.KeyLease)
 	}
 }

@@ -157,7 +157,8 @@ func (s *shift) roots(ids ...string) {
 // permit creates a root, and returns a permit that is open under it.
 func (s *shift) permit(root string) string {
 	s.Helper()
-	return s.run("permit", "admit", "crm", "key", "--holder", "h", "--token", localtest.Carrier(s, s.api, root, "crm")).ends(0)
+	return s.run(
+		"permit", "admit", "crm", "key", "--holder", "h", "--token", localtest.Carrier(s, s.api, root, "crm")).ends(0)
 }
 
 // are checks, through the API, the state of each root's newest epoch.

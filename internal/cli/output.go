@@ -41,7 +41,8 @@ func (t *table) row(cells ...any) {
 		if list, ok := cell.([]string); ok {
 			cell = strings.Join(list, ",")
 		}
-		if texts[i] = certificate.Printable(fmt.Sprint(cell)); texts[i] == "" {
+		texts[i] = certificate.Printable(fmt.Sprint(cell))
+		if texts[i] == "" {
 			texts[i] = "-"
 		}
 	}

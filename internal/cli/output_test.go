@@ -23,7 +23,9 @@ func TestUsersTextNeverActsOnATerminal(t *testing.T) {
 	}
 	Main([]string{"status", "--cluster", "é\x1b[2J\u009b"}, nil, &complaint, &complaint)
 
-	for output, lines := range map[string]int{rows.String(): 2, line.String(): 1, encoded.String(): 1, complaint.String(): 1} {
+	for output, lines := range map[string]int{
+		rows.String(): 2, line.String(): 1, encoded.String(): 1, complaint.String(): 1,
+	} {
 		acts := strings.ContainsFunc(output, func(r rune) bool { return r != '\n' && !strconv.IsGraphic(r) })
 		if acts || strings.Count(output, "\n") != lines || !strings.Contains(output, "é") {
 			t.Errorf("%q is not %d lines of plain text", output, lines)

@@ -11,7 +11,8 @@ func TestUsersTextStaysOneWordOfACommand(t *testing.T) {
 		"\u202e1'":     `$'\342\200\256\61\47'`,
 	} {
 		got := (&clusterFlags{cluster: "my cluster.json", key: "rfk_secret"}).commandLine("certificate", operand)
-		if want = "rootfence certificate --cluster 'my cluster.json' " + want; got != want {
+		want = "rootfence certificate --cluster 'my cluster.json' " + want
+		if got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

@@ -28,7 +28,8 @@ import (
 
 func TestRevoke(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Colocate: true, Shards: 2}, aListFromWindows, misspeltRoots, mistakenCommands, noTerminal, thePreviewIsTheSet,
+	onShift(t, local.Spec{Colocate: true, Shards: 2}, aListFromWindows, misspeltRoots, mistakenCommands, noTerminal,
+		thePreviewIsTheSet,
 		interruptedAndResumed, aFinishedRevokeRunAgain, aPermitNobodyCanSettle, theWrongTrustFile, hostileIDs)
 }
 
@@ -53,7 +54,8 @@ func aListFromWindows(s *shift) {
 
 func misspeltRoots(s *shift) {
 	s.roots("spelt-1", "spelt-2")
-	s.start(strings.NewReader("spelt-1\nsplet-2\n\nspelt-2\nSpelt-1\n"), "revoke", "--from", "-", "--reason", "leak", "--yes", "--out", "out").
+	s.start(strings.NewReader("spelt-1\nsplet-2\n\nspelt-2\nSpelt-1\n"), "revoke", "--from", "-", "--reason", "leak",
+		"--yes", "--out", "out").
 		ends(1, `line 2: .*"splet-2"`, `line 5: .*"Spelt-1"`, "nothing was revoked")
 	s.run("revoke", "spelt-1", "spelt-3", "--reason", "leak", "--yes").ends(1, `"spelt-3"`)
 	s.are("live", "spelt-1", "spelt-2")
@@ -135,7 +137,9 @@ func interruptedAndResumed(s *shift) {
 		s.roots(quick, added)
 		permit := s.permit(slow)
 		// The second round keeps its set in the cache directory.
-		command := []string{"revoke", "--from", "list", "--reason", "leak", "--yes", "--wait", "1h", "--out", "out"}[:10-2*i]
+		command := []string{
+			"revoke", "--from", "list", "--reason", "leak", "--yes", "--wait", "1h", "--out", "out",
+		}[:10-2*i]
 		s.write("list", quick+"\n"+slow+"\n")
 		first := s.run(command...).await("1 of 2 acknowledged.*\n.*" + slow + "/1 waits for permit .* at crm")
 		s.must(first.Process.Signal(signal))
@@ -206,7 +210,9 @@ func theWrongTrustFile(s *shift) {
 	s.run(command...).ends(1, "is for cluster 0000", "nothing was revoked")
 	s.are("live", "untrusted")
 
-	trust.Keys = slices.DeleteFunc(trust.Keys, func(key certificate.TrustedKey) bool { return key.Signer == "payments" })
+	trust.Keys = slices.DeleteFunc(trust.Keys, func(key certificate.TrustedKey) bool {
+		return key.Signer == "payments"
+	})
 	text, err = json.Marshal(trust)
 	s.must(err)
 	s.write("trust.json", string(text))
@@ -217,7 +223,9 @@ func theWrongTrustFile(s *shift) {
 }
 
 func hostileIDs(s *shift) {
-	ids := []string{"../../escape", "=cmd|' /C calc'!A0", "a;@SUM(1)", "\u202egnp.exe", `say "hi", twice`, "Case", "case"}
+	ids := []string{
+		"../../escape", "=cmd|' /C calc'!A0", "a;@SUM(1)", "\u202egnp.exe", `say "hi", twice`, "Case", "case",
+	}
 	for _, id := range ids {
 		s.run("root", "create", id, "--service", "payments", "--label", "scene=hostile", "--label", "-x="+id).ends(0)
 	}
@@ -228,7 +236,8 @@ func hostileIDs(s *shift) {
 	s.write("list.csv", sheet)
 	revoke := s.run("revoke", "--from", "list.csv", "--reason", "\u202eleak", "--yes", "--out", "deep/er/out", "--json")
 	var report struct{ Certificates []struct{ Root, File string } }
-	if s.decode(revoke.ends(0), &report); len(report.Certificates) != len(ids) || revoke.lacks(`\x{202e}`) == nil {
+	s.decode(revoke.ends(0), &report)
+	if len(report.Certificates) != len(ids) || revoke.lacks(`\x{202e}`) == nil {
 		s.Fatalf("it printed %q", revoke.stdout.String()+revoke.stderr.String())
 	}
 	for _, saved := range report.Certificates {
@@ -271,7 +280,8 @@ func aServiceThatIsDown(s *shift) {
 
 func anAuthorityThatGoesAway(s *shift) {
 	permit := s.permit("orphan")
-	revoke := s.run("revoke", "orphan", "--reason", "leak", "--yes", "--out", "out", "--wait", "1h").await("waits for permit")
+	revoke := s.run(
+		"revoke", "orphan", "--reason", "leak", "--yes", "--out", "out", "--wait", "1h").await("waits for permit")
 	s.each("authority", s.cluster.Kill)
 	revoke.await("Trying again")
 	s.each("authority", s.cluster.Restart)
@@ -293,11 +303,14 @@ func trafficAndDyingNodes(s *shift) {
 		carriers.Go(func() error {
 			for n := 0; ; n++ {
 				late := acknowledged.Load()
-				answer, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: token, Key: fmt.Sprint(n), Payload: []byte(`{"to":"a","cents":1}`)})
+				answer, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{
+					Token: token, Key: fmt.Sprint(n), Payload: []byte(`{"to":"a","cents":1}`),
+				})
 				if errors.Is(err, reason.Revoked) {
 					return nil
 				} else if err != nil || late {
-					return fmt.Errorf("a commit got %v (after the revoke had exited: %t): %w", answer, late, cmp.Or(err, errors.New("it was accepted")))
+					return fmt.Errorf("a commit got %v (after the revoke had exited: %t): %w",
+						answer, late, cmp.Or(err, errors.New("it was accepted")))
 				}
 				receipts.Store(answer.Receipt.Id, true)
 				committed.Add(1)

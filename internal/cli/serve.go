@@ -39,7 +39,8 @@ first, and one that has lost its disk catches up from its peers.`,
 		},
 	}
 	addConfigFlag(command, &configPath)
-	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` that is logged: debug, info, warn or error")
+	command.Flags().TextVar(&level, "log-level", slog.LevelInfo,
+		"the least `level` that is logged: debug, info, warn or error")
 	return command
 }
 
@@ -64,5 +65,7 @@ func implementBuiltIn(s sinknode.Service) (sinknode.Implementation, error) {
 	if atomic := standin.Atomic(s.Handler); atomic != nil {
 		return sinknode.Implementation{Atomic: atomic}, nil
 	}
-	return sinknode.Implementation{}, fmt.Errorf("this program has no handler %q; use http, payments, tickets, generic or upstream, or run the program that embeds it", s.Handler)
+	return sinknode.Implementation{}, fmt.Errorf(
+		"this program has no handler %q; use http, payments, tickets, generic or upstream, "+
+			"or run the program that embeds it", s.Handler)
 }

@@ -118,7 +118,8 @@ func registerService(
 }
 
 func writeNextSteps(w io.Writer, service *apiv1.Service, nodes []addedNode) error {
-	say(w, "Added %s. Give verifiers the new trust.json. Copy each node's directory to its host, and run:", service.Name)
+	say(w,
+		"Added %s. Give verifiers the new trust.json. Copy each node's directory to its host, and run:", service.Name)
 	for _, n := range nodes {
 		say(w, "  # on %s", n.Host)
 		say(w, "  rootfence bootstrap --config %s", n.Config)

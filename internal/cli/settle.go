@@ -48,7 +48,9 @@ Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave 
 			}
 			if err == nil {
 				response := &apiv1.SettleResponse{Receipt: receipt}
-				err = output.print(command, response, func(w io.Writer) error { return writeReceipt(w, receipt, false) })
+				err = output.print(command, response, func(w io.Writer) error {
+					return writeReceipt(w, receipt, false)
+				})
 			}
 			return withOutcome(err, receipt, request.Outcome)
 		},
@@ -97,7 +99,9 @@ names the one that it follows, and has your amendment. An outcome is amended onc
 			if err != nil {
 				return err
 			}
-			return output.print(command, amendment, func(w io.Writer) error { return writeReceipt(w, amendment, false) })
+			return output.print(command, amendment, func(w io.Writer) error {
+				return writeReceipt(w, amendment, false)
+			})
 		},
 	}
 	flags := command.Flags()

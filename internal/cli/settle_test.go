@@ -44,7 +44,8 @@ func aPersonSettles(s *shift) {
 
 	s.run("permit", "check", live.Permit).ends(0)
 	settle(live.AttemptId, "--outcome", "failed", "--note", "a guess").ends(1, "may be alive")
-	settle(live.AttemptId, "--outcome", "committed", "--note", "in the log").ends(0, "word of +the-revoker", "in the log")
+	settle(live.AttemptId, "--outcome", "committed", "--note", "in the log").ends(0, "word of +the-revoker",
+		"in the log")
 	settle(live.Permit, "--outcome", "failed", "--note", "too late").ends(3, "outcome +committed")
 
 	s.run("permit", "settle", stopped.Permit, "--outcome", "open", "--as-holder").ends(0)
@@ -58,7 +59,8 @@ func aPersonSettles(s *shift) {
 func anUnknownIsAmended(s *shift) {
 	token := localtest.Carrier(s, s.api, "lost", "crm")
 	for key, outcome := range map[string]string{"lost": "unknown", "done": "committed"} {
-		s.run("permit", "settle", s.admit(token, key).Permit, "--outcome", outcome, "--upstream-finished", "--as-holder").
+		s.run(
+			"permit", "settle", s.admit(token, key).Permit, "--outcome", outcome, "--upstream-finished", "--as-holder").
 			ends(0)
 	}
 	amend := func(key, outcome string) *job {
@@ -85,8 +87,9 @@ func aDeclarationEndsARevoke(s *shift) {
 		})
 	}
 	for key, report := range map[string]*apiv1.SettleRequest{
-		"error": {Declaration: "final-status=500"}, "queued": {Declaration: "final-status=202", Result: []byte("job 7")},
-		"read": {}, "timeout": {},
+		"error":  {Declaration: "final-status=500"},
+		"queued": {Declaration: "final-status=202", Result: []byte("job 7")},
+		"read":   {}, "timeout": {},
 	} {
 		admitted, err := admit(key, "first")
 		s.must(err)
@@ -118,7 +121,8 @@ func aDeclarationEndsARevoke(s *shift) {
 			for _, wait := range state.GetWaitingOn() {
 				got = append(got, wait.WouldEnd)
 			}
-			if slices.Sort(got); err != nil || !slices.Equal(got, want) {
+			slices.Sort(got)
+			if err != nil || !slices.Equal(got, want) {
 				return fmt.Errorf("%q would end the revoke (%w), want %q", got, err, want)
 			}
 			return nil

@@ -14,13 +14,15 @@ const tokenVariable = "ROOTFENCE_TOKEN"
 
 // addTokenFlag gives --token to a command, which then does not run without one.
 func addTokenFlag(command *cobra.Command, token *string, whose string) {
-	command.Flags().StringVar(token, "token", "", whose+" token; other users can see a flag, so prefer the variable (default $"+tokenVariable+")")
+	command.Flags().StringVar(token, "token", "",
+		whose+" token; other users can see a flag, so prefer the variable (default $"+tokenVariable+")")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		// An empty flag is most likely an unset shell variable. It must not fall back on a token with more rights.
 		if !command.Flags().Changed("token") {
 			*token = os.Getenv(tokenVariable)
 		}
-		if *token = strings.TrimSpace(*token); *token == "" {
+		*token = strings.TrimSpace(*token)
+		if *token == "" {
 			return errors.New("the token is missing or empty; set " + tokenVariable + ", or give --token")
 		}
 		return nil

@@ -12,7 +12,8 @@ import (
 )
 
 func addTrustFlag(command *cobra.Command) *string {
-	return command.Flags().String("trust", "", "the trust.json `file` that certificates are verified against (default the cluster file's)")
+	return command.Flags().String("trust", "",
+		"the trust.json `file` that certificates are verified against (default the cluster file's)")
 }
 
 // trust reads the connected cluster's public keys from path, or else from the file that the cluster file names.
@@ -29,14 +30,17 @@ func (f *clusterFlags) trust(ctx context.Context, path string) (*certificate.Tru
 		path = file.TrustFile
 	}
 	if path == "" {
-		return nil, errors.New("certificates are verified before they are used, which needs the cluster's public keys; give --trust its trust.json")
+		return nil, errors.New(
+			"certificates are verified before they are used, which needs the cluster's public keys; " +
+				"give --trust its trust.json")
 	}
 	trust, err := certificate.ReadTrust(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster's public keys (give --trust its trust.json): %w", err)
 	}
 	if ours := c.Map().ClusterId; trust.Cluster != ours {
-		return nil, fmt.Errorf("%s is for cluster %s, and this is %s; give --trust this cluster's trust.json", path, trust.Cluster, ours)
+		return nil, fmt.Errorf("%s is for cluster %s, and this is %s; give --trust this cluster's trust.json",
+			path, trust.Cluster, ours)
 	}
 	return trust, nil
 }

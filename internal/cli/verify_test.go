@@ -141,7 +141,8 @@ func TestVerifyJSON(t *testing.T) {
 			t.Fatal(err)
 		}
 		invalid := want == 1
-		if status != want || got.Valid == invalid || got.Quiescent != (want == 0) || (got.Error != "") != invalid || (got.Certificate == nil) != invalid {
+		if status != want || got.Valid == invalid || got.Quiescent != (want == 0) || (got.Error != "") != invalid ||
+			(got.Certificate == nil) != invalid {
 			t.Errorf("%s: status %d and %s", vector, status, &out)
 		}
 	}

@@ -29,7 +29,9 @@ type Root struct {
 func NewRoot(t testing.TB, cluster *local.Cluster, name, service string) *Root {
 	t.Helper()
 	operator := localtest.Connect(t, cluster.File)
-	return &Root{Name: name, Token: localtest.Carrier(t, operator, name, service), t: t, cluster: cluster, operator: operator}
+	return &Root{
+		Name: name, Token: localtest.Carrier(t, operator, name, service), t: t, cluster: cluster, operator: operator,
+	}
 }
 
 // Child returns the token of a new carrier below the first, which reaches the service.
@@ -46,11 +48,14 @@ func (r *Root) Child(name, service string) string {
 
 func (r *Root) epoch() *apiv1.RootEpoch { return &apiv1.RootEpoch{Root: r.Name, Epoch: 1} }
 
-// revokeUntil revokes until the answer has the reason, which is "" for an acknowledgement. Another final answer fails the test.
+// revokeUntil revokes until the answer has the reason, which is "" for an acknowledgement.
+// Another final answer fails the test.
 func (r *Root) revokeUntil(want reason.Reason, also func(*reason.Error) bool) {
 	r.t.Helper()
 	localtest.Eventually(r.t, func() error {
-		_, err := r.operator.Revoke(r.t.Context(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{r.epoch()}, Reason: "test", WaitMs: new(uint32(300))})
+		_, err := r.operator.Revoke(r.t.Context(), &apiv1.RevokeRequest{
+			Roots: []*apiv1.RootEpoch{r.epoch()}, Reason: "test", WaitMs: new(uint32(300)),
+		})
 		detail, _ := errors.AsType[*reason.Error](err)
 		switch got := reason.Of(err); {
 		case got == want && also(detail):
@@ -74,7 +79,8 @@ func (r *Root) Revoke() {
 func (r *Root) RevokeAndBeHeldUp() {
 	r.t.Helper()
 	r.revokeUntil(reason.Pending, func(e *reason.Error) bool {
-		return len(e.Revocations) == 1 && len(e.Revocations[0].WaitingOn) > 0 && e.Revocations[0].WaitingOn[0].Step == "permit"
+		return len(e.Revocations) == 1 && len(e.Revocations[0].WaitingOn) > 0 &&
+			e.Revocations[0].WaitingOn[0].Step == "permit"
 	})
 }
 
@@ -95,11 +101,15 @@ func (r *Root) OpenPermits() (permits []string) {
 	return permits
 }
 
-// Force checks that the revoke waits for a permit, abandons the root's permits, and checks that the certificate says so.
+// Force checks that the revoke waits for a permit, abandons the root's permits, and checks that the
+// certificate says so.
 func (r *Root) Force() {
 	r.t.Helper()
 	r.RevokeAndBeHeldUp()
-	if _, err := r.operator.AbandonPermits(r.t.Context(), &apiv1.AbandonPermitsRequest{Permits: r.OpenPermits(), Note: "test"}); err != nil {
+	_, err := r.operator.AbandonPermits(r.t.Context(), &apiv1.AbandonPermitsRequest{
+		Permits: r.OpenPermits(), Note: "test",
+	})
+	if err != nil {
 		r.t.Fatal(err)
 	}
 	r.revokeUntil(reason.Forced, always)
@@ -112,7 +122,8 @@ func (r *Root) Force() {
 func (r *Root) CheckCertified(effects int) {
 	r.t.Helper()
 	if carrier := r.certified(); carrier.Bucket == "indeterminate" || int(carrier.Accepted) != effects {
-		r.t.Errorf("the carrier of %s is %s with %d effects, want it settled with %d", r.Name, carrier.Bucket, carrier.Accepted, effects)
+		r.t.Errorf("the carrier of %s is %s with %d effects, want it settled with %d",
+			r.Name, carrier.Bucket, carrier.Accepted, effects)
 	}
 }
 

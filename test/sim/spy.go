@@ -50,13 +50,19 @@ func (p *process) spyOn(machines map[string]replica.Open) map[string]replica.Ope
 
 func (s *spy) Apply(entry replica.Entry) any {
 	f := s.facts
-	at, _ := slices.BinarySearchFunc(f.applied, entry.Index, func(e replica.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
+	at, _ := slices.BinarySearchFunc(f.applied, entry.Index, func(e replica.Entry, index uint64) int {
+		return cmp.Compare(e.Index, index)
+	})
 	if at == len(f.applied) {
-		f.applied = append(f.applied, replica.Entry{Index: entry.Index, Term: entry.Term, Version: entry.Version, Data: bytes.Clone(entry.Data)})
+		f.applied = append(f.applied, replica.Entry{
+			Index: entry.Index, Term: entry.Term, Version: entry.Version, Data: bytes.Clone(entry.Data),
+		})
 	}
-	if first := f.applied[at]; first.Index != entry.Index || first.Term != entry.Term || first.Version != entry.Version ||
+	first := f.applied[at]
+	if first.Index != entry.Index || first.Term != entry.Term || first.Version != entry.Version ||
 		!bytes.Equal(first.Data, entry.Data) || s.next != 0 && at != s.next {
-		history.Violate(history.OneLog, "node %d applies entry %d of term %d in %s, which is not what the other replicas applied next",
+		history.Violate(history.OneLog,
+			"node %d applies entry %d of term %d in %s, which is not what the other replicas applied next",
 			s.process.node.id, entry.Index, entry.Term, s.group.Name)
 	}
 	s.next = at + 1
@@ -73,7 +79,8 @@ func (s *spy) Lead(leader replica.Leader) replica.Role {
 	if f := s.facts; term > f.term {
 		f.term, f.leader = term, s.process
 	} else if term == f.term && f.leader != s.process {
-		history.Violate(history.OneLog, "nodes %d and %d both lead term %d of %s", f.leader.node.id, s.process.node.id, term, s.group.Name)
+		history.Violate(history.OneLog,
+			"nodes %d and %d both lead term %d of %s", f.leader.node.id, s.process.node.id, term, s.group.Name)
 	}
 	return &spyRole{s.Machine.Lead(oneVersion{leader, leader.Version()}), s, term}
 }
@@ -111,7 +118,9 @@ func (r *spyRole) Request(request proto.Message, reply replica.Reply) {
 // reader is a replica.Leader that lets a follower's machine answer reads, once the run is over.
 type reader struct{ *process }
 
-func (reader) Version() topology.Version                                                { return topology.HighestVersion }
+func (reader) Version() topology.Version {
+	return topology.HighestVersion
+}
 func (reader) Hurry()                                                                   {}
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}

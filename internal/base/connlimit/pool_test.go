@@ -143,7 +143,8 @@ func TestOnlyTheHeavyConnectionsOfAnOwnerThatLostOneAreSlowed(t *testing.T) {
 			_, _ = c.Read(nil)
 			return time.Since(began)
 		}
-		if got := []time.Duration{wait(light), wait(other), wait(heavy)}; got[0]+got[1] != 0 || got[2] != time.Second/2 {
+		got := []time.Duration{wait(light), wait(other), wait(heavy)}
+		if got[0]+got[1] != 0 || got[2] != time.Second/2 {
 			t.Errorf("the light, the other root's and the heavy connection waited %v", got)
 		}
 		time.Sleep(shortFor)

@@ -31,12 +31,15 @@ func FuzzRows(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, a, b string, number int64) {
 		r := &apiv1.Receipt{
-			Id: "i" + b, Root: a, Epoch: uint32(number), Outcome: "o" + b, Carrier: "c" + b, Service: "s" + b, Key: b, PayloadDigest: []byte(a),
-			TimeMs: number, Result: append([]byte(nil), b...), AttemptId: a, Operation: b, ExternalRef: a + b,
+			Id: "i" + b, Root: a, Epoch: uint32(number), Outcome: "o" + b, Carrier: "c" + b, Service: "s" + b, Key: b,
+			PayloadDigest: []byte(a),
+			TimeMs:        number, Result: append([]byte(nil), b...), AttemptId: a, Operation: b, ExternalRef: a + b,
 		}
 		line, wantErr := json.Marshal(&certificate.Row{
-			ID: r.Id, Root: r.Root, Epoch: r.Epoch, Outcome: r.Outcome, Carrier: r.Carrier, Service: r.Service, Key: r.Key, PayloadDigest: r.PayloadDigest,
-			TimeMs: r.TimeMs, Result: r.Result, AttemptID: r.AttemptId, Operation: r.Operation, ExternalRef: r.ExternalRef,
+			ID: r.Id, Root: r.Root, Epoch: r.Epoch, Outcome: r.Outcome, Carrier: r.Carrier, Service: r.Service,
+			Key: r.Key, PayloadDigest: r.PayloadDigest,
+			TimeMs: r.TimeMs, Result: r.Result, AttemptID: r.AttemptId, Operation: r.Operation,
+			ExternalRef: r.ExternalRef,
 		})
 		got, err := encodeJSONLines([]*apiv1.Receipt{r})
 		if (err == nil) != (wantErr == nil) || err == nil && string(got) != certificate.Printable(string(line))+"\n" {
@@ -60,7 +63,8 @@ func FuzzRows(f *testing.F) {
 
 func TestEachRowOfASheetHasItsOwnTime(t *testing.T) {
 	var times []string
-	for _, cells := range must.Get(csv.NewReader(bytes.NewReader(must.Get(encodeCSV([]*apiv1.Receipt{{}, {}, {TimeMs: 1}, {}})))).ReadAll()) {
+	for _, cells := range must.Get(
+		csv.NewReader(bytes.NewReader(must.Get(encodeCSV([]*apiv1.Receipt{{}, {}, {TimeMs: 1}, {}})))).ReadAll()) {
 		times = append(times, strings.TrimPrefix(cells[slices.Index(CSV.header, "time")], "1970-01-01T00:00:00."))
 	}
 	if !slices.Equal(times, []string{"000Z", "000Z", "001Z", "000Z"}) {
@@ -100,7 +104,8 @@ func TestALongLedgerIsReadAsItWasAnswered(t *testing.T) {
 		var exported apiv1.Receipt
 		must.Do(t, protojson.Unmarshal(must.Get(export.ReadBytes('\n')), &exported))
 		answer := answers[must.Get(strconv.Atoi(must.Get(row, err).Key))]
-		if row.Id != "tickets.0-"+strconv.Itoa(seen) || row.Id != answer.Id || !bytes.Equal(row.Result, answer.Result) || !proto.Equal(row, &exported) {
+		if row.Id != "tickets.0-"+strconv.Itoa(seen) || row.Id != answer.Id ||
+			!bytes.Equal(row.Result, answer.Result) || !proto.Equal(row, &exported) {
 			t.Fatalf("row %d is %v; it was answered as %v, and exported as %v", seen, row, answer, &exported)
 		}
 	}

@@ -185,7 +185,8 @@ func (p *Plan) Confirm() error {
 
 // Finish notes that every epoch is final. With keep, the same command goes on meaning the same set.
 func (p *Plan) Finish(keep bool) error {
-	if p.record.Finished, p.record.Reason = true, p.reason; keep {
+	p.record.Finished, p.record.Reason = true, p.reason
+	if keep {
 		return p.Confirm()
 	}
 	return os.RemoveAll(p.path)

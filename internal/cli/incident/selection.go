@@ -59,7 +59,8 @@ func EachRoot(
 		for i := 0; err == nil && i < len(page.Roots); i++ {
 			err = visit(page.Roots[i])
 		}
-		if filter.PageToken = page.GetNextPageToken(); err != nil || filter.PageToken == "" {
+		filter.PageToken = page.GetNextPageToken()
+		if err != nil || filter.PageToken == "" {
 			return err
 		}
 	}

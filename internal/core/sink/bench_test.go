@@ -59,8 +59,9 @@ func BenchmarkApply(b *testing.B) {
 		data := codec.AppendBytes([]byte{entryOps, 0}, "\x00\x00\xff\xff")
 		data = codec.AppendBytes(binary.AppendUvarint(data, opsPerEntry), ops)
 		b.StartTimer()
-		if m.Apply(replica.Entry{Version: topology.HighestVersion,
-			Data: data}); entry%entriesPerCheckpoint == entriesPerCheckpoint-1 {
+		m.Apply(replica.Entry{Version: topology.HighestVersion,
+			Data: data})
+		if entry%entriesPerCheckpoint == entriesPerCheckpoint-1 {
 			checkpoint := m.Checkpoint()
 			if err := db.Commit(checkpoint.Write); err != nil {
 				b.Fatal(err)

@@ -57,7 +57,8 @@ func TestOpenPermitsKeepAnswersThroughARestartAndWithinEachRootsShare(t *testing
 		row := w.Expect(coretest.Admit(c, key, "another"), sink.Replayed).Row
 		w.Check(row.Outcome == ident.Open && bytes.Equal(row.Result, answer), "%s got %s", key, row.Outcome)
 	}
-	greedy, modest := w.Carrier(w.Root("greedy", 0, "mail"), "c", "mail"), w.Carrier(w.Root("m", 0, "mail"), "c", "mail")
+	greedy := w.Carrier(w.Root("greedy", 0, "mail"), "c", "mail")
+	modest := w.Carrier(w.Root("m", 0, "mail"), "c", "mail")
 	first := keep(greedy, "first")
 	const beyondItsShare = 40
 	for i := range beyondItsShare {

@@ -64,7 +64,8 @@ func TestAMixedBatchKeepsItsOrder(t *testing.T) {
 	w.Expect(coretest.Commit(zombie, "old"), sink.Recorded)
 	w.Acknowledge(dead)
 	got := w.StartOps(
-		coretest.Commit(live, "a"), coretest.Commit(zombie, "new"), coretest.Commit(live, "a"), coretest.Commit(zombie, "old"), coretest.Commit(live, "b"),
+		coretest.Commit(live, "a"), coretest.Commit(zombie, "new"), coretest.Commit(live, "a"),
+		coretest.Commit(zombie, "old"), coretest.Commit(live, "b"),
 	).Results()
 	w.Want(got[1].Err(), reason.Revoked)
 	for i, want := range map[int]sink.Status{0: sink.Recorded, 2: sink.Replayed, 3: sink.Replayed, 4: sink.Recorded} {
@@ -76,7 +77,8 @@ func TestAHolderOpensAtMostOneAttempt(t *testing.T) {
 	w := coretest.NewWorld(t)
 	c := w.Carrier(w.Root("r", 0, "mail"), "c", "mail")
 	first := w.Expect(coretest.Admit(c, "k", "h1"), sink.Permitted).Row.Attempt
-	w.Check(w.Expect(coretest.Admit(c, "k", "h1"), sink.Permitted).Row.Attempt == first, "asking again opened another attempt")
+	w.Check(w.Expect(coretest.Admit(c, "k", "h1"), sink.Permitted).Row.Attempt == first,
+		"asking again opened another attempt")
 	w.Want(w.Do(coretest.Admit(c, "k", "h2")).Err(), reason.InProgress)
 	w.Want(w.Do(coretest.GiveUp(c, "k", "h2")).Err(), reason.InProgress)
 	w.Check(w.Expect(coretest.GiveUp(c, "k", "h1"), sink.Recorded).Row.Outcome == ident.Failed,

@@ -94,7 +94,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (report *Re
 	defer inBackground(ctx, r.showProgress)()
 
 	injector := fault.New(fault.Config{
-		Workload: w, Record: r.rec, Client: r.client, Cluster: r.local, Proxy: r.proxy, Dir: filepath.Join(r.dir, "rollback"),
+		Workload: w, Record: r.rec, Client: r.client, Cluster: r.local, Proxy: r.proxy,
+		Dir: filepath.Join(r.dir, "rollback"),
 		CPU: r.meter.cpuOf, Probe: r.generator.Probe, Log: r.Log,
 	})
 	if err := r.setUp(ctx, injector); err != nil {
@@ -161,7 +162,8 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	if !r.StartAt.IsZero() {
 		wait := time.Until(r.StartAt)
 		if wait < headStart {
-			return fmt.Errorf("set-up took %.0f s and ended after --start-at; choose a later time", r.rec.Now().Seconds())
+			return fmt.Errorf("set-up took %.0f s and ended after --start-at; choose a later time",
+				r.rec.Now().Seconds())
 		}
 		r.Log.Info("waiting for the common start", "for", wait.Round(time.Second))
 		r.rec.Start = r.rec.Now() + wait
@@ -200,7 +202,8 @@ func (r *run) showProgress(ctx context.Context) {
 	var before int64
 	for r.rec.SleepUntil(ctx, r.rec.Now()+every) {
 		effects, revokes := r.generator.Progress()
-		r.Log.Info("progress", "carriers", r.rec.Carriers.Len(), "effects", effects, "effects/s", (effects-before)/int64(every.Seconds()), "revokes", revokes)
+		r.Log.Info("progress", "carriers", r.rec.Carriers.Len(), "effects", effects, "effects/s",
+			(effects-before)/int64(every.Seconds()), "revokes", revokes)
 		before = effects
 	}
 }

@@ -18,9 +18,11 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
-const fleet = `"seed": 7, "roots": 60, "carriers_per_root": 24, "start_carriers": [4, 12], "delegation_depth": 3, "services": 2,
+const fleet = `"seed": 7, "roots": 60, "carriers_per_root": 24, "start_carriers": [4, 12],
+	"delegation_depth": 3, "services": 2,
 	"effects_per_second": 300, "root_skew": 1, "carrier_skew": 0.5, "service_skew": 1, "payload_bytes": [40, 400],
-	"replay_fraction": 0.1, "replay_delay_s": [0, 1], "race_fraction": 0.5, "race_window_ms": 5, "rebind_fraction": 0.4, "rebind_window_ms": 200`
+	"replay_fraction": 0.1, "replay_delay_s": [0, 1], "race_fraction": 0.5, "race_window_ms": 5,
+	"rebind_fraction": 0.4, "rebind_window_ms": 200`
 
 func parse(t *testing.T, rest string) *workload.Workload {
 	t.Helper()
@@ -54,12 +56,14 @@ func requireClean(t *testing.T, report *drill.Report, err error, least map[strin
 
 func TestEveryKindOfTraffic(t *testing.T) {
 	w := parse(t,
-		`"duration_s": 5, "history_effects": 500, "one_shot_fraction": 0.2, "zombie_fraction": 0.2, "zombie_retry_ms": 250,
+		`"duration_s": 5, "history_effects": 500, "one_shot_fraction": 0.2,
+		"zombie_fraction": 0.2, "zombie_retry_ms": 250,
 		"slow_services": [1], "slow_effect_ms": [10, 100], "lost_reply_fraction": 0.05,
 		"surges": [{"at_s": 1, "for_s": 2, "roots": 2, "effects_per_second": 200}],
 		"storms": [
 			{"at_s": 1, "roots": 12, "over_s": 2, "pick": "random", "repeat_fraction": 0.5, "replace_after_s": 0.1},
-			{"at_s": 2, "roots": 1, "pick": "surging"}, {"at_s": 3, "roots": 5, "pick": "busiest"}, {"at_s": 4, "roots": 3, "pick": "successors"}],
+			{"at_s": 2, "roots": 1, "pick": "surging"}, {"at_s": 3, "roots": 5, "pick": "busiest"},
+			{"at_s": 4, "roots": 3, "pick": "successors"}],
 		"faults": [{"at_s": 3, "for_s": 1, "kind": "kill", "target": "workers", "count": 50, "redeliver_s": 1}],
 		"limits": {"duplicate_commits": 0, "certificate_bytes": 1}`)
 	report, err := drill.Run(t.Context(), w, drill.Options{
@@ -82,7 +86,8 @@ func TestEveryKindOfTraffic(t *testing.T) {
 func TestFloodsOverloadsAndDeadRoots(t *testing.T) {
 	w := parse(t, `"duration_s": 5, "external_services": [1], "dead_roots": 250,
 		"floods": [
-			{"at_s": 1, "for_s": 3, "roots": 2, "of": "effects", "per_second": 3, "service": 0, "payload_bytes": 1048576},
+			{"at_s": 1, "for_s": 3, "roots": 2, "of": "effects", "per_second": 3, "service": 0,
+				"payload_bytes": 1048576},
 			{"at_s": 1, "for_s": 3, "roots": 3, "of": "effects", "per_second": 100, "service": 1},
 			{"at_s": 1, "for_s": 3, "roots": 1, "of": "spawns", "per_second": 100}],
 		"overloads": [{"at_s": 0, "ramp_s": 1, "for_s": 3, "effects_per_second": 300, "spawns_per_second": 300}],

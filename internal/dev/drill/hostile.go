@@ -35,6 +35,7 @@ func (r *run) holdPort(ctx context.Context, event workload.Hostile, node, url st
 		Connections: event.Connections, Streams: event.Streams, Bytes: event.Bytes,
 	}
 	err := c.Run(ctx)
-	r.Log.Info("hostile clients end", "kind", c.Kind, "node", node, "opened", c.Opened.Load(), "closed", c.Closed.Load())
+	r.Log.Info(
+		"hostile clients end", "kind", c.Kind, "node", node, "opened", c.Opened.Load(), "closed", c.Closed.Load())
 	return err
 }

@@ -117,7 +117,9 @@ func (m *meter) read(ctx context.Context, node client.ClusterNode) (cpuSeconds, 
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	err = m.get(ctx, node, "/metrics", func(body io.Reader) error {
-		wanted := map[string]*float64{"process_cpu_seconds_total": &cpuSeconds, "process_resident_memory_bytes": &residentBytes}
+		wanted := map[string]*float64{
+			"process_cpu_seconds_total": &cpuSeconds, "process_resident_memory_bytes": &residentBytes,
+		}
 		lines := bufio.NewScanner(body)
 		for lines.Scan() {
 			if name, value, _ := strings.Cut(lines.Text(), " "); wanted[name] != nil {
@@ -163,7 +165,8 @@ func (m *meter) cpuBetween(ctx context.Context, rec *record.Record) (product, ow
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, u := range m.nodes {
-		if product += measure.Value(u.total); !u.seen {
+		product += measure.Value(u.total)
+		if !u.seen {
 			product = measure.Unmeasured()
 		}
 	}

@@ -67,7 +67,9 @@ type FaultInfo struct {
 }
 
 func (r *run) report(samples *measure.Samples) *Report {
-	info := RunInfo{Options: r.Options, Seed: r.w.Seed, Prefix: r.rec.Prefix, Nodes: len(r.file.Nodes), Cores: runtime.NumCPU()}
+	info := RunInfo{
+		Options: r.Options, Seed: r.w.Seed, Prefix: r.rec.Prefix, Nodes: len(r.file.Nodes), Cores: runtime.NumCPU(),
+	}
 	if r.InFlight == 0 {
 		info.Rate = r.w.EffectsPerSecond
 	}
@@ -76,10 +78,13 @@ func (r *run) report(samples *measure.Samples) *Report {
 		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(),
 	}
 	if r.Cluster != "" && (r.w.Machines > 1 || r.w.RoundTrip > 0 || r.w.SinksPerService > 3) {
-		report.Notes = append(report.Notes, "machines, round_trip_ms and sinks_per_service describe the cluster, which the drill took as it found it")
+		report.Notes = append(report.Notes,
+			"machines, round_trip_ms and sinks_per_service describe the cluster, which the drill took as it found it")
 	}
 	for _, f := range r.rec.Faults {
-		report.Faults = append(report.Faults, FaultInfo{f.Description, (f.Start - r.rec.Start).Seconds(), (f.End - r.rec.Start).Seconds()})
+		report.Faults = append(report.Faults, FaultInfo{
+			f.Description, (f.Start - r.rec.Start).Seconds(), (f.End - r.rec.Start).Seconds(),
+		})
 	}
 	report.conclude(samples)
 	if !r.StartAt.IsZero() {
@@ -129,7 +134,8 @@ func Merge(parts []*Report) (*Report, error) {
 	var samples []*measure.Samples
 	for _, part := range parts {
 		if !part.Runs[0].StartAt.Equal(first.Runs[0].StartAt) || !maps.Equal(part.Limits, first.Limits) {
-			return nil, errors.New("the reports differ in their start time or their limits; merge only those of one run")
+			return nil, errors.New(
+				"the reports differ in their start time or their limits; merge only those of one run")
 		}
 		if slices.ContainsFunc(merged.Runs, func(run RunInfo) bool { return run.Prefix == part.Runs[0].Prefix }) {
 			return nil, errors.New("one report is named twice; name each once")
@@ -151,11 +157,15 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		fmt.Fprintln(&b, certificate.Printable(fmt.Sprintf(format, args...)))
 	}
 	m, n := r.Measures, r.Counts
-	line("effects       %v/s; %v µs of CPU and %v bytes of disk each; %v GiB of memory", m["effects_per_second"], m["cpu_us_per_effect"], m["disk_bytes_per_effect"], m["memory_gib"])
-	line("live          p50 %v ms, p99 %v ms in the worst window; %d of %d failed", m["live_p50_ms"], m["live_p99_ms"], n["live_failed"], n["live_offered"])
+	line("effects       %v/s; %v µs of CPU and %v bytes of disk each; %v GiB of memory",
+		m["effects_per_second"], m["cpu_us_per_effect"], m["disk_bytes_per_effect"], m["memory_gib"])
+	line("live          p50 %v ms, p99 %v ms in the worst window; %d of %d failed",
+		m["live_p50_ms"], m["live_p99_ms"], n["live_failed"], n["live_offered"])
 	if n["revokes"] > 0 {
-		line("acknowledged  p50 %v ms, p99 %v ms, max %v ms, over %d revokes", m["ack_p50_ms"], m["ack_p99_ms"], m["ack_max_ms"], n["revokes"])
-		line("certified     p50 %v ms, p99 %v ms, max %v ms", m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_max_ms"])
+		line("acknowledged  p50 %v ms, p99 %v ms, max %v ms, over %d revokes",
+			m["ack_p50_ms"], m["ack_p99_ms"], m["ack_max_ms"], n["revokes"])
+		line("certified     p50 %v ms, p99 %v ms, max %v ms",
+			m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_max_ms"])
 	}
 	if m["overload_sent_per_second"] > 0 {
 		line("overload      %v/s sent and %v/s confirmed, against %v/s at best; normal after %v ms",
@@ -173,12 +183,15 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		line("leaders       changed %v times", m[measure.LeaderChanges])
 	}
 	if len(r.Faults) > 0 {
-		line("faults        %d; longest outage %v ms, slowest recovery %v ms", len(r.Faults), m["live_outage_ms"], m["recovery_ms"])
+		line("faults        %d; longest outage %v ms, slowest recovery %v ms",
+			len(r.Faults), m["live_outage_ms"], m["recovery_ms"])
 	}
 	if len(r.Outages) > 0 {
-		line("outages       %d listed; a partition was silent for up to %v ms", len(r.Outages), m["partition_outage_ms"])
+		line("outages       %d listed; a partition was silent for up to %v ms",
+			len(r.Outages), m["partition_outage_ms"])
 	}
-	line("audited       %d ledger rows and %d certificates in %v s, after %v s of set-up", n[measure.LedgerRows], n[measure.Certificates], m["audit_s"], m["setup_s"])
+	line("audited       %d ledger rows and %d certificates in %v s, after %v s of set-up",
+		n[measure.LedgerRows], n[measure.Certificates], m["audit_s"], m["setup_s"])
 	for _, note := range slices.Concat(r.Notes, r.Caveats) {
 		line("note          %s", note)
 	}

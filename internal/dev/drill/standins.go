@@ -145,8 +145,12 @@ func (all upstreams) collect(ctx context.Context) error {
 		origin := u.earliest + clockError
 		return u.Record(ctx, rec.Prefix, func(entry *standin.Entry) {
 			id, known := rec.EffectKeyed(entry.Key)
-			if !known || rec.Effects.At(id).Service() != u.service || !rec.HasAddress(rec.Effects.At(id).Carrier, entry.Carrier) {
-				rec.Complaints.Add(record.LedgerComplete, "an upstream was called for an effect that nobody sent", func() string { return fmt.Sprintf("%+v", *entry) })
+			if !known || rec.Effects.At(id).Service() != u.service ||
+				!rec.HasAddress(rec.Effects.At(id).Carrier, entry.Carrier) {
+				rec.Complaints.Add(record.LedgerComplete,
+					"an upstream was called for an effect that nobody sent", func() string {
+						return fmt.Sprintf("%+v", *entry)
+					})
 				return
 			}
 			_, call := rec.Calls.Add()

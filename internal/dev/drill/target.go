@@ -32,18 +32,28 @@ func (o *Options) suit(w *workload.Workload) error {
 			problems = append(problems, errors.New(message))
 		}
 	}
-	refuse(o.Shards < 0 || o.Partitions < 0 || o.InFlight < 0, "--shards, --partitions and --in-flight cannot be negative")
-	refuse(!o.StartAt.IsZero() && time.Until(o.StartAt) < 0, "--start-at is in the past; choose a time after set-up will have ended")
+	refuse(o.Shards < 0 || o.Partitions < 0 || o.InFlight < 0,
+		"--shards, --partitions and --in-flight cannot be negative")
+	refuse(!o.StartAt.IsZero() && time.Until(o.StartAt) < 0,
+		"--start-at is in the past; choose a time after set-up will have ended")
 	if o.Cluster != "" {
 		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate,
-			"--dir, --shards, --partitions and --colocate shape a new cluster, and --cluster names a running one; leave them out")
-		refuse(len(w.ProcessFaults()) > 0, "faults touch only processes that the run started, and --cluster names others; leave out --cluster, or every fault but those of workers")
+			"--dir, --shards, --partitions and --colocate shape a new cluster, and --cluster names a running one; "+
+				"leave them out")
+		refuse(len(w.ProcessFaults()) > 0,
+			"faults touch only processes that the run started, and --cluster names others; "+
+				"leave out --cluster, or every fault but those of workers")
 		return errors.Join(problems...)
 	}
-	refuse(w.Machines > 1, "the workload needs several machines, and a local cluster has one; set them up with rootfence init and pass --cluster")
-	refuse(w.RoundTrip > 0, "round_trip_ms is the delay between machines, and a local cluster has one; remove it or pass --cluster")
-	refuse(o.Colocate && w.SinksPerService > 3, "--colocate runs three processes, and sinks_per_service asks for more; drop either")
-	refuse(o.Dir != "" && local.Exists(o.Dir), "--dir already holds a cluster, and the drill starts a fresh one; choose an empty directory")
+	refuse(w.Machines > 1,
+		"the workload needs several machines, and a local cluster has one; "+
+			"set them up with rootfence init and pass --cluster")
+	refuse(w.RoundTrip > 0,
+		"round_trip_ms is the delay between machines, and a local cluster has one; remove it or pass --cluster")
+	refuse(o.Colocate && w.SinksPerService > 3,
+		"--colocate runs three processes, and sinks_per_service asks for more; drop either")
+	refuse(o.Dir != "" && local.Exists(o.Dir),
+		"--dir already holds a cluster, and the drill starts a fresh one; choose an empty directory")
 	return errors.Join(append(problems, fault.Supported(w.ProcessFaults(), o.Binary))...)
 }
 
@@ -82,8 +92,10 @@ func openTarget(ctx context.Context, w *workload.Workload, o Options) (_ *target
 	if err := t.connect(ctx, load.OwnClients(w)); err != nil {
 		return nil, err
 	}
-	if limit := int(t.client.Map().ManifestLimit); w.CarriersPerRoot > limit && (w.StartCarriers.High > limit || w.OneShotFraction > 0) {
-		return nil, fmt.Errorf("carriers_per_root is %d, and this cluster's roots hold at most %d; lower it", w.CarriersPerRoot, limit)
+	limit := int(t.client.Map().ManifestLimit)
+	if w.CarriersPerRoot > limit && (w.StartCarriers.High > limit || w.OneShotFraction > 0) {
+		return nil, fmt.Errorf("carriers_per_root is %d, and this cluster's roots hold at most %d; lower it",
+			w.CarriersPerRoot, limit)
 	}
 	t.services, err = t.matchServices(w)
 	return t, err
@@ -104,12 +116,15 @@ func standIn(w *workload.Workload, n int) local.Service {
 }
 
 func (t *target) start(ctx context.Context, w *workload.Workload, o Options) (err error) {
-	if t.dir, t.temporary = o.Dir, o.Dir == ""; t.temporary {
+	t.dir, t.temporary = o.Dir, o.Dir == ""
+	if t.temporary {
 		if t.dir, err = os.MkdirTemp("", "rootfence-drill-"); err != nil {
 			return err
 		}
 	}
-	spec := local.Spec{Dir: t.dir, Binary: o.Binary, Log: o.Log, Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate}
+	spec := local.Spec{
+		Dir: t.dir, Binary: o.Binary, Log: o.Log, Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate,
+	}
 	if !o.Colocate {
 		spec.SinksPerService = w.SinksPerService
 	}
@@ -164,16 +179,23 @@ func (t *target) matchServices(w *workload.Workload) ([]record.Service, error) {
 	for _, anyName := range []bool{false, true} {
 		for n := range services {
 			want := standIn(w, n)
-			at := slices.IndexFunc(free, func(s *apiv1.Service) bool { return s.External == want.External && (anyName || s.Name == want.Name) })
+			at := slices.IndexFunc(free, func(s *apiv1.Service) bool {
+				return s.External == want.External && (anyName || s.Name == want.Name)
+			})
 			switch {
 			case services[n].Name != "":
 			case at >= 0:
-				services[n] = record.Service{Name: free[at].Name, External: want.External, Slow: w.Slow(n), Splits: t.splits(free[at].Name)}
+				services[n] = record.Service{
+					Name: free[at].Name, External: want.External, Slow: w.Slow(n), Splits: t.splits(free[at].Name),
+				}
 				free = slices.Delete(free, at, at+1)
 			case anyName && want.External:
-				return nil, fmt.Errorf("the cluster has no external stand-in left for service %d; add one, and list its upstream in the cluster file", n)
+				return nil, fmt.Errorf(
+					"the cluster has no external stand-in left for service %d; "+
+						"add one, and list its upstream in the cluster file", n)
 			case anyName:
-				return nil, fmt.Errorf("the cluster has no atomic stand-in left for service %d; add one, or lower services", n)
+				return nil, fmt.Errorf(
+					"the cluster has no atomic stand-in left for service %d; add one, or lower services", n)
 			}
 		}
 	}

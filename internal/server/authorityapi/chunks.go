@@ -33,7 +33,8 @@ func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, siz
 
 func checkAnswers(group *topology.Group, got, want int) error {
 	if got != want {
-		return reason.OutcomeUnknown.Errorf("%s gave %d answers to %d requests; check that all nodes run the same version", group.Name, got, want)
+		return reason.OutcomeUnknown.Errorf(
+			"%s gave %d answers to %d requests; check that all nodes run the same version", group.Name, got, want)
 	}
 	return nil
 }

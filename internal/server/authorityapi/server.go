@@ -64,7 +64,8 @@ func New(config Config) *Server {
 // Metrics returns the API's own metrics.
 func (a *Server) Metrics() prometheus.Collector { return a.spawned }
 
-var errNoAuthority = reason.Invalid.Errorf("this node is no authority; send Authority calls to a node whose role is \"authority\"")
+var errNoAuthority = reason.Invalid.Errorf(
+	"this node is no authority; send Authority calls to a node whose role is \"authority\"")
 
 // authorize opens every Authority call that needs a key.
 func (a *Server) authorize(ctx context.Context, anyOf ...access.Role) (actor string, err error) {

@@ -40,7 +40,8 @@ func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if rest = rest[size:]; field == 1 {
+		rest = rest[size:]
+		if field == 1 {
 			*v.(*int)++
 		}
 	}
@@ -58,7 +59,8 @@ func benchmarkStream(b *testing.B, r *rig, method string, batch proto.Message, c
 	// A node's heap is large, so its collections are far apart.
 	ballast := make([]byte, 256<<20)
 	encoded := got(proto.Marshal(batch)).ok(b)
-	stream := got(r.conn.NewStream(b.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodecV2(rawCodec{}))).ok(b)
+	stream := got(r.conn.NewStream(b.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method,
+		grpc.ForceCodecV2(rawCodec{}))).ok(b)
 	b.ReportAllocs()
 	b.ResetTimer()
 	start, answered := cpuTime(b), 0
@@ -80,7 +82,9 @@ func (instantBatches) Start(_ context.Context, acts []*guard.Act) {
 }
 
 func BenchmarkCommit(b *testing.B) {
-	instant := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) { return guard.Result{}, nil })
+	instant := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		return guard.Result{}, nil
+	})
 	for _, way := range []struct {
 		name, service string
 		upstream      guard.Upstream
@@ -91,13 +95,16 @@ func BenchmarkCommit(b *testing.B) {
 				var requests atomic.Int64
 				r := newRig(b, way.upstream, func(to *topology.Group, request proto.Message, reply replica.Reply) {
 					// A real leader answers later, on another goroutine.
-					if requests.Add(1); to.External {
+					requests.Add(1)
+					if to.External {
 						time.AfterFunc(time.Millisecond, func() { answerOps(to, request, reply) })
 					} else {
 						answerOps(to, request, reply)
 					}
 				})
-				batch := commits(service, 1<<30, calls, func(id int) string { return r.token(fmt.Sprint("root-", id), service) })
+				batch := commits(service, 1<<30, calls, func(id int) string {
+					return r.token(fmt.Sprint("root-", id), service)
+				})
 				for _, call := range batch.Calls {
 					call.Commit.Payload = make([]byte, 64)
 				}
@@ -131,7 +138,8 @@ func BenchmarkUnaryCommit(b *testing.B) {
 func BenchmarkSpawn(b *testing.B) {
 	child := ident.Carrier{Birth: ident.NewRoot("root-12345", 1), Ordinal: 2}.Key()
 	r := newRig(b, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
-		one, replies := &pb.SpawnReply{Carriers: [][]byte{child}}, make([]*pb.SpawnReply, len(request.(*pb.Spawns).Spawns))
+		one := &pb.SpawnReply{Carriers: [][]byte{child}}
+		replies := make([]*pb.SpawnReply, len(request.(*pb.Spawns).Spawns))
 		for i := range replies {
 			replies[i] = one
 		}
@@ -139,7 +147,9 @@ func BenchmarkSpawn(b *testing.B) {
 	})
 	batch := &apiv1.SpawnBatch{}
 	for _, name := range numbered("root-", 256) {
-		request := &apiv1.SpawnRequest{Token: r.token(name, "tickets", "mail"), Carriers: []*apiv1.CarrierSpec{task("child", "tickets")}}
+		request := &apiv1.SpawnRequest{
+			Token: r.token(name, "tickets", "mail"), Carriers: []*apiv1.CarrierSpec{task("child", "tickets")},
+		}
 		batch.Calls = append(batch.Calls, &apiv1.SpawnCall{Id: 1 << 30, Request: request})
 	}
 	benchmarkStream(b, r, apiv1.Authority_SpawnStream_FullMethodName, batch, len(batch.Calls))

@@ -44,14 +44,17 @@ func newUser(t *testing.T, cluster *local.Cluster, asJSON bool) *user {
 	u := &user{T: t, cluster: cluster, asJSON: asJSON, ctx: withKey(t.Context(), cluster.File.OperatorKey)}
 	authority := u.dial("")
 	u.admin, u.authority = apiv1.NewClusterClient(authority), apiv1.NewAuthorityClient(authority)
-	u.tickets, u.mail, u.custom = apiv1.NewSinkClient(u.dial("tickets")), apiv1.NewSinkClient(u.dial("mail")), apiv1.NewSinkClient(u.dial("custom"))
+	u.tickets, u.mail, u.custom = apiv1.NewSinkClient(u.dial("tickets")), apiv1.NewSinkClient(u.dial("mail")),
+		apiv1.NewSinkClient(u.dial("custom"))
 	return u
 }
 
 // url returns a node of the service, or with "" of the authority.
 func (u *user) url(service string) string {
 	nodes := u.cluster.File.Nodes
-	return nodes[slices.IndexFunc(nodes, func(n client.ClusterNode) bool { return n.Hosts(service) || service == "" && n.Role == "authority" })].URL
+	return nodes[slices.IndexFunc(nodes, func(n client.ClusterNode) bool {
+		return n.Hosts(service) || service == "" && n.Role == "authority"
+	})].URL
 }
 
 func (u *user) dial(service string) wire { return dial(u, u.url(service), u.asJSON) }
@@ -64,7 +67,9 @@ func (u *user) name(short string) string {
 // create makes a root, with the labels "test" and "group".
 func (u *user) create(short, group string, services ...string) *apiv1.RootGrant {
 	u.Helper()
-	return got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{Root: u.name(short), Services: services, Labels: u.labels(group)})).ok(u)
+	return got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{
+		Root: u.name(short), Services: services, Labels: u.labels(group),
+	})).ok(u)
 }
 
 func (u *user) labels(group string) map[string]string {
@@ -111,7 +116,8 @@ func (u *user) trust() *certificate.Trust {
 
 func (u *user) acceptances(root string) (all []*apiv1.Receipt, pages int) {
 	u.Helper()
-	for request := (&apiv1.ListAcceptancesRequest{Root: root, Epoch: 1}); pages == 0 || request.PageToken != ""; pages++ {
+	for request := (&apiv1.ListAcceptancesRequest{Root: root, Epoch: 1}); pages == 0 ||
+		request.PageToken != ""; pages++ {
 		page := got(u.authority.ListAcceptances(u.ctx, request)).ok(u)
 		all, request.PageToken = append(all, page.Acceptances...), page.NextPageToken
 	}
@@ -120,7 +126,9 @@ func (u *user) acceptances(root string) (all []*apiv1.Receipt, pages int) {
 
 func TestOnRealProcesses(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Spec{Services: services, Shards: 2, Partitions: 2, ManifestLimit: manifestLimit})
+	cluster := localtest.Start(t, local.Spec{
+		Services: services, Shards: 2, Partitions: 2, ManifestLimit: manifestLimit,
+	})
 	for _, scenario := range []struct {
 		name string
 		run  func(*user)
@@ -156,10 +164,14 @@ func asCurl(u *user) {
 		}
 		return reply
 	}
-	root := call("", "Authority/CreateRoot", `{"root": "curl", "services": ["tickets"], "labels": {"team": "curl"}}`, "")
+	root := call("", "Authority/CreateRoot",
+		`{"root": "curl", "services": ["tickets"], "labels": {"team": "curl"}}`, "")
 	equal(u, "epoch", root["epoch"], 1.0)
-	spawned := call("", "Authority/Spawn", fmt.Sprintf(`{"token": %q, "carriers": [{"name": "a", "kind": "job", "services": ["tickets"]}]}`, root["token"]), "")
-	effect := fmt.Sprintf(`{"token": %q, "key": "k", "payload": "aGk="}`, spawned["carriers"].([]any)[0].(map[string]any)["token"])
+	spawned := call(
+		"", "Authority/Spawn", fmt.Sprintf(
+			`{"token": %q, "carriers": [{"name": "a", "kind": "job", "services": ["tickets"]}]}`, root["token"]), "")
+	effect := fmt.Sprintf(`{"token": %q, "key": "k", "payload": "aGk="}`,
+		spawned["carriers"].([]any)[0].(map[string]any)["token"])
 	first := call("tickets", "Sink/Commit", effect, "")
 	equal(u, "replayed", first["replayed"], false)
 	equal(u, "outcome", first["receipt"].(map[string]any)["outcome"], "committed")
@@ -170,7 +182,8 @@ func asCurl(u *user) {
 	call("", "Authority/Revoke", `{"roots": [{"root": "curl", "epoch": 1}], "reason": "done", "waitMs": 60000}`, "")
 	page := call("", "Authority/ListAcceptances", `{"root": "curl", "epoch": 1, "pageToken": ""}`, "")
 	equal(u, "nextPageToken", page["nextPageToken"], "")
-	equal(u, "the acceptance's id", page["acceptances"].([]any)[0].(map[string]any)["id"], first["receipt"].(map[string]any)["id"])
+	equal(u, "the acceptance's id", page["acceptances"].([]any)[0].(map[string]any)["id"],
+		first["receipt"].(map[string]any)["id"])
 	envelope := call("", "Authority/GetCertificate", `{"root": "curl", "epoch": 1}`, "")["envelope"].(string)
 	got(certificate.Verify([]byte(envelope), u.trust())).ok(u)
 }
@@ -188,9 +201,13 @@ func TestANodeWithSeveralServicesNeverGuesses(t *testing.T) {
 				return metadata.AppendToOutgoingContext(u.ctx, rpc.ServiceHeader, service)
 			}
 			got(u.tickets.Commit(naming("tikets"), both)).fails(t, reason.NotFound, "tikets")
-			equal(t, "the named service", got(u.tickets.Commit(naming("tickets"), both)).ok(t).Receipt.Service, "tickets")
-			equal(t, "the token's only service", u.commit(u.tickets, narrow(u, both.Token, "mail"), "k", "").ok(t).Receipt.Service, "mail")
-			settle := &apiv1.SettleRequest{Permit: u.admit(u.child(root.Token, "c", "custom").Token, "k", "h").ok(t).Permit, Outcome: "committed"}
+			equal(t, "the named service", got(u.tickets.Commit(naming("tickets"), both)).ok(t).Receipt.Service,
+				"tickets")
+			equal(t, "the token's only service",
+				u.commit(u.tickets, narrow(u, both.Token, "mail"), "k", "").ok(t).Receipt.Service, "mail")
+			settle := &apiv1.SettleRequest{
+				Permit: u.admit(u.child(root.Token, "c", "custom").Token, "k", "h").ok(t).Permit, Outcome: "committed",
+			}
 			got(u.custom.Settle(naming("mail"), settle)).fails(t, reason.Invalid, "custom")
 			equal(t, "the permit's service", got(u.custom.Settle(u.ctx, settle)).ok(t).Receipt.Service, "custom")
 		})

@@ -20,7 +20,10 @@ func narrow(u *user, text string, audiences ...string) string {
 // forge returns a well-formed token for the same carrier under another key, after changing the keyring.
 func forge(u *user, text string, change func(*token.Keyring)) string {
 	claims := got(token.Parse(text)).ok(u).Claims
-	keyring := &token.Keyring{Cluster: claims.Cluster, Generation: claims.Generation, Active: claims.KeyID, Masters: map[uint16][]byte{claims.KeyID: []byte("guess")}}
+	keyring := &token.Keyring{
+		Cluster: claims.Cluster, Generation: claims.Generation, Active: claims.KeyID,
+		Masters: map[uint16][]byte{claims.KeyID: []byte("guess")},
+	}
 	change(keyring)
 	return keyring.Mint(claims.Carrier, []string{"custom", "mail", "tickets"})
 }
@@ -55,7 +58,8 @@ type fixture struct {
 
 func newFixture(u *user) *fixture {
 	f := &fixture{root: u.create("root", "a", "tickets", "mail", "custom")}
-	f.wide, f.onlyMail = u.child(f.root.Token, "wide", "tickets", "mail", "custom"), u.child(f.root.Token, "narrow", "mail").Token
+	f.wide, f.onlyMail = u.child(f.root.Token, "wide", "tickets", "mail", "custom"), u.child(f.root.Token, "narrow",
+		"mail").Token
 	u.spawn(f.root.Token, tasks("a", limits.CarriersPerSpawn)...).ok(u)
 	u.spawn(f.root.Token, tasks("b", manifestLimit-limits.CarriersPerSpawn-3)...).ok(u)
 	u.commit(u.tickets, f.wide.Token, "first", "").ok(u)
@@ -63,7 +67,8 @@ func newFixture(u *user) *fixture {
 	whole := f.wide.Token
 	f.badTokens = []string{
 		"", "junk", whole[:len(whole)-1], whole[:len(whole)/2], strings.Replace(whole, "~", "~A", 1),
-		forge(u, whole, func(*token.Keyring) {}), forge(u, whole, func(k *token.Keyring) { k.Cluster[0]++ }), forge(u, whole, func(k *token.Keyring) { k.Generation++ }),
+		forge(u, whole, func(*token.Keyring) {}), forge(u, whole, func(k *token.Keyring) { k.Cluster[0]++ }),
+		forge(u, whole, func(k *token.Keyring) { k.Generation++ }),
 	}
 	return f
 }
@@ -94,12 +99,15 @@ func badTokens(u *user, f *fixture) {
 	u.commit(u.tickets, f.root.Token, "k", "").fails(u, reason.Forbidden, "only spawns")
 	u.commit(u.tickets, f.onlyMail, "k", "").fails(u, reason.Forbidden, "tickets")
 	u.spawn(narrow(u, f.wide.Token, "tickets"), task("c", "tickets")).fails(u, reason.Forbidden, "cannot spawn")
-	u.spawn(narrow(u, f.wide.Token, token.Authority, "mail"), task("c", "mail"), task("d", "tickets")).fails(u, reason.Forbidden, "tickets")
+	u.spawn(narrow(u, f.wide.Token, token.Authority, "mail"), task("c", "mail"), task("d", "tickets")).fails(u,
+		reason.Forbidden, "tickets")
 }
 
 func badRoots(u *user, f *fixture) {
 	create := func(root string, labels map[string]string, services ...string) outcome[*apiv1.RootGrant] {
-		return got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{Root: root, Services: services, Labels: labels}))
+		return got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{
+			Root: root, Services: services, Labels: labels,
+		}))
 	}
 	name := u.name("new")
 	create("", nil, "mail").fails(u, reason.Invalid, "root")
@@ -109,12 +117,18 @@ func badRoots(u *user, f *fixture) {
 	create(name, nil, "mail", "mial").fails(u, reason.NotFound, "mial")
 	create(name, map[string]string{"team": ""}, "mail").fails(u, reason.Invalid, "team")
 	got(u.authority.Reauthorize(u.ctx, &apiv1.ReauthorizeRequest{Root: name})).fails(u, reason.Invalid, "afterEpoch")
-	got(u.authority.Reauthorize(u.ctx, &apiv1.ReauthorizeRequest{Root: name, AfterEpoch: 1})).fails(u, reason.NotFound, name)
+	got(u.authority.Reauthorize(u.ctx, &apiv1.ReauthorizeRequest{Root: name, AfterEpoch: 1})).fails(u, reason.NotFound,
+		name)
 	got(u.authority.GetCertificate(u.ctx, epochs(1, strings.Repeat("r", 300))[0])).fails(u, reason.TooLarge)
-	got(u.authority.ListRoots(u.ctx, &apiv1.ListRootsRequest{States: []string{"revoked"}})).fails(u, reason.Invalid, "acknowledged")
-	got(u.authority.Rebind(u.ctx, &apiv1.RebindRequest{Carriers: []string{f.wide.Id, "c"}, ToRoot: name, ToEpoch: 1})).fails(u, reason.Invalid, `"c"`)
-	got(u.authority.Rebind(u.ctx, &apiv1.RebindRequest{Carriers: []string{f.wide.Id}, ToRoot: name})).fails(u, reason.Invalid, "toEpoch")
-	got(u.authority.Rebind(u.ctx, &apiv1.RebindRequest{Carriers: []string{f.wide.Id}, ToRoot: name, ToEpoch: 1})).fails(u, reason.NotFound, name)
+	got(u.authority.ListRoots(u.ctx, &apiv1.ListRootsRequest{States: []string{"revoked"}})).fails(u, reason.Invalid,
+		"acknowledged")
+	got(u.authority.Rebind(u.ctx, &apiv1.RebindRequest{
+		Carriers: []string{f.wide.Id, "c"}, ToRoot: name, ToEpoch: 1,
+	})).fails(u, reason.Invalid, `"c"`)
+	got(u.authority.Rebind(u.ctx, &apiv1.RebindRequest{Carriers: []string{f.wide.Id}, ToRoot: name})).fails(u,
+		reason.Invalid, "toEpoch")
+	got(u.authority.Rebind(u.ctx, &apiv1.RebindRequest{Carriers: []string{f.wide.Id}, ToRoot: name, ToEpoch: 1})).fails(
+		u, reason.NotFound, name)
 }
 
 func badSpawns(u *user, f *fixture) {
@@ -126,10 +140,13 @@ func badSpawns(u *user, f *fixture) {
 	u.spawn(f.root.Token, task("c")).fails(u, reason.Invalid, "services")
 	u.spawn(f.root.Token, task("", "mail")).fails(u, reason.Invalid, "name")
 	u.spawn(f.root.Token, task("c", "mail"), task("c", "mail")).fails(u, reason.Invalid, `"c"`)
-	u.spawn(f.root.Token, &apiv1.CarrierSpec{Name: "c", Kind: "Task", Services: []string{"mail"}}).fails(u, reason.Invalid, "kind")
+	u.spawn(f.root.Token, &apiv1.CarrierSpec{Name: "c", Kind: "Task", Services: []string{"mail"}}).fails(u,
+		reason.Invalid, "kind")
 	u.spawn(f.root.Token, tasks("c", limits.CarriersPerSpawn+1)...).fails(u, reason.TooLarge)
 	u.spawn(f.root.Token, tasks("c", 2)...).fails(u, reason.TooLarge, "manifest")
-	other := got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{Root: fmt.Sprint("only-mail-", u.asJSON), Services: []string{"mail"}})).ok(u)
+	other := got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{
+		Root: fmt.Sprint("only-mail-", u.asJSON), Services: []string{"mail"},
+	})).ok(u)
 	u.spawn(other.Token, task("c", "tickets")).fails(u, reason.Forbidden, "tickets")
 }
 
@@ -141,15 +158,23 @@ func badEffects(u *user, f *fixture) {
 	}
 	u.commit(u.custom, f.wide.Token, "k", "").fails(u, reason.Invalid, "Admit")
 	got(u.tickets.Admit(u.ctx, admission(f.wide.Token, "k", "h"))).fails(u, reason.Invalid, "use Commit")
-	got(u.tickets.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: "failed"})).fails(u, reason.Invalid, "use Commit")
-	got(u.mail.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: "failed"})).fails(u, reason.Invalid, "custom")
+	got(u.tickets.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: "failed"})).fails(u, reason.Invalid,
+		"use Commit")
+	got(u.mail.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: "failed"})).fails(u, reason.Invalid,
+		"custom")
 	u.admit(f.wide.Token, "k", "").fails(u, reason.Invalid, "holder")
-	got(u.custom.Admit(u.ctx, &apiv1.AdmitRequest{Token: f.wide.Token, Key: "k", Holder: "h", PayloadDigest: []byte("short")})).fails(u, reason.Invalid, "SHA-256")
+	got(u.custom.Admit(u.ctx, &apiv1.AdmitRequest{
+		Token: f.wide.Token, Key: "k", Holder: "h", PayloadDigest: []byte("short"),
+	})).fails(u, reason.Invalid, "SHA-256")
 	for _, outcome := range []string{"", "abandoned", "declined", "Committed", "unknown"} {
-		got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: outcome})).fails(u, reason.Invalid, outcome)
+		got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: outcome})).fails(u, reason.Invalid,
+			outcome)
 	}
-	got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit[:20], Outcome: "failed"})).fails(u, reason.Invalid, "permit")
-	got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit, Outcome: "failed", Result: make([]byte, limits.Result+1)})).fails(u, reason.TooLarge)
+	got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: f.permit[:20], Outcome: "failed"})).fails(u, reason.Invalid,
+		"permit")
+	got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{
+		Permit: f.permit, Outcome: "failed", Result: make([]byte, limits.Result+1),
+	})).fails(u, reason.TooLarge)
 	stream := got(u.tickets.Stream(u.Context())).ok(u)
 	got(0, stream.Send(commits("", 0, limits.CallsPerBatch+1, same(f.wide.Token)))).ok(u)
 	got(0, rpc.FromGRPC(got(stream.Recv()).err)).fails(u, reason.TooLarge, "batch")
@@ -159,15 +184,19 @@ func badRevokes(u *user, f *fixture) {
 	id, root := u.name("id"), f.root.Root
 	u.revoke(&apiv1.RevokeRequest{RequestId: id}).fails(u, reason.Invalid, "nothing was revoked")
 	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: map[string]string{"absent": ""}}).fails(u, reason.Invalid)
-	u.revoke(&apiv1.RevokeRequest{RequestId: id, Roots: epochs(1, root), Labels: u.labels("a")}).fails(u, reason.Invalid, "both")
-	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: u.labels("absent")}).fails(u, reason.NotFound, "matches no root")
+	u.revoke(&apiv1.RevokeRequest{RequestId: id, Roots: epochs(1, root), Labels: u.labels("a")}).fails(u,
+		reason.Invalid, "both")
+	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: u.labels("absent")}).fails(u, reason.NotFound,
+		"matches no root")
 	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: u.labels("a"), Issuer: "nobody"}).fails(u, reason.NotFound)
 	u.revoke(&apiv1.RevokeRequest{Labels: u.labels("a")}).fails(u, reason.Invalid, "requestId")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(0, root)}).fails(u, reason.Invalid, "requestId")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(2, root)}).fails(u, reason.NotFound, root)
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root), Reason: " \u00a0"}).fails(u, reason.Invalid)
-	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root), Reason: strings.Repeat("r", limits.Reason+1)}).fails(u, reason.TooLarge)
-	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, append(numbered("r", limits.RootsPerRevoke), root)...)}).fails(u, reason.TooLarge)
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root), Reason: strings.Repeat("r", limits.Reason+1)}).fails(u,
+		reason.TooLarge)
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, append(numbered("r", limits.RootsPerRevoke), root)...)}).fails(u,
+		reason.TooLarge)
 	// Some of these share the root's shard, and some do not.
 	for _, unknown := range numbered("unknown", 8) {
 		u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root, unknown)}).fails(u, reason.NotFound, unknown)
@@ -181,14 +210,20 @@ func roles(u *user) {
 		allowed string
 		call    func(context.Context) error
 	}{
-		{"issuer", emptyCall(u.authority.CreateRoot)}, {"issuer", emptyCall(u.authority.Reauthorize)}, {"issuer", emptyCall(u.authority.Rebind)},
+		{"issuer", emptyCall(u.authority.CreateRoot)}, {"issuer", emptyCall(u.authority.Reauthorize)},
+		{"issuer", emptyCall(u.authority.Rebind)},
 		{"revoker", emptyCall(u.authority.Revoke)}, {"revoker", emptyCall(u.authority.AbandonPermits)},
-		{read, emptyCall(u.authority.GetRevocation)}, {read, emptyCall(u.authority.GetCertificate)}, {read, emptyCall(u.authority.SignIndex)},
-		{read, emptyCall(u.authority.ListAcceptances)}, {read, emptyCall(u.authority.GetRoot)}, {read, emptyCall(u.authority.ListRoots)},
+		{read, emptyCall(u.authority.GetRevocation)}, {read, emptyCall(u.authority.GetCertificate)},
+		{read, emptyCall(u.authority.SignIndex)},
+		{read, emptyCall(u.authority.ListAcceptances)}, {read, emptyCall(u.authority.GetRoot)},
+		{read, emptyCall(u.authority.ListRoots)},
 		{read, emptyCall(u.authority.ListCarriers)}, {read, emptyCall(u.authority.ListPermits)},
-		{custom, emptyCall(u.custom.CheckPermit)}, {custom, emptyCall(u.custom.Settle)}, {custom, emptyCall(u.custom.ListPermits)},
+		{custom, emptyCall(u.custom.CheckPermit)}, {custom, emptyCall(u.custom.Settle)},
+		{custom, emptyCall(u.custom.ListPermits)},
 		{custom, func(ctx context.Context) error {
-			answer := exchange(ctx, u, u.custom, &apiv1.SinkBatch{Calls: []*apiv1.SinkCall{{Settle: &apiv1.SettleRequest{}}}})[0]
+			answer := exchange(ctx, u, u.custom, &apiv1.SinkBatch{
+				Calls: []*apiv1.SinkCall{{Settle: &apiv1.SettleRequest{}}},
+			})[0]
 			return reason.FromProto(answer.Error)
 		}},
 		{custom, func(ctx context.Context) error {
@@ -196,10 +231,13 @@ func roles(u *user) {
 		}},
 	}
 	for i, role := range []string{"issuer", "revoker", "auditor", custom, "service:mail"} {
-		key := got(u.admin.CreateKey(u.ctx, &apiv1.CreateKeyRequest{Name: u.name(fmt.Sprint("key", i)), Roles: []string{role}})).ok(u).Secret
+		key := got(u.admin.CreateKey(u.ctx, &apiv1.CreateKeyRequest{
+			Name: u.name(fmt.Sprint("key", i)), Roles: []string{role},
+		})).ok(u).Secret
 		for j, c := range calls {
 			r := reason.Of(c.call(withKey(u.Context(), key)))
-			if passed := r == "" || r == reason.Invalid || r == reason.TooLarge; passed != strings.Contains(c.allowed, role) || !passed && r != reason.Forbidden {
+			passed := r == "" || r == reason.Invalid || r == reason.TooLarge
+			if passed != strings.Contains(c.allowed, role) || !passed && r != reason.Forbidden {
 				u.Errorf("call %d, which is for %s, gave the role %s %s", j, c.allowed, role, cmp.Or(r, "OK"))
 			}
 		}
@@ -210,14 +248,18 @@ func roles(u *user) {
 	}
 }
 
-func emptyCall[Request, Reply, Option any](call func(context.Context, *Request, ...Option) (Reply, error)) func(context.Context) error {
+func emptyCall[Request, Reply, Option any](
+	call func(context.Context, *Request, ...Option) (Reply, error),
+) func(context.Context) error {
 	return func(ctx context.Context) error { return got(call(ctx, new(Request))).err }
 }
 
 func wrongNode(u *user) {
 	root := u.create("root", "a", "tickets")
 	atSink := apiv1.NewAuthorityClient(u.dial("tickets"))
-	got(atSink.Revoke(u.ctx, &apiv1.RevokeRequest{Roots: epochs(1, root.Root)})).fails(u, reason.Invalid, "no authority")
+	got(atSink.Revoke(u.ctx, &apiv1.RevokeRequest{Roots: epochs(1, root.Root)})).fails(u, reason.Invalid,
+		"no authority")
 	got(atSink.Spawn(u.ctx, &apiv1.SpawnRequest{Token: root.Token})).fails(u, reason.Invalid, "no authority")
-	u.commit(apiv1.NewSinkClient(u.dial("")), u.child(root.Token, "c", "tickets").Token, "k", "").fails(u, reason.Invalid, "no sink")
+	u.commit(apiv1.NewSinkClient(u.dial("")), u.child(root.Token, "c", "tickets").Token, "k", "").fails(u,
+		reason.Invalid, "no sink")
 }

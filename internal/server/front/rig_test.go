@@ -90,7 +90,10 @@ func rigMap(t testing.TB) *topology.Map {
 
 func newRig(t testing.TB, mail guard.Upstream, leaders script) *rig {
 	t.Helper()
-	r := &rig{routes: rigMap(t), script: leaders, keyring: &token.Keyring{Active: 1, Masters: map[uint16][]byte{1: []byte("master")}}}
+	r := &rig{
+		routes: rigMap(t), script: leaders,
+		keyring: &token.Keyring{Active: 1, Masters: map[uint16][]byte{1: []byte("master")}},
+	}
 	r.Front = front.New(front.Config{
 		Caller: r, Self: rigNode, Keyring: r.keyring, Access: r, Authority: true,
 		Services: []string{"tickets", "mail"}, Upstreams: map[string]guard.Upstream{"mail": mail},
@@ -118,7 +121,8 @@ func results(ops *pb.Ops) (reply *pb.Results, kinds []sink.OpKind) {
 	var digest [32]byte
 	for in := (codec.Reader{Rest: ops.Data}); len(in.Rest) > 0; {
 		kind, root, _, _, payload := sink.OpKind(in.Byte()), in.Bytes(), in.Uvarint(), in.Bytes(), in.Bytes()
-		if kinds = append(kinds, kind); kind != sink.Commit {
+		kinds = append(kinds, kind)
+		if kind != sink.Commit {
 			_, _, _, _, _, _ = in.Bytes(), in.Bytes(), in.Bytes(), in.Uvarint(), in.Byte(), in.Bytes()
 		}
 		if kind == sink.Admit || kind == sink.Check {
@@ -149,7 +153,9 @@ func revocations(request proto.Message, state string) *pb.Revocations {
 	}
 	out := &pb.Revocations{}
 	for _, root := range roots {
-		out.Revocations = append(out.Revocations, &apiv1.Revocation{Root: root.Root, Epoch: root.Epoch, State: state, Acknowledged: state == "acknowledged"})
+		out.Revocations = append(out.Revocations, &apiv1.Revocation{
+			Root: root.Root, Epoch: root.Epoch, State: state, Acknowledged: state == "acknowledged",
+		})
 	}
 	return out
 }

@@ -27,41 +27,53 @@ func lifeOfARoot(u *user) {
 	equal(u, "services", fmt.Sprint(got(u.authority.GetRoot(u.ctx, ref)).ok(u).Services), "[mail tickets]")
 
 	first := u.commit(u.tickets, children[0].Token, "key", "one").ok(u)
-	if r := first.Receipt; first.Replayed || r.Root != root.Root || r.Epoch != 1 || r.Carrier != children[0].Id || r.Key != "key" || r.Outcome != "committed" {
+	r := first.Receipt
+	if first.Replayed || r.Root != root.Root || r.Epoch != 1 || r.Carrier != children[0].Id || r.Key != "key" ||
+		r.Outcome != "committed" {
 		u.Errorf("the first answer is %v", first)
 	}
 	u.commit(u.tickets, children[0].Token, "key", "two").fails(u, reason.KeyReused)
 	got(u.authority.GetCertificate(u.ctx, ref)).fails(u, reason.Invalid)
-	got(u.authority.SignIndex(u.ctx, &apiv1.SignIndexRequest{Roots: epochs(1, root.Root)})).fails(u, reason.Invalid, "live")
+	got(u.authority.SignIndex(u.ctx, &apiv1.SignIndexRequest{Roots: epochs(1, root.Root)})).fails(u, reason.Invalid,
+		"live")
 
-	equal(u, "acknowledged", u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root.Root)}).ok(u).Revocations[0].Acknowledged, true)
-	if replay := u.commit(u.tickets, children[0].Token, "key", "one").ok(u); !replay.Replayed || !proto.Equal(replay.Receipt, first.Receipt) {
+	equal(u, "acknowledged",
+		u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root.Root)}).ok(u).Revocations[0].Acknowledged, true)
+	replay := u.commit(u.tickets, children[0].Token, "key", "one").ok(u)
+	if !replay.Replayed || !proto.Equal(replay.Receipt, first.Receipt) {
 		u.Errorf("the replay is %v", replay)
 	}
 	u.commit(u.tickets, children[0].Token, "new", "").fails(u, reason.Revoked)
 	u.commit(u.mail, children[1].Token, "new", "").fails(u, reason.Revoked)
 	u.spawn(parent.Token, task("late", "mail")).fails(u, reason.Revoked)
-	got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{Root: root.Root, Services: []string{"mail"}})).fails(u, reason.Revoked)
+	got(u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{Root: root.Root, Services: []string{"mail"}})).fails(u,
+		reason.Revoked)
 	if all, _ := u.acceptances(root.Root); len(all) != 1 || !proto.Equal(all[0], first.Receipt) {
 		u.Errorf("the acceptances are %v", all)
 	}
 
 	envelope := []byte(got(u.authority.GetCertificate(u.ctx, ref)).ok(u).Envelope)
 	got(certificate.Verify(envelope, u.trust())).ok(u)
-	signed := got(u.authority.SignIndex(u.ctx, &apiv1.SignIndexRequest{Roots: epochs(1, root.Root, root.Root), Incident: "leak"})).ok(u)
+	signed := got(u.authority.SignIndex(u.ctx, &apiv1.SignIndexRequest{
+		Roots: epochs(1, root.Root, root.Root), Incident: "leak",
+	})).ok(u)
 	index := got(certificate.VerifyIndex([]byte(signed.Envelope), u.trust())).ok(u)
-	if want := certificate.NewIndexEntry(ident.NewRoot(root.Root, 1), envelope); !slices.Equal(index.Certificates, []certificate.IndexEntry{want}) {
+	want := certificate.NewIndexEntry(ident.NewRoot(root.Root, 1), envelope)
+	if !slices.Equal(index.Certificates, []certificate.IndexEntry{want}) {
 		u.Errorf("the index lists %v, want %v", index.Certificates, want)
 	}
 
 	next := got(u.authority.Reauthorize(u.ctx, &apiv1.ReauthorizeRequest{Root: root.Root, AfterEpoch: 1})).ok(u)
-	equal(u, "the new effect's epoch", u.commit(u.tickets, u.child(next.Token, "parent", "tickets").Token, "key", "").ok(u).Receipt.Epoch, 2)
+	equal(u, "the new effect's epoch",
+		u.commit(u.tickets, u.child(next.Token, "parent", "tickets").Token, "key", "").ok(u).Receipt.Epoch, 2)
 }
 
 func embeddedUpstream(u *user) {
 	carrier := u.child(u.create("root", "a", "mail").Token, "c", "mail")
-	first, replay := u.commit(u.mail, carrier.Token, "k", "hello").ok(u), u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
-	if first.Replayed || first.Receipt.Outcome != "committed" || first.Receipt.AttemptId == "" || !replay.Replayed || !proto.Equal(replay.Receipt, first.Receipt) {
+	first := u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
+	replay := u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
+	if first.Replayed || first.Receipt.Outcome != "committed" || first.Receipt.AttemptId == "" || !replay.Replayed ||
+		!proto.Equal(replay.Receipt, first.Receipt) {
 		u.Errorf("the answers are %v and %v", first, replay)
 	}
 	u.commit(u.mail, carrier.Token, "k", "other").fails(u, reason.KeyReused)
@@ -94,16 +106,21 @@ func revokeWaitsForPermit(u *user) {
 	equal(u, "proceed after the fence", proceed(), false)
 	got(u.authority.SignIndex(u.ctx, &apiv1.SignIndexRequest{Roots: request.Roots})).fails(u, reason.Pending)
 	due := &apiv1.ListPermitsRequest{Root: root.Root, DueOnly: true}
-	for _, list := range []outcome[*apiv1.ListPermitsResponse]{got(u.authority.ListPermits(u.ctx, due)), got(u.custom.ListPermits(u.ctx, due))} {
+	for _, list := range []outcome[*apiv1.ListPermitsResponse]{
+		got(u.authority.ListPermits(u.ctx, due)), got(u.custom.ListPermits(u.ctx, due)),
+	} {
 		if permits := list.ok(u).Permits; len(permits) != 1 || permits[0].Permit != admitted.Permit {
 			u.Errorf("the due permits are %v", permits)
 		}
 	}
 
-	settled := got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: admitted.Permit, Outcome: "committed", ExternalRef: "row 7"})).ok(u)
+	settled := got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{
+		Permit: admitted.Permit, Outcome: "committed", ExternalRef: "row 7",
+	})).ok(u)
 	equal(u, "externalRef", settled.Receipt.ExternalRef, "row 7")
 	u.revoke(&apiv1.RevokeRequest{Roots: request.Roots}).ok(u)
-	if replay := u.admit(token, "k", "third").ok(u); !replay.Replayed || replay.Permit != "" || !proto.Equal(replay.Receipt, settled.Receipt) {
+	replay := u.admit(token, "k", "third").ok(u)
+	if !replay.Replayed || replay.Permit != "" || !proto.Equal(replay.Receipt, settled.Receipt) {
 		u.Errorf("the replay is %v", replay)
 	}
 }
@@ -114,22 +131,28 @@ func abandoning(u *user) {
 	abandon := func(note string, permits ...string) outcome[*apiv1.AbandonPermitsResponse] {
 		return got(u.authority.AbandonPermits(u.ctx, &apiv1.AbandonPermitsRequest{Permits: permits, Note: note}))
 	}
-	neverIssued := got(permitid.Parse(permit, got(u.admin.GetMap(u.ctx, &apiv1.GetMapRequest{})).ok(u).Map.ClusterId)).ok(u)
+	neverIssued := got(
+		permitid.Parse(permit, got(u.admin.GetMap(u.ctx, &apiv1.GetMapRequest{})).ok(u).Map.ClusterId)).ok(u)
 	neverIssued.Attempt += 1000
 	abandon("", permit).fails(u, reason.Invalid, "note")
 	abandon("why", permit, "rfp1_junk").fails(u, reason.Invalid)
 	abandon("why", permit, neverIssued.String()).fails(u, reason.NotFound, "nothing was abandoned")
-	equal(u, "still open", got(u.custom.CheckPermit(u.ctx, &apiv1.CheckPermitRequest{Permit: permit})).ok(u).Proceed, true)
+	equal(u, "still open", got(u.custom.CheckPermit(u.ctx, &apiv1.CheckPermitRequest{Permit: permit})).ok(u).Proceed,
+		true)
 
 	first := abandon("the host burnt", permit).ok(u).Receipts[0]
 	equal(u, "the outcome", first.Outcome, "abandoned")
-	equal(u, "the receipt when abandoned again", abandon("again", permit).ok(u).Receipts[0].ExternalRef, first.ExternalRef)
-	forced := u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root.Root)}).fails(u, reason.Forced, root.Root).Revocations[0]
+	equal(u,
+		"the receipt when abandoned again", abandon("again", permit).ok(u).Receipts[0].ExternalRef, first.ExternalRef)
+	forced := u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root.Root)}).fails(u, reason.Forced,
+		root.Root).Revocations[0]
 	equal(u, "forced and acknowledged", [2]bool{forced.Forced, forced.Acknowledged}, [2]bool{true, false})
 }
 
 func requestIDs(u *user) {
-	a, b, other := u.create("a", "x", "tickets").Root, u.create("b", "x", "tickets").Root, u.create("other", "y", "tickets").Root
+	a := u.create("a", "x", "tickets").Root
+	b := u.create("b", "x", "tickets").Root
+	other := u.create("other", "y", "tickets").Root
 	covered := func(r *apiv1.RevokeRequest) (ids []string) {
 		u.Helper()
 		for _, state := range u.revoke(r).ok(u).Revocations {
@@ -153,9 +176,11 @@ func requestIDs(u *user) {
 	equal(u, "the states", u.state(a, 2)+u.state(other, 1), "livelive")
 
 	want = fmt.Sprint([]string{a + "/2", other + "/1"})
-	equal(u, "the newest epochs", fmt.Sprint(covered(&apiv1.RevokeRequest{Roots: epochs(0, a, other), RequestId: u.name("newest")})), want)
+	equal(u, "the newest epochs",
+		fmt.Sprint(covered(&apiv1.RevokeRequest{Roots: epochs(0, a, other), RequestId: u.name("newest")})), want)
 	got(u.authority.Reauthorize(u.ctx, &apiv1.ReauthorizeRequest{Root: a, AfterEpoch: 2})).ok(u)
-	equal(u, "a reordered retry", fmt.Sprint(covered(&apiv1.RevokeRequest{Roots: epochs(0, other, a, other), RequestId: u.name("newest")})), want)
+	equal(u, "a reordered retry",
+		fmt.Sprint(covered(&apiv1.RevokeRequest{Roots: epochs(0, other, a, other), RequestId: u.name("newest")})), want)
 	equal(u, "the state of the newest", u.state(a, 3), "live")
 }
 
@@ -167,7 +192,10 @@ func (u *user) createMany(n int) []string {
 	for part := range slices.Chunk(names, n/workers+1) {
 		creating.Go(func() {
 			for _, name := range part {
-				if _, err := u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{Root: name, Services: []string{"tickets"}, Labels: u.labels("many")}); err != nil {
+				_, err := u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{
+					Root: name, Services: []string{"tickets"}, Labels: u.labels("many"),
+				})
+				if err != nil {
 					u.Error(err)
 				}
 			}
@@ -186,7 +214,8 @@ func bulkRevokes(u *user) {
 			for _, root := range page.Roots {
 				found = append(found, root.Root)
 			}
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			request.PageToken = page.NextPageToken
+			if request.PageToken == "" {
 				return slices.Sorted(slices.Values(found))
 			}
 			equal(u, "a page's size", len(page.Roots), 130)
@@ -196,12 +225,17 @@ func bulkRevokes(u *user) {
 		misspelt := epochs(epoch, append(slices.Clone(names), "mispelt")...)
 		u.revoke(&apiv1.RevokeRequest{Roots: misspelt, RequestId: u.name("id")}).fails(u, reason.NotFound, `"mispelt"`)
 	}
-	equal(u, "every root is listed once, and live", slices.Equal(inState("live"), slices.Sorted(slices.Values(names))), true)
+	equal(u,
+		"every root is listed once, and live", slices.Equal(inState("live"), slices.Sorted(slices.Values(names))), true)
 
 	byName := u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, names[:40]...)}).ok(u).Revocations
-	equal(u, "in request order", slices.EqualFunc(byName, names[:40], func(s *apiv1.Revocation, name string) bool { return s.Root == name }), true)
+	equal(u, "in request order", slices.EqualFunc(byName, names[:40], func(s *apiv1.Revocation, name string) bool {
+		return s.Root == name
+	}), true)
 	// The failed calls left their request id free.
-	equal(u, "the rest", len(u.revoke(&apiv1.RevokeRequest{Labels: u.labels("many"), RequestId: u.name("id")}).ok(u).Revocations), len(names)-40)
+	equal(u, "the rest",
+		len(u.revoke(&apiv1.RevokeRequest{Labels: u.labels("many"), RequestId: u.name("id")}).ok(u).Revocations),
+		len(names)-40)
 	equal(u, "acknowledged", len(inState("acknowledged")), len(names))
 }
 
@@ -228,7 +262,8 @@ func rebinding(u *user) {
 	equal(u, "acceptances and pages", [2]int{len(all), pages}, [2]int{len(tokens), 1})
 
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, to.Root)}).ok(u)
-	equal(u, "repeated after the revoke", fmt.Sprint(got(u.authority.Rebind(u.ctx, request)).ok(u).Rebound), fmt.Sprint(carriers))
+	equal(u, "repeated after the revoke", fmt.Sprint(got(u.authority.Rebind(u.ctx, request)).ok(u).Rebound),
+		fmt.Sprint(carriers))
 	for _, token := range tokens {
 		u.commit(u.tickets, token, "late", "").fails(u, reason.Revoked)
 	}
@@ -254,7 +289,8 @@ func pagesOfAcceptances(u *user) {
 	other := u.create("other", "a", "tickets", "mail")
 	u.child(other.Token, "c", "tickets", "mail")
 	for token, root := range map[string]string{next: other.Root, next[:len(next)-1]: root.Root, "junk": root.Root} {
-		got(u.authority.ListAcceptances(u.ctx, &apiv1.ListAcceptancesRequest{Root: root, PageToken: token})).fails(u, reason.Invalid, "pageToken")
+		got(u.authority.ListAcceptances(u.ctx, &apiv1.ListAcceptancesRequest{Root: root, PageToken: token})).fails(u,
+			reason.Invalid, "pageToken")
 	}
 }
 
@@ -266,7 +302,9 @@ func streamOfSpawns(u *user) {
 	}
 	batch := &apiv1.SpawnBatch{}
 	for id, name := range numbered("child", calls) {
-		request := &apiv1.SpawnRequest{Token: roots[id%len(roots)].Token, Carriers: []*apiv1.CarrierSpec{task(name, "tickets")}}
+		request := &apiv1.SpawnRequest{
+			Token: roots[id%len(roots)].Token, Carriers: []*apiv1.CarrierSpec{task(name, "tickets")},
+		}
 		batch.Calls = append(batch.Calls, &apiv1.SpawnCall{Id: uint64(id), Request: request})
 	}
 	batch.Calls[forged].Request.Token = "forged"

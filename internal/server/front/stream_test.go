@@ -27,7 +27,9 @@ func commits(service string, first, n int, tokenOf func(id int) string) *apiv1.S
 	batch := &apiv1.SinkBatch{Service: service}
 	for id := first; id < first+n; id++ {
 		key := fmt.Sprint(id)
-		batch.Calls = append(batch.Calls, &apiv1.SinkCall{Id: uint64(id), Commit: &apiv1.CommitRequest{Token: tokenOf(id), Key: key, Payload: []byte(key)}})
+		batch.Calls = append(batch.Calls, &apiv1.SinkCall{
+			Id: uint64(id), Commit: &apiv1.CommitRequest{Token: tokenOf(id), Key: key, Payload: []byte(key)},
+		})
 	}
 	return batch
 }
@@ -35,7 +37,9 @@ func commits(service string, first, n int, tokenOf func(id int) string) *apiv1.S
 func same(token string) func(int) string { return func(int) string { return token } }
 
 // exchange sends the batches on a new stream, and returns the one answer to each call, by id.
-func exchange(ctx context.Context, t testing.TB, client apiv1.SinkClient, batches ...*apiv1.SinkBatch) map[uint64]*apiv1.SinkAnswer {
+func exchange(
+	ctx context.Context, t testing.TB, client apiv1.SinkClient, batches ...*apiv1.SinkBatch,
+) map[uint64]*apiv1.SinkAnswer {
 	t.Helper()
 	stream, calls := got(client.Stream(ctx)).ok(t), 0
 	for _, batch := range batches {
@@ -78,7 +82,8 @@ func TestAStreamMatchesAnswersToCalls(t *testing.T) {
 	for id, answer := range exchange(t.Context(), t, r.sink, batch) {
 		want := refusals[id]
 		if answer.Error.GetReason() != string(want) ||
-			want == "" && (string(answer.Receipt.Result) != fmt.Sprint(id) || answer.Receipt.Root != fmt.Sprint("root", id)) {
+			want == "" &&
+				(string(answer.Receipt.Result) != fmt.Sprint(id) || answer.Receipt.Root != fmt.Sprint("root", id)) {
 			t.Fatalf("call %d got %v", id, answer)
 		}
 	}
@@ -101,7 +106,8 @@ func TestAStreamSplitsLargeRequestsAndAnswers(t *testing.T) {
 	got(0, stream.Send(batch)).ok(t)
 	for left := len(batch.Calls); left > 0; {
 		reply := got(stream.Recv()).ok(t)
-		if left -= len(reply.Answers); proto.Size(reply) > 2<<20 {
+		left -= len(reply.Answers)
+		if proto.Size(reply) > 2<<20 {
 			t.Errorf("a reply has %d bytes, which is near a default client's limit", proto.Size(reply))
 		}
 	}
@@ -118,7 +124,9 @@ func TestAStreamSaysWhoLeads(t *testing.T) {
 			leaders[group] = node
 		}
 	}
-	equal(t, "the hints", fmt.Sprint(leaders), fmt.Sprint(map[uint32]uint64{uint32(r.Map().Partitions("tickets")[1].ID): otherNode}))
+	equal(t, "the hints", fmt.Sprint(leaders), fmt.Sprint(map[uint32]uint64{
+		uint32(r.Map().Partitions("tickets")[1].ID): otherNode,
+	}))
 }
 
 func TestAShortReplyIsNoReceipt(t *testing.T) {
@@ -165,7 +173,8 @@ func TestAStreamBoundsWhatItHasUnderWay(t *testing.T) {
 		})
 	})
 	exchange(t.Context(), t, r.sink, batches...)
-	if leader.Wait(); most > bound+limits.CallsPerBatch {
+	leader.Wait()
+	if most > bound+limits.CallsPerBatch {
 		t.Errorf("%d calls were under way at once", most)
 	}
 }
@@ -237,7 +246,8 @@ func TestARunawayRootLeavesRoomAtTheUpstream(t *testing.T) {
 		eventually(t, "both roots to act", func() bool { return upstream.acting.Load() == share+1 })
 	})
 	answers := exchange(t.Context(), t, r.sink,
-		commits("mail", 0, share, same(runaway)), commits("mail", share, 1, same(runaway)), commits("mail", share+1, 1, same(r.token("calm", "mail"))))
+		commits("mail", 0, share, same(runaway)), commits("mail", share, 1, same(runaway)),
+		commits("mail", share+1, 1, same(r.token("calm", "mail"))))
 	equal(t, "the runaway root's error", answers[share].Error.GetReason(), string(reason.Overloaded))
 	equal(t, "the calm root's outcome", answers[share+1].Receipt.GetOutcome(), "committed")
 	equal(t, "permits settled", settled.Load(), share+1)

@@ -35,7 +35,8 @@ type wire struct {
 
 func dial(t testing.TB, url string, asJSON bool) wire {
 	t.Helper()
-	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), append(rpc.DialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"),
+		append(rpc.DialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -104,7 +105,8 @@ func post(ctx context.Context, url string, body []byte) (http.Header, []byte, er
 	}
 	defer response.Body.Close()
 	if (response.StatusCode == http.StatusOK) != (response.Header.Get(reason.Header) == "") {
-		return nil, nil, fmt.Errorf("status %d with the reason %q", response.StatusCode, response.Header.Get(reason.Header))
+		return nil, nil, fmt.Errorf("status %d with the reason %q",
+			response.StatusCode, response.Header.Get(reason.Header))
 	}
 	body, err = io.ReadAll(response.Body)
 	return response.Header, body, err

@@ -44,8 +44,10 @@ func ListingOf(query proto.Message) Listing {
 }
 
 func (l Listing) token(at Cursor) string {
-	b := codec.AppendBytes(codec.AppendNumbers([]byte{pageTokenVersion}, uint64(at.group), at.Number, at.Listed), at.Key)
-	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Update(l.query, crc32.IEEETable, b)))
+	b := codec.AppendBytes(codec.AppendNumbers([]byte{pageTokenVersion}, uint64(at.group), at.Number, at.Listed),
+		at.Key)
+	return base64.RawURLEncoding.EncodeToString(
+		binary.BigEndian.AppendUint32(b, crc32.Update(l.query, crc32.IEEETable, b)))
 }
 
 // Resume returns the groups that remain to be listed, and the place in the first of them.
@@ -59,12 +61,15 @@ func (l Listing) Resume(token string, groups []*topology.Group) ([]*topology.Gro
 	at := Cursor{group: topology.GroupID(in.Uvarint()), Number: in.Uvarint(), Listed: in.Uvarint(), Key: in.Bytes()}
 	first := slices.IndexFunc(groups, func(g *topology.Group) bool { return g.ID == at.group })
 	if first < 0 || l.token(at) != token {
-		return nil, Cursor{}, reason.Invalid.Errorf("pageToken is damaged or from another listing; send the last nextPageToken with the same request, or start again without one")
+		return nil, Cursor{}, reason.Invalid.Errorf(
+			"pageToken is damaged or from another listing; send the last nextPageToken with the same request, " +
+				"or start again without one")
 	}
 	return groups[first:], at, nil
 }
 
-// Advance moves past a group's page, whose own continuation is next. It returns the token of the new place, or "" at the end.
+// Advance moves past a group's page, whose own continuation is next.
+// It returns the token of the new place, or "" at the end.
 func (l Listing) Advance(groups *[]*topology.Group, next Cursor) string {
 	if next.Number == 0 && len(next.Key) == 0 {
 		*groups = (*groups)[1:]

@@ -180,7 +180,8 @@ func (h *History) born(parent *Carrier, spec *apiv1.CarrierSpec, id ident.Carrie
 	child, birth := parent.children[spec.Name], h.roots[id.Birth]
 	switch {
 	case child != h.carriers[id.String()]:
-		Violate(NoTwins, "the child %q of %s is %s, but that name was %v, or that id another's", spec.Name, parent, id, child)
+		Violate(NoTwins,
+			"the child %q of %s is %s, but that name was %v, or that id another's", spec.Name, parent, id, child)
 	case birth == nil || !parent.actUnder(birth):
 		Violate(Truthful, "%s spawned %s under a root that it was never rebound to", parent, id)
 	case child == nil:
@@ -200,9 +201,11 @@ func (h *History) Rebind(c *Carrier, to *Root) func(error) {
 	return func(err error) {
 		switch {
 		case err == nil && c.settledBy != nil && !to.asked.before(c.settledAt+1):
-			Violate(P4, "%s was rebound to %s, which was live when the certificate of %s settled it", c, to, c.settledBy)
+			Violate(P4,
+				"%s was rebound to %s, which was live when the certificate of %s settled it", c, to, c.settledBy)
 		case err == nil && b.timely == 0:
-			Violate(P4, "%s was rebound to %s after a certificate had settled it, or that root's revoke had ended", c, to)
+			Violate(P4,
+				"%s was rebound to %s after a certificate had settled it, or that root's revoke had ended", c, to)
 		case err == nil:
 			b.confirmed.mark(h.now())
 			b.happened = true
@@ -233,7 +236,8 @@ func (h *History) Revoke(root *Root) func(*apiv1.Revocation) {
 	root.asked.mark(h.now())
 	answered := h.Status(root)
 	return func(status *apiv1.Revocation) {
-		if answered(status); status.State == "live" {
+		answered(status)
+		if status.State == "live" {
 			Violate(P5, "the revoke of %s left it live", root)
 		}
 	}

@@ -48,7 +48,10 @@ var mutants = []mutant{
 		{shard + "progress.go", "return !v.confirmedAt(leaf.Partition)", "return false"},
 	}},
 	{"provisional-after-acknowledgement", []edit{
-		{shard + "inspect.go", "case v == nil || !request.Evidence:", "case v == nil || !request.Evidence || v.acknowledged:"},
+		{
+			shard + "inspect.go",
+			"case v == nil || !request.Evidence:", "case v == nil || !request.Evidence || v.acknowledged:",
+		},
 	}},
 	{"unconfirmed-read", []edit{
 		{shard + "inspect.go", "record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0",
@@ -72,11 +75,17 @@ var mutants = []mutant{
 		{shard + "holdings.go", "record.Adopted = slices.Insert(record.Adopted, at, adoption)", "_ = at"},
 	}},
 	{"EARLY_REVOKED", []edit{
-		{sink + "decide.go", "grants.Roots, grants.Ended", "grants.Roots, !slices.ContainsFunc(grants.Roots, func(r []byte) bool { return !m.fenced(viewRoot(r)) }) && s.birthFenced"},
+		{
+			sink + "decide.go",
+			"grants.Roots, grants.Ended",
+			"grants.Roots, !slices.ContainsFunc(grants.Roots, func(r []byte) bool { return !m.fenced(viewRoot(r)) }) " +
+				"&& s.birthFenced",
+		},
 	}},
 	{"UNORDERED_FEED", []edit{
 		{sink + "machine.go", "	for i, item := range d.Items {\n", `
-			if last := d.Items[len(d.Items)-1].Fence; d.Items[0].Grant != nil && last != nil && !m.fenced(ident.Root(last.Root)) {
+			last := d.Items[len(d.Items)-1].Fence
+			if d.Items[0].Grant != nil && last != nil && !m.fenced(ident.Root(last.Root)) {
 				root := m.editRoot(ident.Root(last.Root))
 				root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, last.ManifestDigest
 				return
@@ -94,7 +103,10 @@ var mutants = []mutant{
 		{shard + "release.go", " && m.root(root).Cut == nil", ""},
 	}},
 	{"SETTLE_EARLY", []edit{
-		{shard + "release.go", "return nil, len(remaining) == 0", "return nil, len(remaining) == 0 || m.root(carrier.Birth).Cut != nil"},
+		{
+			shard + "release.go",
+			"return nil, len(remaining) == 0", "return nil, len(remaining) == 0 || m.root(carrier.Birth).Cut != nil",
+		},
 	}},
 
 	// The rules for permits whose outcome the holder does not know.
@@ -138,7 +150,10 @@ var mutants = []mutant{
 		{restart, "		r.term++\n", ""},
 	}},
 	{"dropOld", []edit{
-		{"internal/replica/runs.go", "		p.needsPoll = true\n		return false\n", "		p.needsPoll = true\n"},
+		{
+			"internal/replica/runs.go",
+			"		p.needsPoll = true\n		return false\n", "		p.needsPoll = true\n",
+		},
 	}},
 	{"repoll", []edit{
 		{restart, "if !rule.polled || floor.less(rule.floor) {", "if !rule.polled {"},
@@ -166,10 +181,16 @@ var mutants = []mutant{
 		{"internal/replica/wal/wal.go", "return current.number, l.file.Sync()", "return current.number, nil"},
 	}},
 	{"leader-counts-itself-early", []edit{
-		{"internal/replica/ready.go", "case m.GetType() == raftpb.MsgStorageAppendResp && r.leadership", "case r.leadership"},
+		{
+			"internal/replica/ready.go",
+			"case m.GetType() == raftpb.MsgStorageAppendResp && r.leadership", "case r.leadership",
+		},
 	}},
 	{"no-fence", []edit{
-		{sink + "decide.go", "case !s.birthFenced && view.contain(s.carrier.Home()):", "case view.contain(s.carrier.Home()):"},
+		{
+			sink + "decide.go",
+			"case !s.birthFenced && view.contain(s.carrier.Home()):", "case view.contain(s.carrier.Home()):",
+		},
 	}},
 	{"no-lease", []edit{
 		{sink + "view.go", "now < s.asOf+lease", "lease > 0"},

@@ -38,7 +38,9 @@ func (s *scene) revokeTampered(tamper func(*predicate)) {
 }
 
 func (s *scene) cutOff(node string) *record.Isolation {
-	s.Isolations = append(s.Isolations, record.Isolation{Service: atomic, Node: node, From: s.tick(), Until: s.now + time.Second})
+	s.Isolations = append(s.Isolations, record.Isolation{
+		Service: atomic, Node: node, From: s.tick(), Until: s.now + time.Second,
+	})
 	return &s.Isolations[0]
 }
 
@@ -77,29 +79,38 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s.revoke(s.old)
 			s.commit(letter, s.old, ident.Committed)
 		}},
-		{"an acknowledgement before the drain, hidden from the ledger", 1, "real after the acknowledgement", func(s *scene) {
-			letter := s.send(s.busy, external)
-			s.revoke(s.old)
-			s.makeReal(letter)
-		}},
+		{"an acknowledgement before the drain, hidden from the ledger", 1,
+			"real after the acknowledgement", func(s *scene) {
+				letter := s.send(s.busy, external)
+				s.revoke(s.old)
+				s.makeReal(letter)
+			}},
 		{"a paused sink commits what it was sent before the revoke", 4, "count differs", func(s *scene) {
 			ticket := s.send(s.busy, atomic)
 			s.revoke(s.old)
 			s.commit(ticket, s.old, ident.Committed)
 		}},
-		{"a lost acceptance", 2, "confirmed acceptance is missing", func(s *scene) { s.ledger["r0"] = s.ledger["r0"][1:] }},
-		{"a real effect that nobody recorded", 2, "became real is missing", func(s *scene) { s.makeReal(s.send(s.busy, external)) }},
+		{"a lost acceptance", 2, "confirmed acceptance is missing", func(s *scene) {
+			s.ledger["r0"] = s.ledger["r0"][1:]
+		}},
+		{"a real effect that nobody recorded", 2, "became real is missing", func(s *scene) {
+			s.makeReal(s.send(s.busy, external))
+		}},
 		{"a letter that was never sent", 2, "never made it real", func(s *scene) { s.Calls.At(0).Real = false }},
 		{"an invented acceptance", 2, "nobody sent", func(s *scene) { s.ledger["r0"][0].Key = record.Key(99) }},
 		{"another payload", 2, "nobody sent", func(s *scene) { s.ledger["r0"][0].PayloadDigest[0]++ }},
 		{"another carrier", 2, "nobody sent", func(s *scene) { s.ledger["r0"][0].Carrier = s.Address(s.idle) }},
-		{"a renumbered acceptance", 2, "differs from the receipt", func(s *scene) { s.ledger["r0"][0].Id = "tickets.0-77" }},
+		{"a renumbered acceptance", 2, "differs from the receipt", func(s *scene) {
+			s.ledger["r0"][0].Id = "tickets.0-77"
+		}},
 		{"no certificate", 3, "no final certificate", func(s *scene) { s.cut(s.old) }},
 		{"a bad signature", 3, "does not verify", func(s *scene) {
 			revoke := s.revoke(s.old)
 			revoke.Final = strings.Replace(revoke.Final, `"good"`, `"bad"`, 1)
 		}},
-		{"another root's certificate", 3, "another root's", func(s *scene) { s.revokeTampered(func(p *predicate) { p.Root = "r1" }) }},
+		{"another root's certificate", 3, "another root's", func(s *scene) {
+			s.revokeTampered(func(p *predicate) { p.Root = "r1" })
+		}},
 		{"a dropped carrier", 3, "leaves out or misdescribes", func(s *scene) {
 			s.revokeTampered(func(p *predicate) { p.Carriers = slices.Delete(p.Carriers, 1, 2) })
 		}},
@@ -107,7 +118,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s.manifest[s.next] = nil
 			s.revoke(s.next)
 		}},
-		{"a wrong parent", 3, "leaves out or misdescribes", func(s *scene) { s.revokeTampered(func(p *predicate) { p.Carriers[1].Parent = "" }) }},
+		{"a wrong parent", 3, "leaves out or misdescribes", func(s *scene) {
+			s.revokeTampered(func(p *predicate) { p.Carriers[1].Parent = "" })
+		}},
 		{"a carrier in two buckets", 3, "twice", func(s *scene) {
 			s.revokeTampered(func(p *predicate) { p.Carriers = append(p.Carriers, p.Carriers[1]) })
 		}},
@@ -115,11 +128,15 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			first := s.revoke(s.old)
 			s.Roots.At(s.old).Repeat = &record.Revoke{Sent: s.tick(), Acked: s.tick(), Final: first.Final + " "}
 		}},
-		{"a wrong bucket: acted, and rejected", 4, "wrong bucket", func(s *scene) { s.revokeTampered(func(p *predicate) { p.Carriers[0].Bucket = "rejected" }) }},
+		{"a wrong bucket: acted, and rejected", 4, "wrong bucket", func(s *scene) {
+			s.revokeTampered(func(p *predicate) { p.Carriers[0].Bucket = "rejected" })
+		}},
 		{"a wrong bucket: idle, and accepted", 4, "wrong bucket", func(s *scene) {
 			s.revokeTampered(func(p *predicate) { p.Carriers[1].Bucket = "accepted-before-cut" })
 		}},
-		{"a wrong bucket: rebound, and rejected", 4, "wrong bucket", func(s *scene) { s.revokeTampered(func(p *predicate) { p.Carriers[2].Bucket = "rejected" }) }},
+		{"a wrong bucket: rebound, and rejected", 4, "wrong bucket", func(s *scene) {
+			s.revokeTampered(func(p *predicate) { p.Carriers[2].Bucket = "rejected" })
+		}},
 		{"a wrong bucket: rebound to a stranger", 4, "wrong bucket", func(s *scene) {
 			s.revokeTampered(func(p *predicate) { p.Carriers[1].Bucket, p.Carriers[1].ReboundTo = "rebound", "r1" })
 		}},
@@ -134,8 +151,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a wrong bucket: everything indeterminate", 4, "wrong bucket", func(s *scene) {
 			s.revokeTampered(func(p *predicate) { p.Carriers[1].Bucket, p.Verdict = "indeterminate", "indeterminate" })
 		}},
-		{"a wrong count", 4, "count differs", func(s *scene) { s.revokeTampered(func(p *predicate) { p.Carriers[0].Accepted++ }) }},
-		{"a provisional certificate after the acknowledgement", 4, "wrong verdict", func(s *scene) { s.revokeTampered(func(p *predicate) { p.Final = false }) }},
+		{"a wrong count", 4, "count differs", func(s *scene) {
+			s.revokeTampered(func(p *predicate) { p.Carriers[0].Accepted++ })
+		}},
+		{"a provisional certificate after the acknowledgement", 4, "wrong verdict", func(s *scene) {
+			s.revokeTampered(func(p *predicate) { p.Final = false })
+		}},
 		{"a ledger outside the digests", 4, "digests", func(s *scene) {
 			s.revoke(s.old)
 			s.ledger["r0"][0].Result = []byte("no leaf covers it")
@@ -151,8 +172,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s.effect(s.idle, atomic)
 			s.finish(s.old)
 		}},
-		{"an acceptance under a stranger", 4, "does not hold its carrier", func(s *scene) { s.commit(s.send(s.idle, atomic), s.next, ident.Committed) }},
-		{"a live carrier is told REVOKED", 5, "told REVOKED", func(s *scene) { s.answer(&s.Effects.At(s.send(s.busy, atomic)).Reply, nil) }},
+		{"an acceptance under a stranger", 4, "does not hold its carrier", func(s *scene) {
+			s.commit(s.send(s.idle, atomic), s.next, ident.Committed)
+		}},
+		{"a live carrier is told REVOKED", 5, "told REVOKED", func(s *scene) {
+			s.answer(&s.Effects.At(s.send(s.busy, atomic)).Reply, nil)
+		}},
 		{"a rebound carrier is told REVOKED", 5, "told REVOKED", func(s *scene) {
 			s.revoke(s.old)
 			s.answer(&s.Effects.At(s.send(s.moved, atomic)).Reply, nil)
@@ -161,14 +186,18 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s.fenced[s.next] = true
 			s.spawn(s.next, record.NoCarrier)
 		}},
-		{"a rebind between live roots is told REVOKED", 5, "told REVOKED", func(s *scene) { s.rebind(s.idle, s.next).Answer = record.Revoked }},
+		{"a rebind between live roots is told REVOKED", 5, "told REVOKED", func(s *scene) {
+			s.rebind(s.idle, s.next).Answer = record.Revoked
+		}},
 		{"a rebound carrier is starved", 5, "never accepted under its successor", func(s *scene) {
 			s.revoke(s.old)
 			s.Effects.At(s.send(s.moved, atomic)).Describe(record.Rebound, atomic, 0)
 		}},
 		{"a double commit in the ledger", 6, "twice", func(s *scene) { s.commit(s.ticket, s.old, ident.Committed) }},
 		{"a double commit at the upstream", 6, "twice", func(s *scene) { s.makeReal(s.sentLetter) }},
-		{"a double commit across a rebind", 6, "twice", func(s *scene) { s.commit(s.effect(s.moved, atomic), s.old, ident.Committed) }},
+		{"a double commit across a rebind", 6, "twice", func(s *scene) {
+			s.commit(s.effect(s.moved, atomic), s.old, ident.Committed)
+		}},
 		{"a replay gets a new receipt", 6, "another receipt", func(s *scene) {
 			reply := s.resend(s.ticket)
 			s.answer(reply, s.decide(s.ticket))
@@ -205,7 +234,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s := newScene()
 			test.plant(s)
 			findings, complaints := judge(t, s.world)
-			if !slices.ContainsFunc(complaints, func(c record.Complaint) bool { return c.Promise == test.promise && strings.Contains(c.What, test.says) }) {
+			if !slices.ContainsFunc(complaints, func(c record.Complaint) bool {
+				return c.Promise == test.promise && strings.Contains(c.What, test.says)
+			}) {
 				t.Fatalf("no breach of promise %d says %q; got %+v", test.promise, test.says, complaints)
 			}
 			if strings.Contains(test.name, "double commit") && findings.DuplicateCommits != 1 {
@@ -321,8 +352,10 @@ func TestRandomCorrectHistoriesPass(t *testing.T) {
 			}
 		}
 		findings, complaints := judge(t, s.world)
-		if len(complaints) > 0 || findings.LedgerRows != int64(s.sequence) || findings.Certificates != int64(certificates) {
-			t.Fatalf("seed %d: %+v for %d rows and %d certificates, with complaints %+v", seed, findings, s.sequence, certificates, complaints)
+		if len(complaints) > 0 || findings.LedgerRows != int64(s.sequence) ||
+			findings.Certificates != int64(certificates) {
+			t.Fatalf("seed %d: %+v for %d rows and %d certificates, with complaints %+v",
+				seed, findings, s.sequence, certificates, complaints)
 		}
 	}
 }

@@ -40,7 +40,8 @@ func (j *judge) firstSent(id record.EffectID) record.Time {
 func (j *judge) judgeRow(root record.RootID, receipt *apiv1.Receipt) {
 	id, known := j.EffectKeyed(receipt.Key)
 	if !known || !j.describes(receipt, id) || j.RootNamed(receipt.Root, receipt.Epoch) != root {
-		j.breach(record.LedgerComplete, "the ledger has an acceptance that nobody sent", "under %s: %v", j.RootName(root), receipt)
+		j.breach(record.LedgerComplete,
+			"the ledger has an acceptance that nobody sent", "under %s: %v", j.RootName(root), receipt)
 		return
 	}
 	outcome, said := ident.ParseOutcome(receipt.Outcome), inLedger|row(root)
@@ -53,8 +54,10 @@ func (j *judge) judgeRow(root record.RootID, receipt *apiv1.Receipt) {
 	}
 	var buf [4]*record.Reply
 	for _, reply := range j.deliveries(id, buf[:0]) {
-		if reply.Answer == record.Confirmed && (reply.Receipt != j.Receipt(receipt.Id) || reply.Root != root || reply.Outcome != outcome) {
-			j.breach(record.LedgerComplete, "the ledger's acceptance differs from the receipt", "%v; the ledger has %s, %s", j.story(id), receipt.Id, receipt.Outcome)
+		if reply.Answer == record.Confirmed &&
+			(reply.Receipt != j.Receipt(receipt.Id) || reply.Root != root || reply.Outcome != outcome) {
+			j.breach(record.LedgerComplete, "the ledger's acceptance differs from the receipt",
+				"%v; the ledger has %s, %s", j.story(id), receipt.Id, receipt.Outcome)
 			return
 		}
 	}
@@ -80,7 +83,9 @@ func (j *judge) answersTo(id record.EffectID) answers {
 		switch reply.Answer {
 		case record.Confirmed:
 			first := all.receipt
-			all.disagree = all.disagree || first != nil && (first.Receipt != reply.Receipt || first.Root != reply.Root || first.Outcome != reply.Outcome)
+			all.disagree = all.disagree ||
+				first != nil &&
+					(first.Receipt != reply.Receipt || first.Root != reply.Root || first.Outcome != reply.Outcome)
 			all.receipt = reply
 		case record.Revoked:
 			all.revoked = true
@@ -96,7 +101,8 @@ func (j *judge) answersTo(id record.EffectID) answers {
 // so it is wrong even if the rebind to the live root was confirmed only later.
 func (j *judge) judgeRefusal(id record.CarrierID, at record.Time, what any) {
 	if live := j.liveHolder(id, at, record.NoRoot); live != record.NoRoot {
-		j.breach(record.LiveUndisturbed, "a carrier that a live root holds was told REVOKED", "%v; %s holds it, and was live", what, j.RootName(live))
+		j.breach(record.LiveUndisturbed, "a carrier that a live root holds was told REVOKED",
+			"%v; %s holds it, and was live", what, j.RootName(live))
 	}
 }
 
@@ -138,13 +144,16 @@ func (j *judge) judgeEffect(id record.EffectID) {
 func (j *judge) judgeAuthority(id record.EffectID, root record.RootID) {
 	carrier, firstSent := j.Effects.At(id).Carrier, j.firstSent(id)
 	if !j.mayHold(root, carrier) {
-		j.breach(record.BucketsTrue, "an effect was accepted under a root that does not hold its carrier", "%v", j.story(id))
+		j.breach(record.BucketsTrue,
+			"an effect was accepted under a root that does not hold its carrier", "%v", j.story(id))
 	}
 	if acked := j.Acked(root); firstSent > acked {
-		j.breach(record.NothingAfterAck, "an effect that was first sent after the acknowledgement was accepted", "%v; %s was acknowledged at %v", j.story(id), j.RootName(root), acked)
+		j.breach(record.NothingAfterAck, "an effect that was first sent after the acknowledgement was accepted",
+			"%v; %s was acknowledged at %v", j.story(id), j.RootName(root), acked)
 	}
 	if settled := record.Time(j.settled[carrier].Load()); settled != 0 && firstSent > settled {
-		j.breach(record.BucketsTrue, "a carrier acted after a certificate had settled it", "%v; it was settled by %v", j.story(id), settled)
+		j.breach(record.BucketsTrue,
+			"a carrier acted after a certificate had settled it", "%v; it was settled by %v", j.story(id), settled)
 	}
 }
 
@@ -154,7 +163,8 @@ func (j *judge) judgeRebound(id record.EffectID) {
 	e := j.Effects.At(id)
 	answered := e.Answer == record.Confirmed || e.Answer == record.Revoked
 	if !answered && j.calls[id]&lostReply == 0 {
-		j.breach(record.LiveUndisturbed, "a rebound carrier's effect was never accepted under its successor", "%v", j.story(id))
+		j.breach(record.LiveUndisturbed,
+			"a rebound carrier's effect was never accepted under its successor", "%v", j.story(id))
 	}
 }
 
@@ -172,7 +182,8 @@ func (j *judge) judgeCall(i uint32) {
 		j.holders(e.Carrier, func(root record.RootID, _ bool) { acked = max(acked, j.Acked(root)) })
 	}
 	if call.Ended-j.Services[e.Service()].ClockError > acked {
-		j.breach(record.NothingAfterAck, "an upstream made an effect real after the acknowledgement", "%v; acknowledged at %v, real at %v", j.story(call.Effect), acked, call.Ended)
+		j.breach(record.NothingAfterAck, "an upstream made an effect real after the acknowledgement",
+			"%v; acknowledged at %v, real at %v", j.story(call.Effect), acked, call.Ended)
 	}
 }
 
@@ -192,7 +203,8 @@ var answerNames = [...]string{
 func (s story) String() string {
 	var b strings.Builder
 	e := s.Effects.At(s.id)
-	fmt.Fprintf(&b, "carrier %s, service %s, key %s", s.Address(e.Carrier), s.Services[e.Service()].Name, record.Key(s.id))
+	fmt.Fprintf(&b,
+		"carrier %s, service %s, key %s", s.Address(e.Carrier), s.Services[e.Service()].Name, record.Key(s.id))
 	deliveries := s.deliveries(s.id, nil)
 	for _, reply := range deliveries[:min(len(deliveries), 5)] {
 		fmt.Fprintf(&b, "; sent at %v, %s at %v", reply.Sent, answerNames[reply.Answer], reply.Done)

@@ -58,7 +58,9 @@ type entry struct {
 
 func newWorld() *world {
 	return &world{
-		Record: &record.Record{Prefix: "r", Services: []record.Service{{Name: "tickets"}, {Name: "mail", External: true}}},
+		Record: &record.Record{
+			Prefix: "r", Services: []record.Service{{Name: "tickets"}, {Name: "mail", External: true}},
+		},
 		fenced: map[record.RootID]bool{}, holders: map[record.CarrierID][]record.RootID{},
 		manifest: map[record.RootID][]record.CarrierID{}, ledger: map[string][]*apiv1.Receipt{},
 		tamper: func(*predicate) {},
@@ -78,7 +80,9 @@ func (w *world) root() record.RootID {
 
 func (w *world) spawn(root record.RootID, parent record.CarrierID) record.CarrierID {
 	id, c := w.Carriers.Add()
-	*c = record.Carrier{Request: record.Request{Sent: w.tick(), Done: w.tick()}, Root: root, Parent: parent, Answer: record.Revoked}
+	*c = record.Carrier{
+		Request: record.Request{Sent: w.tick(), Done: w.tick()}, Root: root, Parent: parent, Answer: record.Revoked,
+	}
 	if !w.fenced[root] || w.noFence {
 		w.manifest[root], w.holders[id] = append(w.manifest[root], id), []record.RootID{root}
 		c.Answer, c.Ordinal = record.Confirmed, uint32(len(w.manifest[root]))
@@ -88,7 +92,9 @@ func (w *world) spawn(root record.RootID, parent record.CarrierID) record.Carrie
 
 func (w *world) rebind(carrier record.CarrierID, to record.RootID) *record.Rebind {
 	_, rebind := w.Rebinds.Add()
-	*rebind = record.Rebind{Request: record.Request{Sent: w.tick(), Done: w.tick()}, Carrier: carrier, To: to, Answer: record.Confirmed}
+	*rebind = record.Rebind{
+		Request: record.Request{Sent: w.tick(), Done: w.tick()}, Carrier: carrier, To: to, Answer: record.Confirmed,
+	}
 	w.holders[carrier], w.manifest[to] = append(w.holders[carrier], to), append(w.manifest[to], carrier)
 	return rebind
 }
@@ -118,7 +124,8 @@ func (w *world) commit(id record.EffectID, root record.RootID, outcome ident.Out
 	w.sequence++
 	service, name := w.Services[e.Service()], w.RootName(root)
 	row := &apiv1.Receipt{
-		Id: fmt.Sprintf("%s.0-%d", service.Name, w.sequence), Root: name, Epoch: record.Epoch, Outcome: outcome.String(),
+		Id: fmt.Sprintf("%s.0-%d", service.Name, w.sequence), Root: name, Epoch: record.Epoch,
+		Outcome: outcome.String(),
 		Carrier: w.Address(e.Carrier), Service: service.Name, Key: record.Key(id), PayloadDigest: digest[:],
 	}
 	w.ledger[name] = append(w.ledger[name], row)
@@ -151,7 +158,8 @@ func (w *world) decide(id record.EffectID) *apiv1.Receipt {
 func (w *world) answer(reply *record.Reply, row *apiv1.Receipt) {
 	reply.Done, reply.Answer = w.tick(), record.Revoked
 	if row != nil {
-		reply.Answer, reply.Receipt, reply.Outcome = record.Confirmed, w.Receipt(row.Id), ident.ParseOutcome(row.Outcome)
+		reply.Answer, reply.Receipt, reply.Outcome = record.Confirmed, w.Receipt(row.Id),
+			ident.ParseOutcome(row.Outcome)
 		reply.Root = w.RootNamed(row.Root, row.Epoch)
 	}
 }

@@ -31,6 +31,7 @@ func hasHooks(program string) bool {
 // setHooks tells the node how slow its disk is and how wrong its clock, through the file that such a build watches.
 func (n *node) setHooks() error {
 	path := filepath.Join(n.DataDir, "faults.json")
-	settings := fmt.Appendf(nil, `{"slow_disk_ms": %d, "clock_step_ms": %d}`, n.syncDelay.Milliseconds(), n.clockStep.Milliseconds())
+	settings := fmt.Appendf(nil,
+		`{"slow_disk_ms": %d, "clock_step_ms": %d}`, n.syncDelay.Milliseconds(), n.clockStep.Milliseconds())
 	return atomicfile.Write(path, settings, 0o600)
 }

@@ -67,7 +67,9 @@ func New(config Config) *Injector {
 	in := &Injector{Config: config, ranked: make(chan struct{}), isolations: map[sinkOf]*record.Isolation{}}
 	if config.Cluster != nil {
 		for _, n := range config.Cluster.File.Nodes {
-			in.nodes = append(in.nodes, &node{ClusterNode: n, cluster: config.Cluster, backup: filepath.Join(config.Dir, n.Name)})
+			in.nodes = append(in.nodes, &node{
+				ClusterNode: n, cluster: config.Cluster, backup: filepath.Join(config.Dir, n.Name),
+			})
 		}
 		for _, n := range config.Client.Map().Nodes {
 			if at := slices.IndexFunc(in.nodes, func(ours *node) bool { return ours.Name == n.Name }); at >= 0 {
@@ -84,7 +86,8 @@ func (in *Injector) Prepare(ctx context.Context) error {
 	for _, f := range in.Workload.ProcessFaults() {
 		candidates := in.candidates(f)
 		if f.Target != workload.Product && f.Target != workload.Machine && f.Count > len(candidates) {
-			return fmt.Errorf("a %s fault has a count of %d, and the cluster has only %d such processes; lower it", f.Target, f.Count, len(candidates))
+			return fmt.Errorf("a %s fault has a count of %d, and the cluster has only %d such processes; lower it",
+				f.Target, f.Count, len(candidates))
 		}
 		for _, n := range candidates {
 			if f.Kind == workload.Rollback && !slices.Contains(chosen, n) {
@@ -191,7 +194,8 @@ func describe(hit *incident, everyNode bool) string {
 }
 
 func (in *Injector) begin(hit *incident) error {
-	if err := onEach(hit.victims, func(n *node) error { return n.afflict(hit.Kind, hit.Amount.Duration()) }); err != nil {
+	err := onEach(hit.victims, func(n *node) error { return n.afflict(hit.Kind, hit.Amount.Duration()) })
+	if err != nil {
 		return err
 	}
 	in.mu.Lock()

@@ -27,14 +27,18 @@ func stops(kind workload.Kind) bool { return kind == workload.Pause || kills(kin
 // and the services that have no other sinks. The caller holds the lock.
 func (in *Injector) cutOff() map[sinkOf]bool {
 	running := slices.DeleteFunc(slices.Clone(in.nodes), func(n *node) bool {
-		return slices.ContainsFunc(in.inForce, func(hit *incident) bool { return stops(hit.Kind) && slices.Contains(hit.victims, n) })
+		return slices.ContainsFunc(in.inForce, func(hit *incident) bool {
+			return stops(hit.Kind) && slices.Contains(hit.victims, n)
+		})
 	})
 	connected, cut := in.network(), map[sinkOf]bool{}
 	for service := range in.Record.Services {
 		cut[sinkOf{service: service}] = true
 	}
 	for _, n := range running {
-		near := slices.DeleteFunc(slices.Clone(running), func(other *node) bool { return !connected(n.Name, other.Name) })
+		near := slices.DeleteFunc(slices.Clone(running), func(other *node) bool {
+			return !connected(n.Name, other.Name)
+		})
 		served := false
 		for _, group := range in.Client.Map().Groups {
 			served = served || group.Kind == authorityKind && 2*membersAmong(group, near) > len(group.Members)
@@ -58,14 +62,17 @@ func (in *Injector) trackIsolations() {
 			continue
 		}
 		delete(in.isolations, sink)
-		if isolation.Until = now; isolation.From < now {
+		isolation.Until = now
+		if isolation.From < now {
 			in.Record.Isolations = append(in.Record.Isolations, *isolation)
 		}
 	}
 	lease := time.Duration(in.Client.Map().LeaseMs) * time.Millisecond
 	for sink := range cut {
 		if in.isolations[sink] == nil {
-			in.isolations[sink] = &record.Isolation{Service: sink.service, Node: sink.node, From: now + lease + signalDelay}
+			in.isolations[sink] = &record.Isolation{
+				Service: sink.service, Node: sink.node, From: now + lease + signalDelay,
+			}
 		}
 	}
 }

@@ -45,11 +45,13 @@ func (n *node) afflict(kind workload.Kind, amount time.Duration) error {
 	defer n.mu.Unlock()
 	switch {
 	case kind == workload.Pause:
-		if n.paused++; n.down == 0 {
+		n.paused++
+		if n.down == 0 {
 			return n.cluster.Pause(n.Name)
 		}
 	case kills(kind):
-		if n.down++; n.down == 1 {
+		n.down++
+		if n.down == 1 {
 			if err := n.cluster.Kill(n.Name); err != nil {
 				return err
 			}
@@ -91,11 +93,13 @@ func (n *node) relieve(kind workload.Kind, amount time.Duration) error {
 	defer n.mu.Unlock()
 	switch {
 	case kind == workload.Pause:
-		if n.paused--; n.paused == 0 && n.down == 0 {
+		n.paused--
+		if n.paused == 0 && n.down == 0 {
 			return n.cluster.Resume(n.Name)
 		}
 	case kills(kind):
-		if n.down--; n.down > 0 {
+		n.down--
+		if n.down > 0 {
 			return nil
 		}
 		if err := n.cluster.Restart(n.Name); err != nil || n.paused == 0 {

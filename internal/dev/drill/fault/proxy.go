@@ -33,7 +33,8 @@ func StartProxy() (*Proxy, error) {
 	p := &Proxy{listener: listener, changed: make(chan struct{})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.server = &http.Server{Handler: http.HandlerFunc(p.tunnel), ReadHeaderTimeout: 10 * time.Second}
-	go p.server.Serve(listener) //nolint:errcheck // It ends with Close. Before that, the nodes' dials report any failure.
+	//nolint:errcheck // It ends with Close. Before that, the nodes' dials report any failure.
+	go p.server.Serve(listener)
 	return p, nil
 }
 

@@ -26,12 +26,19 @@ func losesDisk(kind workload.Kind) bool { return kind == workload.Wipe || kind =
 func Supported(faults []workload.Fault, program string) error {
 	var problems []error
 	for _, f := range faults {
-		everyCopy := f.Target == workload.Product || f.Target == workload.Machine || f.Target == workload.Authority && f.Count >= replicas
+		everyCopy := f.Target == workload.Product || f.Target == workload.Machine ||
+			f.Target == workload.Authority && f.Count >= replicas
 		if losesDisk(f.Kind) && everyCopy {
-			problems = append(problems, fmt.Errorf("a %s of the target %s would take every copy of some data, which no promise covers; aim it at fewer processes", f.Kind, f.Target))
+			problems = append(problems,
+				fmt.Errorf(
+					"a %s of the target %s would take every copy of some data, which no promise covers; "+
+						"aim it at fewer processes", f.Kind, f.Target))
 		}
 		if f.Kind.NeedsHooks() && !hasHooks(program) {
-			problems = append(problems, fmt.Errorf("the fault %s needs hooks that this build leaves out; build with: go build -tags faults ./cmd/rootfence", f.Kind))
+			problems = append(problems,
+				fmt.Errorf(
+					"the fault %s needs hooks that this build leaves out; build with: "+
+						"go build -tags faults ./cmd/rootfence", f.Kind))
 		}
 	}
 	return errors.Join(problems...)
@@ -73,7 +80,9 @@ func (in *Injector) choose(f workload.Fault, leaders map[uint32]*node) (victims 
 			shardsLed[leaders[group.Id]]++
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *node) int { return cmp.Or(shardsLed[b]-shardsLed[a], cmp.Compare(b.load, a.load)) })
+	slices.SortStableFunc(candidates, func(a, b *node) int {
+		return cmp.Or(shardsLed[b]-shardsLed[a], cmp.Compare(b.load, a.load))
+	})
 	for _, n := range candidates {
 		more := append(slices.Clip(victims), n)
 		noCopyLeft := func(group *apiv1.Group) bool { return membersAmong(group, more) == len(group.Members) }
@@ -121,7 +130,9 @@ func (in *Injector) ledBy(victims []*node, leaders map[uint32]*node) (led []reco
 	for _, group := range in.Client.Map().Groups {
 		service := slices.IndexFunc(in.Record.Services, func(s record.Service) bool { return s.Name == group.Service })
 		if service >= 0 && slices.Contains(victims, leaders[group.Id]) {
-			led = append(led, record.SlotRange{Service: service, First: ident.Slot(group.FirstSlot), Last: ident.Slot(group.LastSlot)})
+			led = append(led, record.SlotRange{
+				Service: service, First: ident.Slot(group.FirstSlot), Last: ident.Slot(group.LastSlot),
+			})
 		}
 	}
 	return led

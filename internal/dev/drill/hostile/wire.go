@@ -45,7 +45,8 @@ type session struct {
 
 func (c *Client) holdHTTP2(conn net.Conn) {
 	s := &session{frames: http2.NewFramer(conn, nil), nextID: 1}
-	if _, s.err = io.WriteString(conn, http2.ClientPreface); s.err != nil {
+	_, s.err = io.WriteString(conn, http2.ClientPreface)
+	if s.err != nil {
 		return
 	}
 	// With no window, the node can send no reply.
@@ -106,7 +107,9 @@ func (s *session) open(method string) uint32 {
 	id := s.nextID
 	s.nextID += 2
 	if s.err == nil {
-		s.err = s.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+		s.err = s.frames.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true,
+		})
 	}
 	return id
 }

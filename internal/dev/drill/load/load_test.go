@@ -20,7 +20,9 @@ func near(got, want float64) bool { return math.Abs(got-want) <= 0.05*want }
 
 // idle returns a generator with no cluster, for which the first hour is already past.
 func idle(t *testing.T, seed int64) *Generator {
-	return &Generator{ctx: t.Context(), w: &workload.Workload{Seed: seed}, rec: &record.Record{Origin: time.Now().Add(-time.Hour)}}
+	return &Generator{
+		ctx: t.Context(), w: &workload.Workload{Seed: seed}, rec: &record.Record{Origin: time.Now().Add(-time.Hour)},
+	}
 }
 
 func TestDueTimesFollowFromTheSeedAlone(t *testing.T) {
@@ -81,7 +83,8 @@ func TestPayloadSizes(t *testing.T) {
 		sizes[i] = payloadSize(rng, 128, 1024)
 	}
 	slices.Sort(sizes)
-	if median, p99, most := sizes[len(sizes)/2], sizes[len(sizes)*99/100], slices.Max(sizes); !near(float64(median), 128) || !near(float64(p99), 1024) || most != 4096 {
+	median, p99, most := sizes[len(sizes)/2], sizes[len(sizes)*99/100], slices.Max(sizes)
+	if !near(float64(median), 128) || !near(float64(p99), 1024) || most != 4096 {
 		t.Errorf("median %d, p99 %d, largest %d", median, p99, most)
 	}
 }
@@ -93,8 +96,14 @@ func TestAWorkersRetries(t *testing.T) {
 		pauses []time.Duration
 		end    record.Answer
 	}{
-		{slices.Repeat([]error{reason.StaleView}, 5), []time.Duration{100 * ms, 200 * ms, 400 * ms, 800 * ms}, record.Refused},
-		{append([]error{reason.OutcomeUnknown}, slices.Repeat([]error{reason.Overloaded}, 4)...), []time.Duration{100 * ms, 200 * ms, 400 * ms, 800 * ms}, record.Uncertain},
+		{
+			slices.Repeat([]error{reason.StaleView}, 5), []time.Duration{100 * ms, 200 * ms, 400 * ms, 800 * ms},
+			record.Refused,
+		},
+		{
+			append([]error{reason.OutcomeUnknown}, slices.Repeat([]error{reason.Overloaded}, 4)...),
+			[]time.Duration{100 * ms, 200 * ms, 400 * ms, 800 * ms}, record.Uncertain,
+		},
 		{[]error{reason.InProgress, reason.Revoked}, []time.Duration{100 * ms}, record.Revoked},
 		{[]error{reason.Invalid}, nil, record.Refused},
 	} {
@@ -102,7 +111,8 @@ func TestAWorkersRetries(t *testing.T) {
 		var pauses []time.Duration
 		for _, err := range test.errors {
 			var pause time.Duration
-			if pause, end = state.failed(g, 0, err); end == record.Unsent {
+			pause, end = state.failed(g, 0, err)
+			if end == record.Unsent {
 				pauses = append(pauses, pause)
 			}
 		}
@@ -124,7 +134,8 @@ func TestAgendaRunsNothingEarlyAndEverythingOnceStopped(t *testing.T) {
 	}
 	stop()
 	a.wait()
-	if a.add(time.Hour, note); len(ran) != 2 {
+	a.add(time.Hour, note)
+	if len(ran) != 2 {
 		t.Errorf("%d of 2 tasks ran after the stop", len(ran))
 	}
 }

@@ -78,6 +78,8 @@ func (g *Generator) Recheck() error {
 func (g *Generator) refetch(r *root) {
 	first := g.rec.Roots.At(r.id).Revoke.Final
 	if again, err := g.fetchFinal(r); err == nil && first != "" && again != first {
-		g.rec.Complaints.Add(record.CertificateComplete, "a final certificate changed", func() string { return g.rec.RootName(r.id) })
+		g.rec.Complaints.Add(record.CertificateComplete, "a final certificate changed", func() string {
+			return g.rec.RootName(r.id)
+		})
 	}
 }

@@ -24,10 +24,12 @@ func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time
 		arrivals := fork(choices)
 		g.busy.Go(func() {
 			gap, now := float64(time.Second)*float64(lanes)/rate, record.Time(0)
-			for at := float64(from) + arrivals.ExpFloat64()*gap; at < float64(until) && g.ctx.Err() == nil; at += arrivals.ExpFloat64() * gap {
+			for at := float64(from) + arrivals.ExpFloat64()*gap; at < float64(until) &&
+				g.ctx.Err() == nil; at += arrivals.ExpFloat64() * gap {
 				due := record.Time(at)
 				if due > now {
-					if now = g.rec.Now(); due > now {
+					now = g.rec.Now()
+					if due > now {
 						g.pause(max(due-now, tick))
 					}
 				}
@@ -48,7 +50,9 @@ func (g *Generator) pause(d time.Duration) {
 
 // closedLoop keeps inFlight requests going, for as long as more says so. Send
 // must call its last argument when its request has ended, and may draw senders ahead.
-func (g *Generator) closedLoop(stream, inFlight int, more func(lane, lanes, sent int) bool, send func(*lookahead, func())) {
+func (g *Generator) closedLoop(
+	stream, inFlight int, more func(lane, lanes, sent int) bool, send func(*lookahead, func()),
+) {
 	const perLane = 1024
 	lanes := min((inFlight+perLane-1)/perLane, max(runtime.GOMAXPROCS(0)/2, 1))
 	for lane := range lanes {
@@ -64,11 +68,15 @@ func (g *Generator) closedLoop(stream, inFlight int, more func(lane, lanes, sent
 }
 
 // newEffect adds an effect to the record, and draws its service and size.
-func (g *Generator) newEffect(rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time) (record.EffectID, *record.Effect) {
+func (g *Generator) newEffect(
+	rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time,
+) (record.EffectID, *record.Effect) {
 	return g.newEffectAt(g.serviceRanks.Draw(rng, len(g.services)), rng, class, r, carrier, due)
 }
 
-func (g *Generator) newEffectAt(service int, rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time) (record.EffectID, *record.Effect) {
+func (g *Generator) newEffectAt(
+	service int, rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time,
+) (record.EffectID, *record.Effect) {
 	id, e := g.rec.Effects.Add()
 	e.Carrier, e.Root, e.Due = carrier, r.id, due
 	e.Describe(class, service, payloadSize(rng, g.w.PayloadBytes.Low, g.w.PayloadBytes.High))
@@ -104,16 +112,21 @@ func (g *Generator) History() error {
 
 func (g *Generator) startLive() {
 	if g.InFlight == 0 {
-		g.poisson(streamLive, 0, g.w.EffectsPerSecond, g.rec.Start, g.rec.End, func(rng *rand.Rand, due record.Time) { g.sendLive(rng, nobody, due, nil) })
+		g.poisson(streamLive, 0, g.w.EffectsPerSecond, g.rec.Start, g.rec.End, func(rng *rand.Rand, due record.Time) {
+			g.sendLive(rng, nobody, due, nil)
+		})
 		return
 	}
 	g.later(g.rec.Start, func() {
 		more := func(_, _, _ int) bool { return g.rec.Now() < g.rec.End }
-		g.closedLoop(streamLive, g.InFlight, more, func(ahead *lookahead, done func()) { g.sendLive(ahead.rng, ahead.next(), g.rec.Now(), done) })
+		g.closedLoop(streamLive, g.InFlight, more, func(ahead *lookahead, done func()) {
+			g.sendLive(ahead.rng, ahead.next(), g.rec.Now(), done)
+		})
 	})
 }
 
-// sendLive offers one live effect, from the sender if that has been drawn. If no root is live, it waits for one. Then may be nil.
+// sendLive offers one live effect, from the sender if that has been drawn. If no root is live, it waits for one.
+// Then may be nil.
 func (g *Generator) sendLive(rng *rand.Rand, s sender, due record.Time, then func()) {
 	oneShot := chance(rng, g.w.OneShotFraction)
 	replayAt := record.Never
@@ -218,7 +231,8 @@ func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Ti
 			return
 		}
 		// The child of a parent that has just been rebound belongs to the successor.
-		if e.Root = g.rec.Carriers.At(carrier).Root; e.Root == r.id {
+		e.Root = g.rec.Carriers.At(carrier).Root
+		if e.Root == r.id {
 			r.mu.Lock()
 			g.admit(r, carrier)
 			r.mu.Unlock()

@@ -49,7 +49,8 @@ func (h Histogram) Count() (n int64) {
 func (h Histogram) Percentile(p int64) Value {
 	rank := (h.Count()*p + 99) / 100
 	for _, bound := range slices.Sorted(maps.Keys(h)) {
-		if rank -= h[bound]; rank > 0 {
+		rank -= h[bound]
+		if rank > 0 {
 			continue
 		}
 		if bound == infinite {

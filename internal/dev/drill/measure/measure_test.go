@@ -32,7 +32,8 @@ type run struct {
 
 func newRun() run {
 	r := run{
-		&record.Record{Start: start, End: start + 30*sec, Services: []record.Service{{Name: "quick"}, {Name: "slow", External: true, Slow: true}}},
+		&record.Record{Start: start, End: start +
+			30*sec, Services: []record.Service{{Name: "quick"}, {Name: "slow", External: true, Slow: true}}},
 		&workload.Workload{Duration: 30, Storms: []workload.Storm{{At: 10}}},
 	}
 	for range 4 {
@@ -46,7 +47,8 @@ func newRun() run {
 func (r run) effect(root record.RootID, service int, due, wait time.Duration, answer record.Answer) record.EffectID {
 	id, e := r.Effects.Add()
 	e.Describe(record.Live, service, 0)
-	e.Carrier, e.Root, e.Due, e.Sent, e.Done, e.Answer = record.CarrierID(root), root, start+due, start+due, start+due+wait, answer
+	e.Carrier, e.Root, e.Due, e.Sent, e.Done, e.Answer = record.CarrierID(root), root, start+
+		due, start+due, start+due+wait, answer
 	return id
 }
 
@@ -65,7 +67,9 @@ func (r run) call(id record.EffectID, took time.Duration, lost bool) {
 
 func (r run) revoke(root record.RootID, due, ack, certificate time.Duration) *record.Revoke {
 	at := start + due
-	r.Roots.At(root).Revoke = &record.Revoke{Due: at, Sent: at, Acked: at + ack, Certified: at + certificate, Reported: at + certificate, Final: "12345"}
+	r.Roots.At(root).Revoke = &record.Revoke{
+		Due: at, Sent: at, Acked: at + ack, Certified: at + certificate, Reported: at + certificate, Final: "12345",
+	}
 	return r.Roots.At(root).Revoke
 }
 
@@ -88,7 +92,8 @@ func TestMeasures(t *testing.T) {
 			r.revoke(1, 12*sec, 7*ms, 9*ms)
 		}, map[string]Value{
 			"live_p99_ms": 50, "live_p99_ratio": 2.5, "live_p50_ms": 2, "effects_per_second": 100,
-			"ack_p99_ms": 7, "certificate_max_ms": 9, "first_report_p99_ms": 9, "storm_drain_ms": 9, "certificate_bytes": 5,
+			"ack_p99_ms": 7, "certificate_max_ms": 9, "first_report_p99_ms": 9, "storm_drain_ms": 9,
+			"certificate_bytes": 5,
 		}},
 		{"calm counts as 10 ms", func(r run) {
 			r.steady(0, 30*sec, 2*ms)
@@ -111,7 +116,10 @@ func TestMeasures(t *testing.T) {
 			r.call(r.effect(1, slow, 12*sec, 505*ms, record.Confirmed), 500*ms, false)
 			r.revoke(1, 12*sec+101*ms, 403*ms, 406*ms)
 			r.revoke(2, 12*sec, ms, 2*ms)
-		}, map[string]Value{"live_p99_ms": 5, "ack_p99_ms": 403, "ack_net_p99_ms": 3, "certificate_net_p99_ms": 6, "obstacle_fraction": 0.5}},
+		}, map[string]Value{
+			"live_p99_ms": 5, "ack_p99_ms": 403, "ack_net_p99_ms": 3, "certificate_net_p99_ms": 6,
+			"obstacle_fraction": 0.5,
+		}},
 		{"a sink's fault obstructs only the roots that it held", func(r run) {
 			r.fault(11*sec, 14*sec).Sinks = []record.SlotRange{{Service: quick, Last: ident.LastSlot}}
 			r.effect(1, quick, 11*sec-ms, sec, record.Confirmed)
@@ -129,7 +137,9 @@ func TestMeasures(t *testing.T) {
 			r.fault(11*sec, 14*sec)
 			v := r.revoke(1, 12*sec, 0, 250*ms)
 			v.Acked, v.Certified = 0, 0
-		}, map[string]Value{"ack_p99_ms": Infinite, "storm_drain_ms": Infinite, "recovery_ms": Infinite, "first_report_p99_ms": 250}},
+		}, map[string]Value{
+			"ack_p99_ms": Infinite, "storm_drain_ms": Infinite, "recovery_ms": Infinite, "first_report_p99_ms": 250,
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			r := newRun()
@@ -189,8 +199,10 @@ func TestOnePartitionsOutageShowsWhileItsServiceCarriesOn(t *testing.T) {
 	if stalled > steady {
 		want[0].Partition = "quick.1"
 	}
-	if m := s.Measures(); m["live_outage_ms"] != 9 || m["partition_outage_ms"] != 999 || !reflect.DeepEqual(s.Outages(), want) {
-		t.Errorf("the service was out for %v ms and a partition for %v: %v", m["live_outage_ms"], m["partition_outage_ms"], s.Outages())
+	m := s.Measures()
+	if m["live_outage_ms"] != 9 || m["partition_outage_ms"] != 999 || !reflect.DeepEqual(s.Outages(), want) {
+		t.Errorf("the service was out for %v ms and a partition for %v: %v",
+			m["live_outage_ms"], m["partition_outage_ms"], s.Outages())
 	}
 }
 
@@ -214,7 +226,8 @@ func TestHistogramRoundsUpByLessThanAPercent(t *testing.T) {
 func TestSpecialValuesInJSON(t *testing.T) {
 	data, err := json.Marshal([]Value{Infinite, Unmeasured(), 1.5})
 	var back []Value
-	if err != nil || string(data) != "[1e+308,null,1.5]" || json.Unmarshal(data, &back) != nil || back[0] != Infinite || !math.IsNaN(float64(back[1])) {
+	if err != nil || string(data) != "[1e+308,null,1.5]" || json.Unmarshal(data, &back) != nil || back[0] != Infinite ||
+		!math.IsNaN(float64(back[1])) {
 		t.Errorf("got %s and %v, %v", data, back, err)
 	}
 }

@@ -78,10 +78,12 @@ func ratio(a, b Value) Value {
 // Caveats says which figures mean less than they seem to.
 func (s *Samples) Caveats() (notes []string) {
 	if s.Counts[liveOffered] > 0 && len(s.undisturbedWindows()) == 0 {
-		notes = append(notes, "live_p99_ms is 0 because every window touches a fault; see live_overall_p99_ms and the series")
+		notes = append(notes,
+			"live_p99_ms is 0 because every window touches a fault; see live_overall_p99_ms and the series")
 	}
 	if late := sum(s.Seconds).Late.Percentile(99); late > lateEnoughToMatter {
-		notes = append(notes, fmt.Sprintf("the generator sent 1%% of live effects at least %v ms late, and that counts in their waits", late))
+		notes = append(notes, fmt.Sprintf(
+			"the generator sent 1%% of live effects at least %v ms late, and that counts in their waits", late))
 	}
 	return notes
 }
@@ -124,8 +126,9 @@ func (s *Samples) Series() []Point {
 	for i, second := range s.Seconds {
 		points[i] = Point{
 			AtS: i, Disturbed: second.Disturbed, Live: second.Live.Count(), Revokes: second.Ack.Count(),
-			LiveP50: second.Live.Percentile(50), LiveP99: second.Live.Percentile(99), LiveMax: second.Live.Percentile(100),
-			AckP50: second.Ack.Percentile(50), AckP99: second.Ack.Percentile(99),
+			LiveP50: second.Live.Percentile(50), LiveP99: second.Live.Percentile(99),
+			LiveMax: second.Live.Percentile(100),
+			AckP50:  second.Ack.Percentile(50), AckP99: second.Ack.Percentile(99),
 			CertificateP50: second.Certificate.Percentile(50), CertificateP99: second.Certificate.Percentile(99),
 			LatenessP99: second.Late.Percentile(99), Sent: second.Sent, Confirmed: second.Confirmed,
 		}

@@ -84,13 +84,16 @@ type Outage struct {
 	Ms        int     `json:"ms"`
 }
 
-// Outages returns the long outages, in the order in which they began. They show faults that the drill did not cause itself.
+// Outages returns the long outages, in the order in which they began.
+// They show faults that the drill did not cause itself.
 func (s *Samples) Outages() (outages []Outage) {
 	for service, partitions := range s.Confirmations {
 		for partition, p := range partitions {
 			for from, ms := range p.silences(s.DurationS) {
 				if ms >= listedOutageMs {
-					outages = append(outages, Outage{fmt.Sprintf("%s.%d", service, partition), float64(from) / 1000, ms})
+					outages = append(outages, Outage{
+						fmt.Sprintf("%s.%d", service, partition), float64(from) / 1000, ms,
+					})
 				}
 			}
 		}

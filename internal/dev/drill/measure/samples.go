@@ -109,7 +109,10 @@ const (
 )
 
 func newSamples(seconds int) *Samples {
-	s := &Samples{Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{}, Confirmations: map[string]map[int]pulse{}}
+	s := &Samples{
+		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
+		Confirmations: map[string]map[int]pulse{},
+	}
 	for _, name := range []string{ackNet, certificateNet, firstReport, calm, stormy, flooded, refusal} {
 		s.Waits[name] = Histogram{}
 	}

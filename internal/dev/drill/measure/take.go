@@ -85,7 +85,8 @@ func since(from, until record.Time) time.Duration {
 }
 
 func (t *taker) takeCounts(s *Samples) {
-	s.Counts[allEffects], s.Counts[replays], s.Counts[faults] = int64(t.Effects.Len()), int64(t.Replays.Len()), int64(len(t.Faults))
+	s.Counts[allEffects], s.Counts[replays], s.Counts[faults] = int64(t.Effects.Len()), int64(t.Replays.Len()),
+		int64(len(t.Faults))
 	var setUp, spawns, rebound, probes int64
 	for id := range t.Carriers.Len() {
 		c := t.Carriers.At(id)
@@ -104,7 +105,8 @@ func (t *taker) takeCounts(s *Samples) {
 	for _, isolation := range t.Isolations {
 		probes += int64(len(isolation.Probes))
 	}
-	s.Counts[setupCarriers], s.Counts[timedSpawns], s.Counts[rebinds], s.Counts[leaseProbes] = setUp, spawns, rebound, probes
+	s.Counts[setupCarriers], s.Counts[timedSpawns], s.Counts[rebinds], s.Counts[leaseProbes] = setUp, spawns, rebound,
+		probes
 }
 
 func (t *taker) takeEffects(from, to record.EffectID) *Samples {
@@ -153,7 +155,10 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 			s.Waits[flooded].Add(wait)
 		}
 	}
-	s.Counts = map[string]int64{timedEffects: timed, liveOffered: offered, liveConfirmed: confirmed, liveOvertaken: overtaken, liveLost: lost, liveFailed: failed}
+	s.Counts = map[string]int64{
+		timedEffects: timed, liveOffered: offered, liveConfirmed: confirmed, liveOvertaken: overtaken, liveLost: lost,
+		liveFailed: failed,
+	}
 	for service, partitions := range confirmations {
 		for partition, p := range partitions {
 			if p != nil {
@@ -224,7 +229,8 @@ func (t *taker) takeRevokes(s *Samples) {
 	for i, storm := range storms {
 		if storm.lastDue != 0 {
 			s.Peaks[stormDrain] = max(s.Peaks[stormDrain], millis(since(storm.lastDue, storm.certified)))
-			t.stormFrom, t.stormEnd = min(t.stormFrom, t.Start+t.w.Storms[i].At.Duration()), max(t.stormEnd, storm.certified)
+			t.stormFrom, t.stormEnd = min(t.stormFrom, t.Start+t.w.Storms[i].At.Duration()), max(t.stormEnd,
+				storm.certified)
 		}
 	}
 	for _, end := range t.faultEnds() {
@@ -238,7 +244,9 @@ func (t *taker) takeRevokes(s *Samples) {
 
 // faultEnds returns the end of each run of overlapping faults.
 func (t *taker) faultEnds() (ends []record.Time) {
-	byStart := slices.SortedFunc(slices.Values(t.Faults), func(a, b record.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	byStart := slices.SortedFunc(slices.Values(t.Faults), func(a, b record.Fault) int {
+		return cmp.Compare(a.Start, b.Start)
+	})
 	for _, f := range byStart {
 		if last := len(ends) - 1; last >= 0 && f.Start <= ends[last] {
 			ends[last] = max(ends[last], f.End)
@@ -297,5 +305,7 @@ func (t *taker) obstacles() []record.Time {
 // heldBy reports whether the effect went to a partition that one of the fault's victims led.
 func (t *taker) heldBy(f *record.Fault, e *record.Effect) bool {
 	home := t.home(e)
-	return slices.ContainsFunc(f.Sinks, func(r record.SlotRange) bool { return r.Service == e.Service() && r.First <= home && home <= r.Last })
+	return slices.ContainsFunc(f.Sinks, func(r record.SlotRange) bool {
+		return r.Service == e.Service() && r.First <= home && home <= r.Last
+	})
 }

@@ -47,7 +47,8 @@ func (c *Complaints) Add(promise int, what string, example func() string) {
 		at, c.list = len(c.list), append(c.list, Complaint{Promise: promise, What: what})
 	}
 	complaint := &c.list[at]
-	if complaint.Count++; len(complaint.Examples) < maxExamples {
+	complaint.Count++
+	if len(complaint.Examples) < maxExamples {
 		complaint.Examples = append(complaint.Examples, example())
 	}
 }
@@ -57,6 +58,8 @@ func (c *Complaints) List() []Complaint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	list := append([]Complaint{}, c.list...)
-	slices.SortFunc(list, func(a, b Complaint) int { return cmp.Or(a.Promise-b.Promise, strings.Compare(a.What, b.What)) })
+	slices.SortFunc(list, func(a, b Complaint) int {
+		return cmp.Or(a.Promise-b.Promise, strings.Compare(a.What, b.What))
+	})
 	return list
 }

@@ -13,10 +13,13 @@ func TestNamesReadBack(t *testing.T) {
 	r.Effects.Reserve(1000)
 	id, c := r.Carriers.Add()
 	*c = Carrier{Root: 11, Ordinal: 7, Answer: Confirmed}
-	if address := r.Address(id); address != "drill-1-11/1/7" || !r.HasAddress(id, address) || r.CarrierNamed(CarrierName(id)) != id {
+	address := r.Address(id)
+	if address != "drill-1-11/1/7" || !r.HasAddress(id, address) || r.CarrierNamed(CarrierName(id)) != id {
 		t.Errorf("the carrier %q does not read back", address)
 	}
-	for _, foreign := range []string{"drill-1-12/1/7", "drill-1-11/2/7", "drill-2-11/1/7", "drill-1-11/1/8", "drill-1-11/1", ""} {
+	for _, foreign := range []string{
+		"drill-1-12/1/7", "drill-1-11/2/7", "drill-2-11/1/7", "drill-1-11/1/8", "drill-1-11/1", "",
+	} {
 		if r.HasAddress(id, foreign) {
 			t.Errorf("%q passes for the carrier", foreign)
 		}

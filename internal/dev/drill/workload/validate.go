@@ -37,7 +37,8 @@ func (p *problems) require(ok bool, format string, args ...any) {
 }
 
 func within[T ~int | ~float64](p *problems, key string, value, low, high T) {
-	p.require(value >= low && value <= high, "%s is %v; use a value from %.0f to %.0f", key, value, float64(low), float64(high))
+	p.require(value >= low && value <= high,
+		"%s is %v; use a value from %.0f to %.0f", key, value, float64(low), float64(high))
 }
 
 func ordered[T ~int | ~float64](p *problems, key string, pair Pair[T], high T) {
@@ -48,7 +49,8 @@ func ordered[T ~int | ~float64](p *problems, key string, pair Pair[T], high T) {
 
 func logNormal[T ~int | ~float64](p *problems, key string, pair Pair[T], high T) {
 	ordered(p, key, pair, high)
-	p.require(pair.Low > 0 || pair.High == 0, "%s has a median of 0 and a p99 above it, which no log-normal has; raise the median", key)
+	p.require(pair.Low > 0 || pair.High == 0,
+		"%s has a median of 0 and a p99 above it, which no log-normal has; raise the median", key)
 }
 
 func oneOf[T ~string](p *problems, key string, value T, allowed ...T) {
@@ -96,26 +98,31 @@ func (w *Workload) validateFleet(p *problems) {
 	within(p, "roots", w.Roots, 1, maxRoots)
 	within(p, "carriers_per_root", w.CarriersPerRoot, 1, maxCarriers)
 	ordered(p, "start_carriers", w.StartCarriers, maxCarriers)
-	p.require(w.StartCarriers.High <= w.CarriersPerRoot, "start_carriers goes up to %d, above carriers_per_root; raise that", w.StartCarriers.High)
-	p.require(float64(w.Roots)*float64(w.StartCarriers.High) <= maxCarriers, "roots times start_carriers is above %d; lower either", maxCarriers)
+	p.require(w.StartCarriers.High <= w.CarriersPerRoot,
+		"start_carriers goes up to %d, above carriers_per_root; raise that", w.StartCarriers.High)
+	p.require(float64(w.Roots)*float64(w.StartCarriers.High) <= maxCarriers,
+		"roots times start_carriers is above %d; lower either", maxCarriers)
 	within(p, "delegation_depth", w.DelegationDepth, 1, math.MaxUint16)
 	within(p, "services", w.Services, 1, maxServices)
 	within(p, "sinks_per_service", w.SinksPerService, 0, maxSinks)
 	within(p, "dead_roots", w.DeadRoots, 0, maxCarriers)
 	within(p, "history_effects", w.HistoryEffects, 0, maxEffects)
-	p.require(w.HistoryEffects == 0 || w.StartCarriers.High > 0, "history_effects needs carriers to make them; raise start_carriers")
+	p.require(w.HistoryEffects == 0 || w.StartCarriers.High > 0,
+		"history_effects needs carriers to make them; raise start_carriers")
 }
 
 func (w *Workload) validateTraffic(p *problems) {
 	within(p, "duration_s", w.Duration, 0, maxSeconds)
 	within(p, "effects_per_second", w.EffectsPerSecond, 0, maxEffects)
-	p.require(w.EffectsPerSecond*float64(w.Duration) <= maxEffects, "effects_per_second times duration_s is above %d; lower either", maxEffects)
+	p.require(w.EffectsPerSecond*float64(w.Duration) <= maxEffects,
+		"effects_per_second times duration_s is above %d; lower either", maxEffects)
 	within(p, "root_skew", w.RootSkew, 0, maxSkew)
 	within(p, "carrier_skew", w.CarrierSkew, 0, maxSkew)
 	within(p, "service_skew", w.ServiceSkew, 0, maxSkew)
 	within(p, "one_shot_fraction", w.OneShotFraction, 0, 1)
 	p.require(w.OneShotFraction == 0 || w.StartCarriers.Low < w.CarriersPerRoot,
-		"one_shot_fraction needs room for new carriers, and every root starts full; raise carriers_per_root above start_carriers[0]")
+		"one_shot_fraction needs room for new carriers, and every root starts full; "+
+			"raise carriers_per_root above start_carriers[0]")
 	logNormal(p, "payload_bytes", w.PayloadBytes, maxPayloadP99)
 	within(p, "replay_fraction", w.ReplayFraction, 0, 1)
 	ordered(p, "replay_delay_s", w.ReplayDelay, maxSeconds)
@@ -134,7 +141,8 @@ func (w *Workload) validateRevokes(p *problems) {
 	within(p, "race_window_ms", w.RaceWindow, 0, maxMillis)
 	within(p, "zombie_fraction", w.ZombieFraction, 0, 1)
 	within(p, "zombie_retry_ms", w.ZombieRetry, 0, maxMillis)
-	p.require(w.ZombieFraction == 0 || w.ZombieRetry >= 0.01, "zombie_fraction needs an interval; set zombie_retry_ms to 0.01 or more")
+	p.require(w.ZombieFraction == 0 || w.ZombieRetry >= 0.01,
+		"zombie_fraction needs an interval; set zombie_retry_ms to 0.01 or more")
 	within(p, "rebind_fraction", w.RebindFraction, 0, 1)
 	within(p, "rebind_window_ms", w.RebindWindow, 0, maxMillis)
 }
@@ -154,7 +162,8 @@ func (w *Workload) validateStorm(p *problems, key string, s Storm) {
 	case Successors:
 		p.require(w.RebindFraction > 0, "%spick is successors, and nothing is rebound; set rebind_fraction", key)
 	default:
-		p.require(s.Roots <= w.Roots || replaced, "%sroots is %d, and only %d ever live; lower it or set replace_after_s", key, s.Roots, w.Roots)
+		p.require(s.Roots <= w.Roots || replaced,
+			"%sroots is %d, and only %d ever live; lower it or set replace_after_s", key, s.Roots, w.Roots)
 	}
 }
 
@@ -202,7 +211,8 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	within(p, key+"redeliver_s", f.Redeliver, 0, maxSeconds)
 	if f.Service != nil {
 		within(p, key+"service", *f.Service, 0, w.Services-1)
-		p.require(f.Target == Sink || f.Target == Ledger, "%sservice applies only to the targets sink and ledger; remove it", key)
+		p.require(f.Target == Sink || f.Target == Ledger,
+			"%sservice applies only to the targets sink and ledger; remove it", key)
 	}
 	switch f.Kind {
 	case SlowDisk:
@@ -214,7 +224,8 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	}
 	if f.Target == Workers {
 		within(p, key+"count", f.Count, 1, 100)
-		p.require(f.Kind != SlowDisk && f.Kind != ClockStep, "%skind is %s, and workers use neither a disk nor a wall clock; choose another target", key, f.Kind)
+		p.require(f.Kind != SlowDisk && f.Kind != ClockStep,
+			"%skind is %s, and workers use neither a disk nor a wall clock; choose another target", key, f.Kind)
 		return
 	}
 	within(p, key+"count", f.Count, 1, maxServices*maxSinks)

@@ -25,7 +25,8 @@ func TestEveryShippedWorkloadIsValid(t *testing.T) {
 
 func TestAFileFromWindowsGetsItsDefaults(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "w.json")
-	text := "\ufeff{\r\n" + least + `, "slow_services": [1], "slow_effect_ms": [1, 2.5],` + "\r\n" + `"faults": [{"at_s": 4, "kind": "kill", "target": "sink"}]}` + "\r\n"
+	text := "\ufeff{\r\n" + least + `, "slow_services": [1], "slow_effect_ms": [1, 2.5],` + "\r\n" +
+		`"faults": [{"at_s": 4, "kind": "kill", "target": "sink"}]}` + "\r\n"
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -82,11 +83,15 @@ func TestBadFilesAreRefusedWithTheirCause(t *testing.T) {
 		`"faults": [{"kind": "slow_disk", "target": "workers"}]`:           "neither a disk",
 		`"faults": [{"kind": "kill", "target": "workers", "count": 101}]`:  "count is 101",
 	} {
-		if _, err := Parse([]byte("{" + least + ", " + extra + "}")); err == nil || !strings.Contains(err.Error(), want) {
+		_, err := Parse([]byte("{" + least + ", " + extra + "}"))
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", extra, err, want)
 		}
 	}
-	for text, want := range map[string]string{"": "not valid JSON", "[]": "one JSON object", "null": "is null", "{}": "roots is 0", "{" + least + "} {}": "not valid JSON"} {
+	for text, want := range map[string]string{
+		"": "not valid JSON", "[]": "one JSON object", "null": "is null", "{}": "roots is 0",
+		"{" + least + "} {}": "not valid JSON",
+	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
@@ -94,7 +99,11 @@ func TestBadFilesAreRefusedWithTheirCause(t *testing.T) {
 }
 
 func TestSharesAddUp(t *testing.T) {
-	w, err := Parse([]byte(`{` + least + `, "effects_per_second": 300, "storms": [{"roots": 4, "pick": "random"}], "surges": [{"roots": 2, "effects_per_second": 50}]}`))
+	w, err := Parse(
+		[]byte(
+			`{` + least +
+				`, "effects_per_second": 300, "storms": [{"roots": 4, "pick": "random"}], "surges": [{"roots": ` +
+				`2, "effects_per_second": 50}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
