@@ -78,6 +78,8 @@ type Certificate struct {
 	Grounds    []Ground    `json:"grounds,omitzero"`
 	Amendments []Amendment `json:"amendments,omitzero"`
 
+	// Services is the root's own list. A root that was cut under version 1 has none, and an older manifest digest.
+	Services []string `json:"services,omitzero"`
 	// Scopes holds each distinct list of services once, in order of first use.
 	Scopes [][]string `json:"scopes"`
 	// Carriers is the manifest, in its order, with the finding for each.

@@ -48,6 +48,10 @@ func gather(in *Input) (*evidence, error) {
 	if err := ev.addManifest(in.Manifest); err != nil {
 		return nil, err
 	}
+	var err error
+	if ev.manifestDigest, err = digestManifest(in); err != nil {
+		return nil, err
+	}
 	if err := ev.addLeaves(in.Leaves, in.FirstFormat); err != nil {
 		return nil, err
 	}
@@ -88,13 +92,6 @@ func (ev *evidence) addManifest(manifest []Entry) error {
 			return err
 		}
 	}
-	ev.manifestDigest = ManifestDigest(ev.root, func(yield func(*Entry) bool) {
-		for i := range manifest {
-			if !yield(&manifest[i]) {
-				return
-			}
-		}
-	})
 	return nil
 }
 

@@ -134,7 +134,7 @@ func (h *history) admit(c ident.Carrier, service, attemptID string) {
 // input fences every partition that the manifest reaches, and collects the leaves of those that are not silent.
 func (h *history) input() *Input {
 	in := h.Input
-	digest := digestOf(h.Root, h.Manifest)
+	digest := must.Get(digestManifest(&in))
 	var leaves []*leafv1.Leaf
 	fenced := map[string]bool{}
 	for _, e := range h.Manifest {
@@ -323,6 +323,7 @@ func pending() *history {
 // of the first tallies pairs.
 func fleet(root ident.Root, carriers, tallies int) *history {
 	h := newHistory(root)
+	h.Services = testServices
 	for i := range carriers {
 		h.spawn(ident.Carrier{Birth: root, Ordinal: uint32(i / 10)}, fmt.Sprintf("worker-%d", i), "task",
 			testServices...)

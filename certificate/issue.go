@@ -43,8 +43,10 @@ type Input struct {
 	// The cut's position in the log of the root's shard.
 	Shard             string
 	CutIndex, CutTerm uint64
-	// Manifest is in the order that ManifestDigest saw at the cut. Leaves and Releases are in any order.
+	// Manifest is in the order that its digest had at the cut. Leaves and Releases are in any order.
 	Manifest []Entry
+	// Services is the root's own list, for a manifest whose digest is a PackedManifest's. Otherwise it is nil.
+	Services []string
 	Leaves   []*leafv1.SignedLeaf
 	Releases []Release
 	// Final needs a closed leaf from every partition that the manifest reaches, and every release.
@@ -123,7 +125,7 @@ func derive(in *Input) (*statement, error) {
 			Authority: Position{Group: in.Shard, Index: in.CutIndex, Term: in.CutTerm},
 			Fences:    make([]Position, len(ev.leaves)),
 		},
-		Grounds: ev.grounds, Amendments: ev.amendments,
+		Grounds: ev.grounds, Amendments: ev.amendments, Services: in.Services,
 		Scopes: ev.scopes, Releases: ev.releaseRecords(), Leaves: make([]LeafRecord, len(ev.leaves)),
 		evidence: ev,
 	}}

@@ -3,6 +3,7 @@ package certificate
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"iter"
 
 	"github.com/rootfence/rootfence/ident"
@@ -25,9 +26,33 @@ type Entry struct {
 
 func (e *Entry) sharedUnder(root ident.Root) bool { return e.Shared || e.Carrier.Birth != root }
 
-// ManifestDigest hashes a frozen manifest, in the order given. Every leaf names
-// this digest, so the authority alone cannot drop or alter a carrier afterwards.
-// The sequence may reuse its Entry.
+// digestManifest returns the digest that every leaf names, so that the
+// authority alone cannot drop or alter a carrier afterwards.
+func digestManifest(in *Input) ([32]byte, error) {
+	if in.Services == nil {
+		return ManifestDigest(in.Root, pointersTo(in.Manifest)), nil
+	}
+	if in.FirstFormat {
+		return [32]byte{}, errors.New("a certificate of the first format lists no services of its root")
+	}
+	packed, err := pack(in.Root, in.Services, in.Manifest)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return packed.Digest(), nil
+}
+
+func pointersTo(entries []Entry) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for i := range entries {
+			if !yield(&entries[i]) {
+				return
+			}
+		}
+	}
+}
+
+// ManifestDigest hashes a frozen manifest as version 1 did, in the order given. The sequence may reuse its Entry.
 func ManifestDigest(root ident.Root, entries iter.Seq[*Entry]) [32]byte {
 	const flushAt = 3 << 10
 	hash := sha256.New()

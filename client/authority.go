@@ -107,7 +107,29 @@ func (c *Client) spawnCall(ctx context.Context, request *apiv1.SpawnRequest) (*g
 
 // Rebind puts carriers under another root. If only some are rebound, the error lists those.
 func (c *Client) Rebind(ctx context.Context, request *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
-	return c.writer(request.GetToRoot()).Rebind(ctx, request)
+	return c.writer(homeOf(request)).Rebind(ctx, request)
+}
+
+// RebindBatch makes many rebinds in one call, as when a fleet moves to new roots. Each has its own answer.
+// Send one again if that is temporary or uncertain, as Rebind would by itself.
+func (c *Client) RebindBatch(
+	ctx context.Context, request *apiv1.RebindBatchRequest,
+) (*apiv1.RebindBatchResponse, error) {
+	home := ""
+	if len(request.GetRebinds()) > 0 {
+		home = homeOf(request.Rebinds[0])
+	}
+	return c.writer(home).RebindBatch(ctx, request)
+}
+
+// homeOf returns the birth root of the first carrier, whose shard decides its rebind.
+func homeOf(request *apiv1.RebindRequest) string {
+	if len(request.GetCarriers()) > 0 {
+		if carrier, err := ident.ParseCarrier(request.Carriers[0]); err == nil {
+			return carrier.Birth.Name()
+		}
+	}
+	return ""
 }
 
 // Revoke cuts roots, and succeeds only if all are acknowledged within the

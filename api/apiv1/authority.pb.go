@@ -721,6 +721,141 @@ func (x *RebindResponse) GetRebound() []string {
 	return nil
 }
 
+type RebindBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Together they may name as many carriers as one may.
+	Rebinds       []*RebindRequest `protobuf:"bytes,1,rep,name=rebinds,proto3" json:"rebinds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebindBatchRequest) Reset() {
+	*x = RebindBatchRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebindBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebindBatchRequest) ProtoMessage() {}
+
+func (x *RebindBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebindBatchRequest.ProtoReflect.Descriptor instead.
+func (*RebindBatchRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RebindBatchRequest) GetRebinds() []*RebindRequest {
+	if x != nil {
+		return x.Rebinds
+	}
+	return nil
+}
+
+type RebindBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Answers       []*RebindAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebindBatchResponse) Reset() {
+	*x = RebindBatchResponse{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebindBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebindBatchResponse) ProtoMessage() {}
+
+func (x *RebindBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebindBatchResponse.ProtoReflect.Descriptor instead.
+func (*RebindBatchResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RebindBatchResponse) GetAnswers() []*RebindAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// What Rebind would have returned. Without an error, all of the request's carriers are rebound.
+type RebindAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Error         *commonv1.Error        `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebindAnswer) Reset() {
+	*x = RebindAnswer{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebindAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebindAnswer) ProtoMessage() {}
+
+func (x *RebindAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebindAnswer.ProtoReflect.Descriptor instead.
+func (*RebindAnswer) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RebindAnswer) GetError() *commonv1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Either roots, or a selector of labels and issuer. Epoch 0 means the newest.
@@ -739,7 +874,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +886,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +899,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeRequest) GetRoots() []*commonv1.RootEpoch {
@@ -825,7 +960,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +972,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +985,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeResponse) GetRevocations() []*commonv1.Revocation {
@@ -878,7 +1013,7 @@ type SettlePermitRequest struct {
 
 func (x *SettlePermitRequest) Reset() {
 	*x = SettlePermitRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1025,7 @@ func (x *SettlePermitRequest) String() string {
 func (*SettlePermitRequest) ProtoMessage() {}
 
 func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1038,7 @@ func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlePermitRequest.ProtoReflect.Descriptor instead.
 func (*SettlePermitRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettlePermitRequest) GetPermit() string {
@@ -964,7 +1099,7 @@ type AmendOutcomeRequest struct {
 
 func (x *AmendOutcomeRequest) Reset() {
 	*x = AmendOutcomeRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1111,7 @@ func (x *AmendOutcomeRequest) String() string {
 func (*AmendOutcomeRequest) ProtoMessage() {}
 
 func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1124,7 @@ func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*AmendOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AmendOutcomeRequest) GetService() string {
@@ -1046,7 +1181,7 @@ type AbandonPermitsRequest struct {
 
 func (x *AbandonPermitsRequest) Reset() {
 	*x = AbandonPermitsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1193,7 @@ func (x *AbandonPermitsRequest) String() string {
 func (*AbandonPermitsRequest) ProtoMessage() {}
 
 func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1206,7 @@ func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsRequest.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbandonPermitsRequest) GetPermits() []string {
@@ -1098,7 +1233,7 @@ type AbandonPermitsResponse struct {
 
 func (x *AbandonPermitsResponse) Reset() {
 	*x = AbandonPermitsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1245,7 @@ func (x *AbandonPermitsResponse) String() string {
 func (*AbandonPermitsResponse) ProtoMessage() {}
 
 func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1258,7 @@ func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsResponse.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbandonPermitsResponse) GetReceipts() []*commonv1.Receipt {
@@ -1146,7 +1281,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1293,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1306,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetCertificateResponse) GetEnvelope() string {
@@ -1207,7 +1342,7 @@ type GetCertificateRevisionRequest struct {
 
 func (x *GetCertificateRevisionRequest) Reset() {
 	*x = GetCertificateRevisionRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1354,7 @@ func (x *GetCertificateRevisionRequest) String() string {
 func (*GetCertificateRevisionRequest) ProtoMessage() {}
 
 func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1367,7 @@ func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCertificateRevisionRequest) GetRoot() string {
@@ -1268,7 +1403,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1415,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1428,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1320,7 +1455,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1467,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1480,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1366,7 +1501,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1513,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1526,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1426,7 +1561,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1573,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1586,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -1484,7 +1619,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1631,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1644,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Root) GetRoot() string {
@@ -1580,7 +1715,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1727,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1740,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -1667,7 +1802,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1814,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1827,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -1725,7 +1860,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1872,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1885,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Carrier) GetId() string {
@@ -1804,7 +1939,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1951,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1964,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -1892,7 +2027,13 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\ato_root\x18\x02 \x01(\tR\x06toRoot\x12\x19\n" +
 	"\bto_epoch\x18\x03 \x01(\rR\atoEpoch\"*\n" +
 	"\x0eRebindResponse\x12\x18\n" +
-	"\arebound\x18\x01 \x03(\tR\arebound\"\xcc\x02\n" +
+	"\arebound\x18\x01 \x03(\tR\arebound\"K\n" +
+	"\x12RebindBatchRequest\x125\n" +
+	"\arebinds\x18\x01 \x03(\v2\x1b.rootfence.v1.RebindRequestR\arebinds\"K\n" +
+	"\x13RebindBatchResponse\x124\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.rootfence.v1.RebindAnswerR\aanswers\"9\n" +
+	"\fRebindAnswer\x12)\n" +
+	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\xcc\x02\n" +
 	"\rRevokeRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.rootfence.v1.RevokeRequest.LabelsEntryR\x06labels\x12\x16\n" +
@@ -1987,15 +2128,15 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xfa\n" +
-	"\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xce\v\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
 	"\vReauthorize\x12 .rootfence.v1.ReauthorizeRequest\x1a\x17.rootfence.v1.RootGrant\x12@\n" +
 	"\x05Spawn\x12\x1a.rootfence.v1.SpawnRequest\x1a\x1b.rootfence.v1.SpawnResponse\x12G\n" +
 	"\vSpawnStream\x12\x18.rootfence.v1.SpawnBatch\x1a\x1a.rootfence.v1.SpawnAnswers(\x010\x01\x12C\n" +
-	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12C\n" +
+	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12R\n" +
+	"\vRebindBatch\x12 .rootfence.v1.RebindBatchRequest\x1a!.rootfence.v1.RebindBatchResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12[\n" +
 	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12H\n" +
 	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12H\n" +
@@ -2022,7 +2163,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
@@ -2037,97 +2178,105 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*SpawnAnswers)(nil),                  // 10: rootfence.v1.SpawnAnswers
 	(*RebindRequest)(nil),                 // 11: rootfence.v1.RebindRequest
 	(*RebindResponse)(nil),                // 12: rootfence.v1.RebindResponse
-	(*RevokeRequest)(nil),                 // 13: rootfence.v1.RevokeRequest
-	(*RevokeResponse)(nil),                // 14: rootfence.v1.RevokeResponse
-	(*SettlePermitRequest)(nil),           // 15: rootfence.v1.SettlePermitRequest
-	(*AmendOutcomeRequest)(nil),           // 16: rootfence.v1.AmendOutcomeRequest
-	(*AbandonPermitsRequest)(nil),         // 17: rootfence.v1.AbandonPermitsRequest
-	(*AbandonPermitsResponse)(nil),        // 18: rootfence.v1.AbandonPermitsResponse
-	(*GetCertificateResponse)(nil),        // 19: rootfence.v1.GetCertificateResponse
-	(*GetCertificateRevisionRequest)(nil), // 20: rootfence.v1.GetCertificateRevisionRequest
-	(*SignIndexRequest)(nil),              // 21: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 22: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 23: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 24: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 25: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 26: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 27: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 28: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 29: rootfence.v1.ListCarriersResponse
-	nil,                                   // 30: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 31: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 32: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 33: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 34: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 35: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 36: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 37: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 38: rootfence.v1.Receipt
-	(*commonv1.ListPermitsRequest)(nil),   // 39: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil),  // 40: rootfence.v1.ListPermitsResponse
+	(*RebindBatchRequest)(nil),            // 13: rootfence.v1.RebindBatchRequest
+	(*RebindBatchResponse)(nil),           // 14: rootfence.v1.RebindBatchResponse
+	(*RebindAnswer)(nil),                  // 15: rootfence.v1.RebindAnswer
+	(*RevokeRequest)(nil),                 // 16: rootfence.v1.RevokeRequest
+	(*RevokeResponse)(nil),                // 17: rootfence.v1.RevokeResponse
+	(*SettlePermitRequest)(nil),           // 18: rootfence.v1.SettlePermitRequest
+	(*AmendOutcomeRequest)(nil),           // 19: rootfence.v1.AmendOutcomeRequest
+	(*AbandonPermitsRequest)(nil),         // 20: rootfence.v1.AbandonPermitsRequest
+	(*AbandonPermitsResponse)(nil),        // 21: rootfence.v1.AbandonPermitsResponse
+	(*GetCertificateResponse)(nil),        // 22: rootfence.v1.GetCertificateResponse
+	(*GetCertificateRevisionRequest)(nil), // 23: rootfence.v1.GetCertificateRevisionRequest
+	(*SignIndexRequest)(nil),              // 24: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 25: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 26: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 27: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 28: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 29: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 30: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 31: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 32: rootfence.v1.ListCarriersResponse
+	nil,                                   // 33: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 34: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 35: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 36: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 37: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.Error)(nil),                // 38: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 39: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 40: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 41: rootfence.v1.Receipt
+	(*commonv1.ListPermitsRequest)(nil),   // 42: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil),  // 43: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	30, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	33, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	35, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	38, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	31, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
-	36, // 9: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	32, // 10: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	37, // 11: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	38, // 12: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	36, // 13: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	38, // 14: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	33, // 15: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	37, // 16: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	34, // 17: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	25, // 18: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	28, // 19: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
-	0,  // 20: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
-	1,  // 21: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	4,  // 22: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 23: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 24: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 25: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	17, // 26: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	15, // 27: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	16, // 28: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	36, // 29: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	36, // 30: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	20, // 31: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	21, // 32: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	23, // 33: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	36, // 34: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	26, // 35: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	36, // 36: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	39, // 37: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	2,  // 38: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 39: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	6,  // 40: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 41: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 42: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 43: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 44: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	38, // 45: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	38, // 46: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	37, // 47: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	19, // 48: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	19, // 49: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 50: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	24, // 51: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	25, // 52: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	27, // 53: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	29, // 54: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	40, // 55: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	38, // [38:56] is the sub-list for method output_type
-	20, // [20:38] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	34, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	11, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
+	15, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
+	38, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	39, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	35, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	40, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	41, // 15: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	39, // 16: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	41, // 17: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	36, // 18: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	40, // 19: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	37, // 20: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	28, // 21: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	31, // 22: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	0,  // 23: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
+	1,  // 24: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
+	4,  // 25: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	8,  // 26: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	11, // 27: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	13, // 28: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	16, // 29: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	20, // 30: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	18, // 31: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	19, // 32: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	39, // 33: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	39, // 34: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	23, // 35: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	24, // 36: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	26, // 37: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	39, // 38: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	29, // 39: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	39, // 40: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	42, // 41: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	2,  // 42: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 43: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	6,  // 44: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 45: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 46: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 47: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 48: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	21, // 49: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	41, // 50: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	41, // 51: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	40, // 52: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 53: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 54: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 55: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	27, // 56: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	28, // 57: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	30, // 58: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	32, // 59: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	43, // 60: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	42, // [42:61] is the sub-list for method output_type
+	23, // [23:42] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_authority_proto_init() }
@@ -2135,14 +2284,14 @@ func file_rootfence_v1_authority_proto_init() {
 	if File_rootfence_v1_authority_proto != nil {
 		return
 	}
-	file_rootfence_v1_authority_proto_msgTypes[13].OneofWrappers = []any{}
+	file_rootfence_v1_authority_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

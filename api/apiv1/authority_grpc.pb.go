@@ -25,6 +25,7 @@ const (
 	Authority_Spawn_FullMethodName                  = "/rootfence.v1.Authority/Spawn"
 	Authority_SpawnStream_FullMethodName            = "/rootfence.v1.Authority/SpawnStream"
 	Authority_Rebind_FullMethodName                 = "/rootfence.v1.Authority/Rebind"
+	Authority_RebindBatch_FullMethodName            = "/rootfence.v1.Authority/RebindBatch"
 	Authority_Revoke_FullMethodName                 = "/rootfence.v1.Authority/Revoke"
 	Authority_AbandonPermits_FullMethodName         = "/rootfence.v1.Authority/AbandonPermits"
 	Authority_SettlePermit_FullMethodName           = "/rootfence.v1.Authority/SettlePermit"
@@ -55,6 +56,8 @@ type AuthorityClient interface {
 	SpawnStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SpawnBatch, SpawnAnswers], error)
 	// Needs the issuer role. A repeat of a rebind that happened succeeds and changes nothing, also after a revoke.
 	Rebind(ctx context.Context, in *RebindRequest, opts ...grpc.CallOption) (*RebindResponse, error)
+	// Many Rebinds in one call, each of which succeeds or fails by itself. Needs the issuer role.
+	RebindBatch(ctx context.Context, in *RebindBatchRequest, opts ...grpc.CallOption) (*RebindBatchResponse, error)
 	// Needs the revoker role.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Needs the revoker role.
@@ -132,6 +135,16 @@ func (c *authorityClient) Rebind(ctx context.Context, in *RebindRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RebindResponse)
 	err := c.cc.Invoke(ctx, Authority_Rebind_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) RebindBatch(ctx context.Context, in *RebindBatchRequest, opts ...grpc.CallOption) (*RebindBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RebindBatchResponse)
+	err := c.cc.Invoke(ctx, Authority_RebindBatch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -283,6 +296,8 @@ type AuthorityServer interface {
 	SpawnStream(grpc.BidiStreamingServer[SpawnBatch, SpawnAnswers]) error
 	// Needs the issuer role. A repeat of a rebind that happened succeeds and changes nothing, also after a revoke.
 	Rebind(context.Context, *RebindRequest) (*RebindResponse, error)
+	// Many Rebinds in one call, each of which succeeds or fails by itself. Needs the issuer role.
+	RebindBatch(context.Context, *RebindBatchRequest) (*RebindBatchResponse, error)
 	// Needs the revoker role.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	// Needs the revoker role.
@@ -327,6 +342,9 @@ func (UnimplementedAuthorityServer) SpawnStream(grpc.BidiStreamingServer[SpawnBa
 }
 func (UnimplementedAuthorityServer) Rebind(context.Context, *RebindRequest) (*RebindResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rebind not implemented")
+}
+func (UnimplementedAuthorityServer) RebindBatch(context.Context, *RebindBatchRequest) (*RebindBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebindBatch not implemented")
 }
 func (UnimplementedAuthorityServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -463,6 +481,24 @@ func _Authority_Rebind_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).Rebind(ctx, req.(*RebindRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_RebindBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebindBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).RebindBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_RebindBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).RebindBatch(ctx, req.(*RebindBatchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -723,6 +759,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rebind",
 			Handler:    _Authority_Rebind_Handler,
+		},
+		{
+			MethodName: "RebindBatch",
+			Handler:    _Authority_RebindBatch_Handler,
 		},
 		{
 			MethodName: "Revoke",

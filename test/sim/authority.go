@@ -78,11 +78,11 @@ func (w *world) rebind(to *history.Root, carriers ...*history.Carrier) (errs []e
 			request.Carriers, answers = append(request.Carriers, c.ID.Key()), append(answers, w.history.Rebind(c, to))
 		}
 	}
-	results, callErr := call(w, home, request)
+	results, callErr := call(w, home, &pb.Rebinds{Rebinds: []*pb.Rebind{request}})
 	for i, answered := range answers {
 		err := callErr
 		if err == nil {
-			err = reason.FromProto(results.Errors[i])
+			err = reason.FromProto(results.Results[0].Errors[i])
 		}
 		expect(err, request, reason.Revoked, reason.Forbidden, reason.TooLarge)
 		w.note("rebind: " + verdict(err))

@@ -44,6 +44,7 @@ func (r *role) submit(entry *pb.ShardEntry, items int, maxDelay time.Duration, a
 func (r *role) submitNow(entry *pb.ShardEntry, items int, applied func(result)) {
 	r.submit(entry, items, 0, applied)
 	r.scheduler.Hurry()
+	r.hurried = true
 }
 
 // proposeBatch makes one entry of the commands. All the births are its last command.
@@ -80,6 +81,10 @@ func (r *role) proposeBatch(commands []command, done func()) {
 			}
 		}
 	})
+	if r.hurried {
+		r.hurried = false
+		r.leader.Hurry()
+	}
 }
 
 func shedCommands(commands []command) {

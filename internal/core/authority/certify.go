@@ -130,6 +130,9 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
 		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
 	}
+	if d.Cut.Packed {
+		in.Services = d.Root.Services
+	}
 	for entry := range entriesOfDetail(d) {
 		in.Manifest = append(in.Manifest, *entry)
 	}

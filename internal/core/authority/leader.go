@@ -25,6 +25,8 @@ type role struct {
 	leader    replica.Leader
 	timers    timers
 	scheduler *schedule.Scheduler[command]
+	// hurried says that a revoke waits for the next entry.
+	hurried bool
 	// stormUntil is a short while after the last cut. Until then, more entries and fences are expected soon.
 	stormUntil replica.Instant
 
@@ -75,8 +77,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeSpawns(request, replica.AnswerTo(request, reply))
 	case *pb.Enroll:
 		r.takeEnroll(request, replica.AnswerTo(request, reply))
-	case *pb.Rebind:
-		r.takeRebind(request, replica.AnswerTo(request, reply))
+	case *pb.Rebinds:
+		r.takeRebinds(request, replica.AnswerTo(request, reply))
 	case *pb.Adopts:
 		r.takeAdopts(request, replica.AnswerTo(request, reply))
 	case *pb.Releases:
@@ -117,8 +119,10 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Spawns, func(s *pb.Spawn) bool { return carrier(s.Parent) && len(s.Children) > 0 })
 	case *pb.Enroll:
 		return root(request.Root)
-	case *pb.Rebind:
-		return all(request.Carriers, carrier) && len(request.To) > 0 && ident.RootLen(request.To) == len(request.To)
+	case *pb.Rebinds:
+		return all(request.Rebinds, func(b *pb.Rebind) bool {
+			return all(b.Carriers, carrier) && len(b.To) > 0 && ident.RootLen(b.To) == len(b.To)
+		})
 	case *pb.Adopts:
 		return all(request.Adopts, func(a *pb.Adopt) bool { return root(a.Root) })
 	case *pb.Releases:

@@ -2,13 +2,13 @@ package authority
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"math/bits"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -51,11 +51,7 @@ type entry struct {
 }
 
 func appendEntry(b []byte, root ident.Root, parent ident.Carrier, spec *apiv1.CarrierSpec, s scope) []byte {
-	if parent.Birth == root {
-		parent.Birth = ""
-	}
-	b = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(b, uint64(parent.Ordinal)), parent.Birth), spec.Name)
-	return binary.AppendUvarint(append(b, byte(slices.Index(limits.Kinds, spec.Kind))), uint64(s))
+	return certificate.AppendBorn(b, root, parent, spec.Name, spec.Kind, uint64(s))
 }
 
 // nextEntry reads the first entry of data.

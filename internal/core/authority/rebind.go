@@ -29,8 +29,9 @@ type rebind struct {
 	shard uint32
 	adopt *pb.Adopt
 	// errs has each carrier's refusal so far.
-	errs  []error
-	reply replica.Answer[*pb.CarrierResults]
+	errs []error
+	// reply is nil once it has been called.
+	reply func(errs []error)
 	// undelivered has the partitions that have yet to apply its grants.
 	undelivered []uint32
 	timeout     *timer
@@ -49,15 +50,37 @@ func (b *rebind) remaining() []int {
 
 func (r *role) finishRebind(b *rebind) {
 	r.rebinding -= len(b.Carriers)
-	b.reply(carrierResults(b.errs), nil)
+	b.reply(b.errs)
 	b.reply = nil
 }
 
-func (r *role) takeRebind(request *pb.Rebind, reply replica.Answer[*pb.CarrierResults]) {
+// gatherResults returns a function that takes the i-th of n results, and replies once it has them all.
+func gatherResults(n int, reply replica.Answer[*pb.CarrierResultsList]) func(i int, errs []error) {
+	out, left := &pb.CarrierResultsList{Results: make([]*pb.CarrierResults, n)}, n
+	if left == 0 {
+		reply(out, nil)
+	}
+	return func(i int, errs []error) {
+		out.Results[i] = carrierResults(errs)
+		left--
+		if left == 0 {
+			reply(out, nil)
+		}
+	}
+}
+
+func (r *role) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.CarrierResultsList]) {
 	if r.rebinding >= maxRebinding {
 		reply(nil, reason.Overloaded.Errorf("shard %s has too many rebinds under way; try again", r.group.Name))
 		return
 	}
+	gather := gatherResults(len(request.Rebinds), reply)
+	for i, b := range request.Rebinds {
+		r.startRebind(b, func(errs []error) { gather(i, errs) })
+	}
+}
+
+func (r *role) startRebind(request *pb.Rebind, reply func(errs []error)) {
 	r.rebinding += len(request.Carriers)
 	shard := r.leader.Map().Shard(ident.Root(request.To).Slot())
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
@@ -104,7 +127,7 @@ func (r *role) sendAdoptions(n *neighbor) {
 		sent := n.rebinds[:len(request.Adopts)]
 		n.rebinds = n.rebinds[len(sent):]
 		options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-		replica.Call(r.leader, n.shard, request, options, func(reply *pb.AdoptResults, err error) {
+		replica.Call(r.leader, n.shard, request, options, func(reply *pb.CarrierResultsList, err error) {
 			for at, b := range sent {
 				for n, i := range b.remaining() {
 					b.errs[i] = err
@@ -140,19 +163,10 @@ func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption
 	}, nil
 }
 
-func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.AdoptResults]) {
-	out, left := &pb.AdoptResults{Results: make([]*pb.CarrierResults, len(request.Adopts))}, len(request.Adopts)
-	if left == 0 {
-		reply(out, nil)
-	}
+func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
+	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
-		done := func(errs []error) {
-			out.Results[i] = carrierResults(errs)
-			left--
-			if left == 0 {
-				reply(out, nil)
-			}
-		}
+		done := func(errs []error) { gather(i, errs) }
 		decide(r, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
 			r.submit(entry, len(a.Carriers), adoptionDelay, func(res result) { done(res.carrierErrors) })

@@ -27,7 +27,8 @@ func TestADeposedLeaderDoesNotDenyItsSuccessorsCarrier(t *testing.T) {
 	sibling := w.Carrier(r, "sibling", coretest.Both...)
 	stranger := w.Carrier(w.Root("new", 0, coretest.Both...), "c", coretest.Both...)
 	for _, carriers := range [][][]byte{{sibling.Key()}, {stranger.Key()}, {known.Key(), sibling.Key()}} {
-		rebind := w.SendTo(former, &pb.Rebind{Carriers: carriers, To: []byte(q), Actor: "issuer"})
+		request := &pb.Rebind{Carriers: carriers, To: []byte(q), Actor: "issuer"}
+		rebind := w.SendTo(former, &pb.Rebinds{Rebinds: []*pb.Rebind{request}})
 		for end := w.Now + coretest.Lease; w.Now < end; w.Run(coretest.Tick) {
 			former.Role.Step()
 		}

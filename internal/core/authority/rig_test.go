@@ -221,9 +221,9 @@ func (g *rig) child(parent ident.Carrier, names ...string) ident.Carrier {
 func (g *rig) rebind(by key, carrier ident.Carrier, to ident.Root) error {
 	g.t.Helper()
 	request := &pb.Rebind{Carriers: [][]byte{carrier.Key()}, To: []byte(to), Actor: by.name, Rights: by.rights}
-	reply, err := g.ask(carrier.Birth, request)
+	reply, err := g.ask(carrier.Birth, &pb.Rebinds{Rebinds: []*pb.Rebind{request}})
 	g.want(err, "")
-	return reason.FromProto(reply.(*pb.CarrierResults).Errors[0])
+	return reason.FromProto(reply.(*pb.CarrierResultsList).Results[0].Errors[0])
 }
 
 func (g *rig) cut(root ident.Root) error {

@@ -147,9 +147,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 		if record.Cut != nil {
 			continue
 		}
-		born := m.manifests.get(root, record)
-		listed := entries(root, record.Services, born.data, sharedOrdinals(record), record.Adopted)
-		digest := certificate.ManifestDigest(root, listed)
+		digest := m.manifestDigest(root, record)
 		record.Carriers, record.Partitions = m.extent(root, record)
 		record.Cut = &pb.CutRecord{
 			Actor:          c.Actor,
@@ -158,6 +156,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 			Index:          entry.Index,
 			Term:           entry.Term,
 			ManifestDigest: digest[:],
+			Packed:         m.version > topology.FirstVersion,
 		}
 		m.save(root, record)
 		m.pending.add(root)
@@ -167,6 +166,18 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 		fresh = append(fresh, root)
 	}
 	return result{cut: fresh}
+}
+
+func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byte {
+	born, shared := m.manifests.get(root, record).data, sharedOrdinals(record)
+	if m.version == topology.FirstVersion {
+		return certificate.ManifestDigest(root, entries(root, record.Services, born, shared, record.Adopted))
+	}
+	adopted := entries(root, nil, nil, nil, record.Adopted)
+	packed := certificate.PackedManifest{
+		Root: root, Services: record.Services, Born: born, Shared: shared, Adopted: adopted,
+	}
+	return packed.Digest()
 }
 
 // extent returns the size of a root's manifest, and the partitions that it reaches, ascending.

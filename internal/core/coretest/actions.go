@@ -97,14 +97,14 @@ func (w *World) Carrier(root ident.Root, name string, services ...string) ident.
 // StartRebind sends a rebind, and does not wait.
 func (w *World) StartRebind(carrier ident.Carrier, to ident.Root) *Pending {
 	request := &pb.Rebind{Carriers: [][]byte{carrier.Key()}, To: []byte(to), Actor: "issuer"}
-	return w.Send(w.Shard(carrier.Birth), request)
+	return w.Send(w.Shard(carrier.Birth), &pb.Rebinds{Rebinds: []*pb.Rebind{request}})
 }
 
 // Rebound waits for a rebind's result.
 func (p *Pending) Rebound() error {
 	reply, err := p.Wait()
 	p.w.Must(err)
-	return reason.FromProto(reply.(*pb.CarrierResults).Errors[0])
+	return reason.FromProto(reply.(*pb.CarrierResultsList).Results[0].Errors[0])
 }
 
 // Rebind binds the carrier to another root, and waits for the result.

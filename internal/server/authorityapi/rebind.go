@@ -21,37 +21,100 @@ import (
 // grantWait is how long a shard waits for its partitions before it says which carriers are undecided.
 const grantWait = 2 * time.Second
 
+// rebind is one checked request, and what has become of each of its carriers.
+type rebind struct {
+	to       ident.Root
+	carriers []ident.Carrier
+	failures []error
+}
+
+// rebindItem is one carrier of a rebind.
+type rebindItem struct {
+	*rebind
+	place int
+}
+
+func (i rebindItem) home() ident.Slot { return i.carriers[i.place].Home() }
+
 func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
 		return nil, err
 	}
-	carriers, err := checkRebind(r)
+	b, err := checkRebind(r)
 	if err != nil {
 		return nil, err
 	}
-	to, failures := []byte(ident.NewRoot(r.ToRoot, r.ToEpoch)), make([]error, len(carriers))
-	send := func(c chunk[ident.Carrier]) error {
-		request := &pb.Rebind{To: to, Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx))}
-		for _, carrier := range c.items {
-			request.Carriers = append(request.Carriers, carrier.Key())
+	a.rebindAll(ctx, actor, b)
+	return concludeRebind(b.carriers, b.failures)
+}
+
+// RebindBatch changes nothing if any of the requests is malformed.
+func (a *Server) RebindBatch(ctx context.Context, r *apiv1.RebindBatchRequest) (*apiv1.RebindBatchResponse, error) {
+	actor, err := a.authorize(ctx, access.Issuer)
+	if err != nil {
+		return nil, err
+	}
+	carriers := 0
+	for _, request := range r.Rebinds {
+		carriers += max(len(request.Carriers), 1)
+	}
+	if err := limits.Count("carriers", carriers, limits.CarriersPerRebind); err != nil {
+		return nil, err
+	}
+	rebinds := make([]*rebind, len(r.Rebinds))
+	for i, request := range r.Rebinds {
+		if rebinds[i], err = checkRebind(request); err != nil {
+			return nil, reason.Of(err).Errorf("rebind %d: %s", i+1, reason.ToProto(err).Message)
+		}
+	}
+	a.rebindAll(ctx, actor, rebinds...)
+	answers := slab[apiv1.RebindAnswer](len(rebinds))
+	for i, b := range rebinds {
+		if _, err := concludeRebind(b.carriers, b.failures); err != nil {
+			answers[i].Error = rpc.Detail(err)
+		}
+	}
+	return &apiv1.RebindBatchResponse{Answers: answers}, nil
+}
+
+// rebindAll makes one request to each home shard, and fills in the failures.
+func (a *Server) rebindAll(ctx context.Context, actor string, rebinds ...*rebind) {
+	var items []rebindItem
+	for _, b := range rebinds {
+		for place := range b.carriers {
+			items = append(items, rebindItem{b, place})
+		}
+	}
+	rights := a.config.Access.Rights(rpc.Key(ctx))
+	send := func(c chunk[rebindItem]) error {
+		request := &pb.Rebinds{}
+		for i, item := range c.items {
+			if i == 0 || item.rebind != c.items[i-1].rebind {
+				request.Rebinds = append(request.Rebinds, &pb.Rebind{To: []byte(item.to), Actor: actor, Rights: rights})
+			}
+			last := request.Rebinds[len(request.Rebinds)-1]
+			last.Carriers = append(last.Carriers, item.carriers[item.place].Key())
 		}
 		call := &relay.Call{To: c.shard, Writes: true, Urgent: true, Holds: grantWait}
-		results, err := relay.Ask(ctx, a.config.Caller, request, call)
-		err = cmp.Or(err, checkAnswers(c.shard, len(results.GetErrors()), len(c.items)))
-		for i, place := range c.places {
-			failures[place] = err
+		list, err := relay.Ask(ctx, a.config.Caller, request, call)
+		var refusals []*apiv1.Error
+		for _, results := range list.GetResults() {
+			refusals = append(refusals, results.Errors...)
+		}
+		err = cmp.Or(err, checkAnswers(c.shard, len(refusals), len(c.items)))
+		for i, item := range c.items {
+			item.failures[item.place] = err
 			if err == nil {
-				failures[place] = call.Qualify(reason.FromProto(results.Errors[i]))
+				item.failures[item.place] = call.Qualify(reason.FromProto(refusals[i]))
 			}
 		}
 		return nil
 	}
-	_ = eachChunk(a.config.Caller.Map(), carriers, ident.Carrier.Home, limits.CarriersPerRebind, send)
-	return concludeRebind(carriers, failures)
+	_ = eachChunk(a.config.Caller.Map(), items, rebindItem.home, limits.CarriersPerRebind, send)
 }
 
-func checkRebind(r *apiv1.RebindRequest) ([]ident.Carrier, error) {
+func checkRebind(r *apiv1.RebindRequest) (*rebind, error) {
 	err := cmp.Or(limits.Text("toRoot", r.ToRoot, limits.RootName),
 		limits.Count("carriers", len(r.Carriers), limits.CarriersPerRebind))
 	if err != nil {
@@ -70,7 +133,9 @@ func checkRebind(r *apiv1.RebindRequest) ([]ident.Carrier, error) {
 			return nil, reason.Invalid.Errorf("%v; use the id that Spawn returned", err)
 		}
 	}
-	return distinct(carriers), nil
+	carriers = distinct(carriers)
+	to := ident.NewRoot(r.ToRoot, r.ToEpoch)
+	return &rebind{to: to, carriers: carriers, failures: make([]error, len(carriers))}, nil
 }
 
 // concludeRebind reports the least settled failure, so that a caller who acts on the reason loses no carrier.

@@ -511,7 +511,7 @@ func (x *Enroll) GetChildren() []*apiv1.CarrierSpec {
 	return nil
 }
 
-// Home shard to the new roots' shard: step 1 of rebinds. Reply: AdoptResults.
+// Home shard to the new roots' shard: step 1 of rebinds. Reply: CarrierResultsList.
 type Adopts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Adopts        []*Adopt               `protobuf:"bytes,1,rep,name=adopts,proto3" json:"adopts,omitempty"`
@@ -556,51 +556,6 @@ func (x *Adopts) GetAdopts() []*Adopt {
 	return nil
 }
 
-type AdoptResults struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In request order.
-	Results       []*CarrierResults `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AdoptResults) Reset() {
-	*x = AdoptResults{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AdoptResults) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AdoptResults) ProtoMessage() {}
-
-func (x *AdoptResults) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AdoptResults.ProtoReflect.Descriptor instead.
-func (*AdoptResults) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *AdoptResults) GetResults() []*CarrierResults {
-	if x != nil {
-		return x.Results
-	}
-	return nil
-}
-
 type Adopt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -613,7 +568,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +580,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +593,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Adopt) GetRoot() []byte {
@@ -681,7 +636,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +648,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +661,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Releases) GetReleases() []*RootRelease {
@@ -733,7 +688,7 @@ type RootRelease struct {
 
 func (x *RootRelease) Reset() {
 	*x = RootRelease{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +700,7 @@ func (x *RootRelease) String() string {
 func (*RootRelease) ProtoMessage() {}
 
 func (x *RootRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +713,7 @@ func (x *RootRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRelease.ProtoReflect.Descriptor instead.
 func (*RootRelease) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RootRelease) GetRoot() []byte {
@@ -814,9 +769,7 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
 	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\">\n" +
 	"\x06Adopts\x124\n" +
-	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"O\n" +
-	"\fAdoptResults\x12?\n" +
-	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"\xa5\x01\n" +
+	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"\xa5\x01\n" +
 	"\x05Adopt\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12;\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\x12\x14\n" +
@@ -841,7 +794,7 @@ func file_rootfence_internal_v1_feed_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_feed_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rootfence_internal_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*FeedItem)(nil),          // 0: rootfence.internal.v1.FeedItem
 	(*Fence)(nil),             // 1: rootfence.internal.v1.Fence
@@ -852,34 +805,31 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*Renewed)(nil),           // 6: rootfence.internal.v1.Renewed
 	(*Enroll)(nil),            // 7: rootfence.internal.v1.Enroll
 	(*Adopts)(nil),            // 8: rootfence.internal.v1.Adopts
-	(*AdoptResults)(nil),      // 9: rootfence.internal.v1.AdoptResults
-	(*Adopt)(nil),             // 10: rootfence.internal.v1.Adopt
-	(*Releases)(nil),          // 11: rootfence.internal.v1.Releases
-	(*RootRelease)(nil),       // 12: rootfence.internal.v1.RootRelease
-	(*PartitionLeaf)(nil),     // 13: rootfence.internal.v1.PartitionLeaf
-	(*apiv1.CarrierSpec)(nil), // 14: rootfence.v1.CarrierSpec
-	(*CarrierResults)(nil),    // 15: rootfence.internal.v1.CarrierResults
-	(*Adoption)(nil),          // 16: rootfence.internal.v1.Adoption
-	(*Rights)(nil),            // 17: rootfence.internal.v1.Rights
-	(*Release)(nil),           // 18: rootfence.internal.v1.Release
+	(*Adopt)(nil),             // 9: rootfence.internal.v1.Adopt
+	(*Releases)(nil),          // 10: rootfence.internal.v1.Releases
+	(*RootRelease)(nil),       // 11: rootfence.internal.v1.RootRelease
+	(*PartitionLeaf)(nil),     // 12: rootfence.internal.v1.PartitionLeaf
+	(*apiv1.CarrierSpec)(nil), // 13: rootfence.v1.CarrierSpec
+	(*Adoption)(nil),          // 14: rootfence.internal.v1.Adoption
+	(*Rights)(nil),            // 15: rootfence.internal.v1.Rights
+	(*Release)(nil),           // 16: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
 	2,  // 1: rootfence.internal.v1.FeedItem.grant:type_name -> rootfence.internal.v1.Grant
 	0,  // 2: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
-	13, // 3: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	14, // 4: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	10, // 5: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
-	15, // 6: rootfence.internal.v1.AdoptResults.results:type_name -> rootfence.internal.v1.CarrierResults
-	16, // 7: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	17, // 8: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	12, // 9: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	18, // 10: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 3: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	13, // 4: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	9,  // 5: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	14, // 6: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	15, // 7: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	11, // 8: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	16, // 9: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }
@@ -895,7 +845,7 @@ func file_rootfence_internal_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_feed_proto_rawDesc), len(file_rootfence_internal_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

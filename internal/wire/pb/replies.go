@@ -14,26 +14,26 @@ func (*RecordEvent) ReplyType() *Empty          { return nil }
 
 // Requests to an authority shard, from an API.
 
-func (*Authorize) ReplyType() *apiv1.RootEpoch { return nil }
-func (*Spawns) ReplyType() *SpawnReplies       { return nil }
-func (*Rebind) ReplyType() *CarrierResults     { return nil }
-func (*Cut) ReplyType() *Revocations           { return nil }
-func (*Await) ReplyType() *Revocations         { return nil }
-func (*Pin) ReplyType() *Pin                   { return nil }
-func (*SelectRoots) ReplyType() *RootPage      { return nil }
-func (*ListRoots) ReplyType() *RootPage        { return nil }
-func (*Inspect) ReplyType() *RootDetail        { return nil }
-func (*StoreRevisions) ReplyType() *Empty      { return nil }
-func (*ListUnsigned) ReplyType() *UnsignedPage { return nil }
+func (*Authorize) ReplyType() *apiv1.RootEpoch  { return nil }
+func (*Spawns) ReplyType() *SpawnReplies        { return nil }
+func (*Rebinds) ReplyType() *CarrierResultsList { return nil }
+func (*Cut) ReplyType() *Revocations            { return nil }
+func (*Await) ReplyType() *Revocations          { return nil }
+func (*Pin) ReplyType() *Pin                    { return nil }
+func (*SelectRoots) ReplyType() *RootPage       { return nil }
+func (*ListRoots) ReplyType() *RootPage         { return nil }
+func (*Inspect) ReplyType() *RootDetail         { return nil }
+func (*StoreRevisions) ReplyType() *Empty       { return nil }
+func (*ListUnsigned) ReplyType() *UnsignedPage  { return nil }
 
 // Requests to an authority shard, from another group.
 
-func (*Enroll) ReplyType() *SpawnReplies { return nil }
-func (*Adopts) ReplyType() *AdoptResults { return nil }
-func (*Releases) ReplyType() *Releases   { return nil }
-func (*GetEnded) ReplyType() *Ended      { return nil }
-func (*Renew) ReplyType() *Renewed       { return nil }
-func (*Delivered) ReplyType() *Empty     { return nil }
+func (*Enroll) ReplyType() *SpawnReplies       { return nil }
+func (*Adopts) ReplyType() *CarrierResultsList { return nil }
+func (*Releases) ReplyType() *Releases         { return nil }
+func (*GetEnded) ReplyType() *Ended            { return nil }
+func (*Renew) ReplyType() *Renewed             { return nil }
+func (*Delivered) ReplyType() *Empty           { return nil }
 
 // Requests to a sink partition.
 

@@ -396,7 +396,51 @@ func (x *SpawnReply) GetError() *commonv1.Error {
 	return nil
 }
 
-// Sent to the carriers' home shard. Reply: CarrierResults, once the grants are committed.
+// Sent to the carriers' home shard. Reply: CarrierResultsList, once the grants are committed.
+type Rebinds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rebinds       []*Rebind              `protobuf:"bytes,1,rep,name=rebinds,proto3" json:"rebinds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebinds) Reset() {
+	*x = Rebinds{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebinds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebinds) ProtoMessage() {}
+
+func (x *Rebinds) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebinds.ProtoReflect.Descriptor instead.
+func (*Rebinds) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Rebinds) GetRebinds() []*Rebind {
+	if x != nil {
+		return x.Rebinds
+	}
+	return nil
+}
+
 type Rebind struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
@@ -409,7 +453,7 @@ type Rebind struct {
 
 func (x *Rebind) Reset() {
 	*x = Rebind{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +465,7 @@ func (x *Rebind) String() string {
 func (*Rebind) ProtoMessage() {}
 
 func (x *Rebind) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +478,7 @@ func (x *Rebind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebind.ProtoReflect.Descriptor instead.
 func (*Rebind) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rebind) GetCarriers() [][]byte {
@@ -465,6 +509,51 @@ func (x *Rebind) GetRights() *Rights {
 	return nil
 }
 
+type CarrierResultsList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Results       []*CarrierResults `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CarrierResultsList) Reset() {
+	*x = CarrierResultsList{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CarrierResultsList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CarrierResultsList) ProtoMessage() {}
+
+func (x *CarrierResultsList) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CarrierResultsList.ProtoReflect.Descriptor instead.
+func (*CarrierResultsList) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CarrierResultsList) GetResults() []*CarrierResults {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type CarrierResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order. An empty reason means success.
@@ -475,7 +564,7 @@ type CarrierResults struct {
 
 func (x *CarrierResults) Reset() {
 	*x = CarrierResults{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +576,7 @@ func (x *CarrierResults) String() string {
 func (*CarrierResults) ProtoMessage() {}
 
 func (x *CarrierResults) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +589,7 @@ func (x *CarrierResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierResults.ProtoReflect.Descriptor instead.
 func (*CarrierResults) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CarrierResults) GetErrors() []*commonv1.Error {
@@ -523,7 +612,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +624,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +637,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cut) GetRoots() [][]byte {
@@ -591,7 +680,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +692,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +705,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Await) GetRoots() []*commonv1.RootEpoch {
@@ -643,7 +732,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +744,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +757,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Revocations) GetRevocations() []*commonv1.Revocation {
@@ -688,7 +777,7 @@ type GetEnded struct {
 
 func (x *GetEnded) Reset() {
 	*x = GetEnded{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +789,7 @@ func (x *GetEnded) String() string {
 func (*GetEnded) ProtoMessage() {}
 
 func (x *GetEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +802,7 @@ func (x *GetEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnded.ProtoReflect.Descriptor instead.
 func (*GetEnded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetEnded) GetCarriers() [][]byte {
@@ -733,7 +822,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +834,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +847,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ended) GetEnded() []bool {
@@ -783,7 +872,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +884,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +897,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pin) GetRequestId() string {
@@ -844,7 +933,7 @@ type SelectRoots struct {
 
 func (x *SelectRoots) Reset() {
 	*x = SelectRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +945,7 @@ func (x *SelectRoots) String() string {
 func (*SelectRoots) ProtoMessage() {}
 
 func (x *SelectRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +958,7 @@ func (x *SelectRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectRoots.ProtoReflect.Descriptor instead.
 func (*SelectRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SelectRoots) GetLabels() map[string]string {
@@ -905,7 +994,7 @@ type ListRoots struct {
 
 func (x *ListRoots) Reset() {
 	*x = ListRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1006,7 @@ func (x *ListRoots) String() string {
 func (*ListRoots) ProtoMessage() {}
 
 func (x *ListRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1019,7 @@ func (x *ListRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoots.ProtoReflect.Descriptor instead.
 func (*ListRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRoots) GetFilter() *apiv1.ListRootsRequest {
@@ -958,7 +1047,7 @@ type RootPage struct {
 
 func (x *RootPage) Reset() {
 	*x = RootPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1059,7 @@ func (x *RootPage) String() string {
 func (*RootPage) ProtoMessage() {}
 
 func (x *RootPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1072,7 @@ func (x *RootPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootPage.ProtoReflect.Descriptor instead.
 func (*RootPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RootPage) GetRoots() []*apiv1.Root {
@@ -1013,7 +1102,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1114,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1127,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Inspect) GetRoot() *commonv1.RootEpoch {
@@ -1082,7 +1171,7 @@ type RootDetail struct {
 
 func (x *RootDetail) Reset() {
 	*x = RootDetail{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1183,7 @@ func (x *RootDetail) String() string {
 func (*RootDetail) ProtoMessage() {}
 
 func (x *RootDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1196,7 @@ func (x *RootDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootDetail.ProtoReflect.Descriptor instead.
 func (*RootDetail) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RootDetail) GetRoot() *apiv1.Root {
@@ -1185,7 +1274,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1286,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1299,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Adoption) GetCarrier() []byte {
@@ -1242,13 +1331,15 @@ type CutRecord struct {
 	Index          uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Term           uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	ManifestDigest []byte                 `protobuf:"bytes,6,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The digest is a certificate.PackedManifest's. Version 1 used certificate.ManifestDigest.
+	Packed        bool `protobuf:"varint,7,opt,name=packed,proto3" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1351,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1364,7 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CutRecord) GetActor() string {
@@ -1318,6 +1409,13 @@ func (x *CutRecord) GetManifestDigest() []byte {
 	return nil
 }
 
+func (x *CutRecord) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending by partition.
@@ -1336,7 +1434,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1446,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1459,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Evidence) GetLeaves() []*PartitionLeaf {
@@ -1430,7 +1528,7 @@ type PartitionLeaf struct {
 
 func (x *PartitionLeaf) Reset() {
 	*x = PartitionLeaf{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1540,7 @@ func (x *PartitionLeaf) String() string {
 func (*PartitionLeaf) ProtoMessage() {}
 
 func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1553,7 @@ func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLeaf.ProtoReflect.Descriptor instead.
 func (*PartitionLeaf) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartitionLeaf) GetRoot() []byte {
@@ -1514,7 +1612,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1624,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1637,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1576,7 +1674,7 @@ type ListAudit struct {
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1686,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1699,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1631,7 +1729,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1741,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1754,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -1710,12 +1808,16 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"SpawnReply\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12)\n" +
-	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\x81\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"B\n" +
+	"\aRebinds\x127\n" +
+	"\arebinds\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.RebindR\arebinds\"\x81\x01\n" +
 	"\x06Rebind\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
-	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\"=\n" +
+	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\"U\n" +
+	"\x12CarrierResultsList\x12?\n" +
+	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"=\n" +
 	"\x0eCarrierResults\x12+\n" +
 	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\"b\n" +
 	"\x03Cut\x12\x14\n" +
@@ -1770,14 +1872,15 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\bAdoption\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12-\n" +
-	"\x04spec\x18\x03 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\"\xa5\x01\n" +
+	"\x04spec\x18\x03 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\"\xbd\x01\n" +
 	"\tCutRecord\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12'\n" +
-	"\x0fmanifest_digest\x18\x06 \x01(\fR\x0emanifestDigest\"\x91\x02\n" +
+	"\x0fmanifest_digest\x18\x06 \x01(\fR\x0emanifestDigest\x12\x16\n" +
+	"\x06packed\x18\a \x01(\bR\x06packed\"\x91\x02\n" +
 	"\bEvidence\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12:\n" +
 	"\breleases\x18\x02 \x03(\v2\x1e.rootfence.internal.v1.ReleaseR\breleases\x12\x14\n" +
@@ -1817,7 +1920,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
@@ -1826,72 +1929,76 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Spawn)(nil),                  // 4: rootfence.internal.v1.Spawn
 	(*SpawnReplies)(nil),           // 5: rootfence.internal.v1.SpawnReplies
 	(*SpawnReply)(nil),             // 6: rootfence.internal.v1.SpawnReply
-	(*Rebind)(nil),                 // 7: rootfence.internal.v1.Rebind
-	(*CarrierResults)(nil),         // 8: rootfence.internal.v1.CarrierResults
-	(*Cut)(nil),                    // 9: rootfence.internal.v1.Cut
-	(*Await)(nil),                  // 10: rootfence.internal.v1.Await
-	(*Revocations)(nil),            // 11: rootfence.internal.v1.Revocations
-	(*GetEnded)(nil),               // 12: rootfence.internal.v1.GetEnded
-	(*Ended)(nil),                  // 13: rootfence.internal.v1.Ended
-	(*Pin)(nil),                    // 14: rootfence.internal.v1.Pin
-	(*SelectRoots)(nil),            // 15: rootfence.internal.v1.SelectRoots
-	(*ListRoots)(nil),              // 16: rootfence.internal.v1.ListRoots
-	(*RootPage)(nil),               // 17: rootfence.internal.v1.RootPage
-	(*Inspect)(nil),                // 18: rootfence.internal.v1.Inspect
-	(*RootDetail)(nil),             // 19: rootfence.internal.v1.RootDetail
-	(*Adoption)(nil),               // 20: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 21: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 22: rootfence.internal.v1.Evidence
-	(*PartitionLeaf)(nil),          // 23: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 24: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 25: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 26: rootfence.internal.v1.AuditPage
-	nil,                            // 27: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 28: rootfence.internal.v1.SelectRoots.LabelsEntry
-	(*apiv1.CarrierSpec)(nil),      // 29: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 30: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 31: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 32: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 33: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 34: rootfence.v1.Root
-	(*Revision)(nil),               // 35: rootfence.internal.v1.Revision
-	(*leafv1.SignedLeaf)(nil),      // 36: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 37: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 38: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 39: rootfence.v1.AuditEvent
+	(*Rebinds)(nil),                // 7: rootfence.internal.v1.Rebinds
+	(*Rebind)(nil),                 // 8: rootfence.internal.v1.Rebind
+	(*CarrierResultsList)(nil),     // 9: rootfence.internal.v1.CarrierResultsList
+	(*CarrierResults)(nil),         // 10: rootfence.internal.v1.CarrierResults
+	(*Cut)(nil),                    // 11: rootfence.internal.v1.Cut
+	(*Await)(nil),                  // 12: rootfence.internal.v1.Await
+	(*Revocations)(nil),            // 13: rootfence.internal.v1.Revocations
+	(*GetEnded)(nil),               // 14: rootfence.internal.v1.GetEnded
+	(*Ended)(nil),                  // 15: rootfence.internal.v1.Ended
+	(*Pin)(nil),                    // 16: rootfence.internal.v1.Pin
+	(*SelectRoots)(nil),            // 17: rootfence.internal.v1.SelectRoots
+	(*ListRoots)(nil),              // 18: rootfence.internal.v1.ListRoots
+	(*RootPage)(nil),               // 19: rootfence.internal.v1.RootPage
+	(*Inspect)(nil),                // 20: rootfence.internal.v1.Inspect
+	(*RootDetail)(nil),             // 21: rootfence.internal.v1.RootDetail
+	(*Adoption)(nil),               // 22: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),              // 23: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),               // 24: rootfence.internal.v1.Evidence
+	(*PartitionLeaf)(nil),          // 25: rootfence.internal.v1.PartitionLeaf
+	(*Release)(nil),                // 26: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 27: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 28: rootfence.internal.v1.AuditPage
+	nil,                            // 29: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 30: rootfence.internal.v1.SelectRoots.LabelsEntry
+	(*apiv1.CarrierSpec)(nil),      // 31: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),         // 32: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 33: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 34: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 35: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 36: rootfence.v1.Root
+	(*Revision)(nil),               // 37: rootfence.internal.v1.Revision
+	(*leafv1.SignedLeaf)(nil),      // 38: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 39: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 40: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 41: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	27, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	29, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
 	4,  // 2: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	29, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	31, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
 	6,  // 4: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	30, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
-	2,  // 6: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
-	30, // 7: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	31, // 8: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	32, // 9: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	28, // 10: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	33, // 11: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	34, // 12: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	31, // 13: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	34, // 14: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	20, // 15: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	21, // 16: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	22, // 17: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	35, // 18: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	29, // 19: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 20: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	24, // 21: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	36, // 22: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	37, // 23: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	38, // 24: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	39, // 25: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	32, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	8,  // 6: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
+	2,  // 7: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
+	10, // 8: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
+	32, // 9: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	33, // 10: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	34, // 11: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	30, // 12: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	35, // 13: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	36, // 14: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	33, // 15: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	36, // 16: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	22, // 17: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	23, // 18: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	24, // 19: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	37, // 20: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	31, // 21: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	25, // 22: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	26, // 23: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	38, // 24: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	39, // 25: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	40, // 26: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	41, // 27: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -1906,7 +2013,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

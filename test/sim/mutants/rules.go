@@ -55,7 +55,7 @@ var mutants = []mutant{
 	}},
 	{"unconfirmed-read", []edit{
 		{shard + "inspect.go", "record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0",
-			"record != nil && record.Cut == nil"},
+			"record != nil && record.Cut != nil"},
 	}},
 
 	// The rules of model/fence.pml, under the names that it gives their removal.

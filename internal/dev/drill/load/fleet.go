@@ -24,9 +24,8 @@ type root struct {
 	workers atomic.Pointer[[]record.CarrierID]
 	// surges counts the surges that it is part of now.
 	surges atomic.Int32
-	// doomed is set by whoever takes on its revoke, and acked is closed when that is acknowledged.
+	// doomed is set by whoever takes on its revoke.
 	doomed atomic.Bool
-	acked  chan struct{}
 
 	mu sync.Mutex
 	// carriers are all that it surely holds. Parents are those of its own that may have children, and itself.
@@ -36,6 +35,9 @@ type root struct {
 	holdsRebound  bool
 	// retired says that it has left its rank for good.
 	retired bool
+	// acked says that its revoke is acknowledged, and afterAck has the tasks that wait for that.
+	acked    bool
+	afterAck []func()
 }
 
 // worker draws one of the root's working carriers, or NoCarrier if it has none.
@@ -134,7 +136,7 @@ func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carrier
 		return nil, fmt.Errorf("create the root %s: %w", request.Root, err)
 	}
 	g.rec.Roots.At(id).Created = g.rec.Now()
-	r := &root{id: id, rank: rank, token: grant.Token, acked: make(chan struct{}), created: carriers, parents: []record.CarrierID{record.NoCarrier}}
+	r := &root{id: id, rank: rank, token: grant.Token, created: carriers, parents: []record.CarrierID{record.NoCarrier}}
 
 	rng, first := g.random(streamRoot, int(id)), g.wallet.enrol(g.rec, carriers)
 	children := map[record.CarrierID][]record.CarrierID{}

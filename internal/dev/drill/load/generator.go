@@ -65,6 +65,8 @@ type Generator struct {
 	// fetching bounds the certificates that are being fetched.
 	fetching chan struct{}
 
+	moves moves
+
 	revokedMu sync.Mutex
 	revoked   []*root
 

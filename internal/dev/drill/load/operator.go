@@ -117,7 +117,9 @@ func (g *Generator) acknowledged(j *job, at record.Time) {
 		return
 	}
 	g.acked.Add(1)
-	close(j.root.acked)
+	for _, task := range j.root.markAcked() {
+		g.later(at, task)
+	}
 	if g.retire(j.root) && j.replaceAfter > 0 {
 		g.during(at+j.replaceAfter, func() { g.replace(j.root.rank) })
 	}

@@ -1,15 +1,12 @@
 package load
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
-	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -51,8 +48,12 @@ func (g *Generator) runStorm(index int, successors []*root) {
 	}
 }
 
+// operate has its own timer, since an operator does not queue behind the agents' tasks.
 func (g *Generator) operate(at record.Time, jobs []*job) {
-	g.later(at, func() { g.busy.Go(func() { g.revoke(jobs, "drill storm") }) })
+	g.busy.Go(func() {
+		g.rec.SleepUntil(g.ctx, at)
+		g.revoke(jobs, "drill storm")
+	})
 }
 
 // pick dooms up to n live roots.
@@ -113,8 +114,8 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 			g.haunt(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
 		}
 		if chance(rng, g.w.RebindFraction) {
-			own := fork(rng)
-			g.later(around(g.w.RebindWindow), func() { g.busy.Go(func() { g.rebind(own, r, carrier, successor) }) })
+			m := &move{rng: fork(rng), carrier: carrier, from: r, to: successor}
+			g.later(around(g.w.RebindWindow), func() { g.rebind(m) })
 		}
 	}
 	return j
@@ -145,35 +146,4 @@ func (g *Generator) attempt(rng *rand.Rand, r *root, carrier record.CarrierID, d
 			try(own, child)
 		}
 	})
-}
-
-// rebind moves a carrier to the successor. If that succeeds, the carrier tries its
-// old token once the old root's revoke is acknowledged.
-func (g *Generator) rebind(rng *rand.Rand, old *root, carrier record.CarrierID, successor *root) {
-	_, rebind := g.rec.Rebinds.Add()
-	*rebind = record.Rebind{Carrier: carrier, To: successor.id, Answer: record.Uncertain}
-	request := &apiv1.RebindRequest{Carriers: []string{g.rec.Address(carrier)}, ToRoot: g.rec.RootName(successor.id), ToEpoch: record.Epoch}
-	rebind.Sent = g.rec.Now()
-	err := g.insist(g.ctx, func(ctx context.Context) error {
-		_, err := g.Client.Rebind(ctx, request)
-		return err
-	})
-	rebind.Done = g.rec.Now()
-	if callersMistake(err) {
-		g.unexpected("rebind", err)
-	}
-	if reason.Of(err) == reason.Revoked {
-		rebind.Answer = record.Revoked
-	}
-	if err != nil {
-		return
-	}
-	rebind.Answer = record.Confirmed
-	g.adopt(successor, carrier)
-	select {
-	case <-old.acked:
-		id, e := g.newEffect(rng, record.Rebound, successor, carrier, g.rec.Now())
-		g.deliver(id, &e.Reply, untilDone, "", nil)
-	case <-g.ctx.Done():
-	}
 }
