@@ -15,8 +15,9 @@ const itemsPerCall = 1024
 type neighbor struct {
 	shard     topology.GroupID
 	questions []stateQuestion
-	// rebinds wait for their adoptions to be sent.
-	rebinds []*rebind
+	// rebinds wait for their adoptions to be sent, and adopting counts the carriers in those that are.
+	rebinds  []*rebind
+	adopting int
 
 	// Releases are asked for one call at a time.
 	releases  []dueRelease
@@ -39,7 +40,7 @@ func (r *role) callNeighbors(now replica.Instant) replica.Instant {
 	wake := replica.Never
 	for _, n := range r.neighbors {
 		r.sendQuestions(n)
-		r.sendAdoptions(n)
+		r.sendAdoptions(n, now)
 		switch {
 		case n.releasing || len(n.releases) == 0:
 		case now < n.retryAt:

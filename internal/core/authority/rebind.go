@@ -15,6 +15,9 @@ const (
 	grantWait = 2 * time.Second
 	// maxRebinding bounds the carriers of a shard's rebinds under way.
 	maxRebinding = 1 << 16
+	// maxAdopting bounds the carriers that one shard is asked to adopt at a time. Others wait up to maxAdoptionWait.
+	maxAdopting     = 512
+	maxAdoptionWait = time.Second
 
 	// In a storm of revokes, each step of a rebind waits for an entry or a fence that is made anyway. An adoption
 	// waits little, since a cut may overtake it. The later steps stay ahead of every cut that comes after them.
@@ -23,11 +26,13 @@ const (
 	grantDelay    = 80 * time.Millisecond
 )
 
+var errTooManyRebinds = reason.Overloaded.Errorf("too many rebinds are waiting at the carrier's shard; try again")
+
 // rebind is one request, for carriers whose home is here, on its way through the three steps.
 type rebind struct {
 	*pb.Rebind
-	shard uint32
-	adopt *pb.Adopt
+	shard    uint32
+	queuedAt replica.Instant
 	// errs has each carrier's refusal so far.
 	errs []error
 	// reply is nil once it has been called.
@@ -71,7 +76,7 @@ func gatherResults(n int, reply replica.Answer[*pb.CarrierResultsList]) func(i i
 
 func (r *role) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.CarrierResultsList]) {
 	if r.rebinding >= maxRebinding {
-		reply(nil, reason.Overloaded.Errorf("shard %s has too many rebinds under way; try again", r.group.Name))
+		reply(nil, errTooManyRebinds)
 		return
 	}
 	gather := gatherResults(len(request.Rebinds), reply)
@@ -86,9 +91,9 @@ func (r *role) startRebind(request *pb.Rebind, reply func(errs []error)) {
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
 	// Every refusal rests on a fact that never changes, except that a carrier is unknown: a newer leader may have it.
 	if all(request.Carriers, func(key []byte) bool { return r.knows(ident.CarrierFromKey(key)) }) {
-		r.askAdoption(b)
+		r.queueAdoption(b)
 	} else {
-		r.leader.Read(func() { r.askAdoption(b) })
+		r.leader.Read(func() { r.queueAdoption(b) })
 	}
 }
 
@@ -97,49 +102,60 @@ func (r *role) knows(carrier ident.Carrier) bool {
 	return birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= r.manifests.get(carrier.Birth, birth).len()
 }
 
-func (r *role) askAdoption(b *rebind) {
-	b.adopt = &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
-	for i, key := range b.Carriers {
-		var adoption *pb.Adoption
-		adoption, b.errs[i] = r.adoption(ident.CarrierFromKey(key), b.Rebind)
-		if adoption != nil {
-			b.adopt.Carriers = append(b.adopt.Carriers, adoption)
-		}
-	}
-	if len(b.adopt.Carriers) == 0 {
-		r.finishRebind(b)
-		return
-	}
+func (r *role) queueAdoption(b *rebind) {
 	n := r.neighbor(ident.Root(b.To).Slot())
-	n.rebinds = append(n.rebinds, b)
+	b.queuedAt, n.rebinds = r.leader.Now(), append(n.rebinds, b)
 }
 
-// sendAdoptions makes one call of the rebinds that have come in since the last step.
-func (r *role) sendAdoptions(n *neighbor) {
-	for len(n.rebinds) > 0 {
-		request, carriers := &pb.Adopts{}, 0
-		for _, b := range n.rebinds {
-			request.Adopts, carriers = append(request.Adopts, b.adopt), carriers+len(b.adopt.Carriers)
-			if carriers >= itemsPerCall {
-				break
-			}
+// sendAdoptions makes one call of the rebinds that wait, as far as there is room. The rest wait here, where
+// they hold up no cut, and where those that a cut has overtaken cost nothing more.
+func (r *role) sendAdoptions(n *neighbor, now replica.Instant) {
+	var sent []*rebind
+	request, carriers := &pb.Adopts{}, 0
+	for len(n.rebinds) > 0 && n.adopting+carriers < maxAdopting {
+		b := n.rebinds[0]
+		n.rebinds[0], n.rebinds = nil, n.rebinds[1:]
+		adopt := r.planAdoption(b, now)
+		if len(adopt.Carriers) == 0 {
+			r.finishRebind(b)
+			continue
 		}
-		sent := n.rebinds[:len(request.Adopts)]
-		n.rebinds = n.rebinds[len(sent):]
-		options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-		replica.Call(r.leader, n.shard, request, options, func(reply *pb.CarrierResultsList, err error) {
-			for at, b := range sent {
-				for n, i := range b.remaining() {
-					b.errs[i] = err
-					if err == nil {
-						b.errs[i] = reason.FromProto(reply.Results[at].Errors[n])
-					}
-				}
-				r.proposeHold(b)
-			}
-		})
+		sent, request.Adopts, carriers = append(sent, b), append(request.Adopts, adopt), carriers+len(adopt.Carriers)
 	}
-	n.rebinds = nil
+	if len(sent) == 0 {
+		return
+	}
+	n.adopting += carriers
+	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
+	replica.Call(r.leader, n.shard, request, options, func(reply *pb.CarrierResultsList, err error) {
+		n.adopting -= carriers
+		for at, b := range sent {
+			for n, i := range b.remaining() {
+				b.errs[i] = err
+				if err == nil {
+					b.errs[i] = reason.FromProto(reply.Results[at].Errors[n])
+				}
+			}
+			r.proposeHold(b)
+		}
+	})
+}
+
+// planAdoption returns step 1 for the carriers that it does not refuse.
+func (r *role) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
+	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
+	for i, key := range b.Carriers {
+		adoption, err := r.adoption(ident.CarrierFromKey(key), b.Rebind)
+		switch {
+		case err != nil:
+			b.errs[i] = err
+		case now-b.queuedAt > maxAdoptionWait:
+			b.errs[i] = errTooManyRebinds
+		default:
+			adopt.Carriers = append(adopt.Carriers, adoption)
+		}
+	}
+	return adopt
 }
 
 // adoption describes a carrier to the root that is to adopt it. It refuses one

@@ -149,7 +149,8 @@ func TestALostRebindIsSettledOnlyByAFinalAnswer(t *testing.T) {
 			if attempts.Add(1) == 1 {
 				reply(nil, errLost)
 			} else {
-				reply(&pb.CarrierResults{Errors: []*apiv1.Error{reason.ToProto(second.Errorf("b says no"))}}, nil)
+				results := &pb.CarrierResults{Errors: []*apiv1.Error{reason.ToProto(second.Errorf("b says no"))}}
+				reply(&pb.CarrierResultsList{Results: []*pb.CarrierResults{results}}, nil)
 			}
 		})
 		request := &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1}
