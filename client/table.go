@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// arrivals holds the calls that were submitted and not yet dispatched. It takes no lock:
-// senders that queue for one are woken one at a time, which is slower than any work done under it.
+// arrivals holds the calls that were submitted and not yet dispatched. It is lock-free, because senders that wait for a
+// mutex are woken one at a time, which takes longer than adding a call does.
 type arrivals struct{ newest atomic.Pointer[call] }
 
 // push reports whether the call is the only one that waits.

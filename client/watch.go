@@ -36,7 +36,7 @@ func (c *Client) watch() {
 			c.probe(known[rand.N(len(known))], now)
 			refreshedAt = now
 		}
-		// A call that the sweep misses finds the flag cleared, and sends a wake.
+		// Clear the flag before the sweep. A call that arrives too late for the sweep then wakes the watcher again.
 		c.watching.Store(false)
 		if c.sweep() {
 			c.watching.Store(true)

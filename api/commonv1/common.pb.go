@@ -550,7 +550,7 @@ func (x *Wait) GetEndsInMs() uint64 {
 	return 0
 }
 
-// Facts that a service's owner vouches for. A row of the ledger names the one that it relies on, as
+// Facts that a service's owner has declared. A row of the ledger names the one that it relies on, as
 // "final-status=500", "reads-have-no-effects" or "finished-within=30s".
 type Declarations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

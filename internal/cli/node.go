@@ -146,8 +146,8 @@ It holds for this start only, and goes into the audit log.`,
 			if len(reply.Groups) == 0 {
 				summary = "is unchanged, with no replica that vouching can start"
 			}
-			if err := output.printLine(command, reply, "%s %s.", args[0], summary); err != nil ||
-				len(reply.Incomplete) == 0 {
+			err = output.printLine(command, reply, "%s %s.", args[0], summary)
+			if err != nil || len(reply.Incomplete) == 0 {
 				return err
 			}
 			return fmt.Errorf("nobody can vouch for %s on %s, which is empty or has lost entries; "+

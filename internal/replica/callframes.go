@@ -24,7 +24,7 @@ const (
 	replyError
 )
 
-// location is a node's word on who leads a group.
+// location is a node's answer to the question of who leads a group.
 type location struct {
 	term   uint64
 	leader topology.NodeID
@@ -107,7 +107,7 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 	c.node.send(a.to, callLane(call.priority), frame)
 }
 
-// offer takes a request for a term that this process won.
+// offer hands a request to the group's replica, if this process won the term that the caller names.
 func (n *Node) offer(group topology.GroupID, q *request) {
 	if r := n.replica(group); !r.post(q.priority, func() { r.onRequest(q) }) {
 		q.reply(nil, reason.Overloaded.Errorf("the leader of group %d has too many requests waiting; try again later",
@@ -159,7 +159,7 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 
 func (n *Node) offerIfAllowed(from topology.NodeID, group topology.GroupID, q *request) {
 	if err := n.config.Peers.CheckRequest(from, group, q.message); err != nil {
-		n.complain("refused a request", "error", err)
+		n.warnRarely("refused a request", "error", err)
 		q.reply(nil, err)
 		return
 	}
@@ -182,7 +182,7 @@ func (c *calls) receiveReply(from topology.NodeID, group topology.GroupID, body 
 		c.refused(a)
 	case holds == replyMessage && err == nil:
 		if err := c.node.config.Peers.CheckReply(group, message); err != nil {
-			c.node.complain("refused a reply", "from", from, "error", err)
+			c.node.warnRarely("refused a reply", "from", from, "error", err)
 			c.answer(a, nil, err)
 		} else {
 			c.answer(a, message, nil)

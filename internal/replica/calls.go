@@ -23,7 +23,7 @@ const (
 	silenceLimit = 400 * time.Millisecond
 	// answerGrace is how long an answer may trail the news that its leader has gone.
 	answerGrace = 100 * time.Millisecond
-	// routeLife is how long a leader is trusted without a word from it.
+	// routeLife is how long a node is still taken for the leader after its last message.
 	routeLife = 2 * time.Second
 )
 
@@ -66,7 +66,7 @@ type call struct {
 	done     Reply
 	place    *list.Element
 
-	// attempt is zero while the call is parked.
+	// attempt is zero while the call waits here for a leader to be found.
 	attempt attempt
 	term    uint64
 	// expected is the last time at which the call's leader was still the route's.
@@ -79,9 +79,9 @@ type route struct {
 	leader topology.NodeID
 	term   uint64
 	heard  Instant
-	// rumoured is a leader that a member named. It may be one that the map no longer lists.
-	rumoured topology.NodeID
-	asked    Instant
+	// namedLeader is a leader that a member named. It may be one that the map no longer lists.
+	namedLeader topology.NodeID
+	asked       Instant
 	// owedSince is when the leader was first asked, if it has not answered since.
 	owedSince Instant
 	parked    []*call
@@ -149,7 +149,7 @@ func (c *calls) complete(call *call, message proto.Message, err error) {
 	c.after = append(c.after, func() { call.done(message, err) })
 }
 
-// forward sends a call to its leader, or parks it.
+// forward sends a call to its leader, or keeps it until one is known.
 func (c *calls) forward(call *call, now Instant) {
 	r := call.route
 	if r.leader == 0 || r.leader != c.node.self && now-r.heard > routeLife {
@@ -198,7 +198,7 @@ func (c *calls) refused(a attempt) {
 	c.forward(call, c.node.shell.Now())
 }
 
-// learn takes a node's word on whether it leads.
+// learn updates the group's route from a node's answer to whether it leads.
 func (c *calls) learn(group topology.GroupID, from topology.NodeID, l location) {
 	now := c.node.shell.Now()
 	c.mu.Lock()
@@ -218,7 +218,7 @@ func (c *calls) learn(group topology.GroupID, from topology.NodeID, l location) 
 		r.leader = 0
 	}
 	if l.leader != 0 && l.term >= r.term {
-		r.rumoured = l.leader
+		r.namedLeader = l.leader
 	}
 }
 
@@ -227,7 +227,7 @@ func (c *calls) ask(r *route, now Instant, everyone bool) {
 	r.asked = now
 	nodes := []topology.NodeID{r.leader}
 	if everyone {
-		nodes = sortedSet(append(append(nodes, r.rumoured), c.node.Map().Group(r.group).Members...))
+		nodes = sortedSet(append(append(nodes, r.namedLeader), c.node.Map().Group(r.group).Members...))
 	}
 	c.after = append(c.after, func() {
 		for _, to := range nodes {

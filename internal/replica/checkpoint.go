@@ -147,7 +147,7 @@ func (r *replica) tickCheckpoints() {
 	if stuck := r.log.between(r.saved.index, r.log.last().index); len(stuck) > 0 {
 		r.write(r.record(stuck), nil, nil)
 	}
-	// The store knows what was committed, but its loss must not go unnoticed.
+	// The log must record what was committed too, so that the replica notices if it loses the store.
 	if r.committed.less(r.applied) {
 		r.write(r.record(nil), nil, nil)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// leaseTicks is how long a follower stands by a silent leader, and how often a leader counts its quorum.
+	// leaseTicks is how long a follower refuses other candidates after it last heard the leader,
+	// and how often a leader counts its quorum.
 	leaseTicks = 8
 	// A follower campaigns after electionTimeout, one electionSlot for each member
 	// before it in the map, and a random part of another. So votes seldom split.
@@ -84,7 +85,7 @@ func (r *replica) tickLeader() {
 	}
 	r.advance()
 	if r.state == raft.StateLeader {
-		r.tendLeadership()
+		r.followMapAsLeader()
 	} else {
 		r.campaignAt = 0 // Its campaign tells whoever still hears it.
 	}
@@ -99,7 +100,7 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if from == r.leader && m.GetTerm() > r.term {
-			// A leader that asks for votes leads no more. It gets one slot to win again.
+			// A leader that asks for votes has stepped down. This replica waits a little, so that it can win again.
 			must(r.raft.ForgetLeader())
 			r.campaignAt = min(r.campaignAt, r.node.shell.Now()+r.leaderTimeout-electionTimeout+electionSlot)
 		}
@@ -108,7 +109,7 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 		return r.mayLead()
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.GetType() == raftpb.MsgHeartbeat && m.GetTerm() >= r.term && m.GetCommit() > r.log.last().index {
-			r.outbid(m.GetTerm())
+			r.deposeLeader(m.GetTerm())
 			return false
 		}
 		if m.GetTerm() >= r.term {
@@ -120,9 +121,9 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 	return true
 }
 
-// outbid deposes a leader that counts on entries which are not here, where raft would
+// deposeLeader deposes a leader that counts on entries which are not here, where raft would
 // panic. It can only be one that the poll passed over: a removed node, or after a vouch.
-func (r *replica) outbid(term uint64) {
+func (r *replica) deposeLeader(term uint64) {
 	r.logger.Error("a leader that was not polled counts on entries that this disk lacks; forcing an election")
 	r.raft.raiseTerm(term + 1)
 }

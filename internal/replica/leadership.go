@@ -22,7 +22,7 @@ const (
 	maxUnappliedBytes = 64 << 20
 	// maxMailboxWait is the time after which an ordinary request is refused unread.
 	maxMailboxWait = 250 * time.Millisecond
-	// healthMemory is how long a silent member's last word on its disk counts.
+	// healthMemory is how long a silent member's last report of its disk still counts.
 	healthMemory = 2 * time.Second
 )
 

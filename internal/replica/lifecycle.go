@@ -103,7 +103,8 @@ func (r *replica) mayLeave() bool {
 	safe := true
 	for _, id := range r.group().Members {
 		p := r.peer(id)
-		if a := p.report; a == nil || a.saved < max(r.commit, 1) || a.last.less(r.log.last()) ||
+		a := p.report
+		if a == nil || a.saved < max(r.commit, 1) || a.last.less(r.log.last()) ||
 			slices.Contains(a.savedMembers, r.node.self) {
 			safe = false
 			r.restart.poll(p)

@@ -107,8 +107,8 @@ func (r *replica) votes() bool {
 	return voter
 }
 
-// health measures a backlog by its age: a new leader serves nobody until it has applied it,
-// and entries differ a thousandfold in size.
+// health calls a replica unfit to lead while it has old entries left to apply, since a new leader serves nobody until
+// it has applied them. It goes by their age and not their number, because entries differ a thousandfold in size.
 func (r *replica) health() (h health) {
 	if r.node.writer.lowOnDisk.Load() {
 		h |= healthLowOnDisk
@@ -119,8 +119,8 @@ func (r *replica) health() (h health) {
 	return h
 }
 
-// tendLeadership moves the members and the leadership toward what the map says.
-func (r *replica) tendLeadership() {
+// followMapAsLeader moves the members and the leadership toward what the map says.
+func (r *replica) followMapAsLeader() {
 	l := r.leadership
 	if l == nil || l.successor != 0 {
 		return

@@ -155,7 +155,7 @@ func (n *Node) Resign() {
 	for _, r := range n.sortedReplicas() {
 		r.post(Internal, func() {
 			r.now = n.shell.Now()
-			r.tendLeadership()
+			r.followMapAsLeader()
 		})
 	}
 }
@@ -186,7 +186,7 @@ func (n *Node) Receive(from topology.NodeID, frame []byte) {
 	body := &codec.Reader{Rest: frame}
 	version, kind, group := body.Uvarint(), frameKind(body.Uvarint()), topology.GroupID(body.Uvarint())
 	if version != frameVersion || !n.dispatch(from, kind, group, body) {
-		n.complain("dropped a frame that this program cannot read", "from", from, "version", version, "kind", kind)
+		n.warnRarely("dropped a frame that this program cannot read", "from", from, "version", version, "kind", kind)
 	}
 }
 

@@ -35,7 +35,7 @@ func (n *Node) fromReplica(from topology.NodeID, event func(*replica)) func(*rep
 		if n.config.Peers.IsReplica(from, r.id) || r.hasHeardOf(from) {
 			event(r)
 		} else {
-			n.complain("dropped a frame from a node that is not in its group", "from", from, "group", r.id)
+			n.warnRarely("dropped a frame from a node that is not in its group", "from", from, "group", r.id)
 		}
 	}
 }
@@ -46,8 +46,8 @@ func (r *replica) hasHeardOf(node topology.NodeID) bool {
 	return r.log != nil && (slices.Contains(r.namedMembers(), node) || slices.ContainsFunc(r.restart.peers, reported))
 }
 
-// complain logs at most once a second, since another node decides how often it is called.
-func (n *Node) complain(message string, args ...any) {
+// warnRarely logs at most once a second, since another node decides how often it is called.
+func (n *Node) warnRarely(message string, args ...any) {
 	second := int64(n.shell.Now().Seconds()) + 1
 	if n.complainedAt.Swap(second) != second {
 		n.config.Log.Warn(message, args...)

@@ -47,7 +47,7 @@ func newRaftAdapter(self topology.NodeID, log raft.Storage, applied uint64, logg
 	return &raftAdapter{node, self}
 }
 
-// feed gives raft messages. It refuses only those from strangers, and proposals
+// feed gives raft messages. It refuses only those from nodes that are not members, and proposals
 // when it has just stepped down, and both may be dropped.
 func (a *raftAdapter) feed(messages ...*raftpb.Message) {
 	for _, m := range messages {

@@ -62,7 +62,8 @@ func (r *replica) reportTo(poller topology.NodeID) *report {
 		savedMembers: r.saved.members.all(),
 	}
 	if !r.votes() {
-		// Its acknowledgements did not count, and it cannot lead: as a floor, its tail could bar everyone.
+		// A learner reports only what is committed.
+		// If its uncommitted entries became the floor, no voter's log might reach it, and a learner cannot lead.
 		a.last = later(r.log.at(r.commit), r.committed)
 	}
 	if r.state == raft.StateLeader {
@@ -150,7 +151,7 @@ func (rule *restartRule) endRound() {
 			forgot = forgot || !r.holdsMatched(a)
 		}
 	}
-	// Each round's floor is safe, and the lower one is easier to reach.
+	// The floor of any round covers all that was committed, so keep the lowest, which a candidate reaches soonest.
 	if !rule.polled || floor.less(rule.floor) {
 		rule.floor = floor
 	}

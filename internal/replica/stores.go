@@ -14,7 +14,7 @@ const (
 	storeMain = ""
 	// storeIncoming is a snapshot on its way.
 	storeIncoming = "-incoming"
-	// storeArrived is a whole snapshot. Renaming to it is the moment of the install.
+	// storeArrived is a whole snapshot. The snapshot counts as installed once it has this name.
 	storeArrived = "-arrived"
 	// storeDamaged is kept until a peer has replaced it, in case it is the last copy.
 	storeDamaged = "-damaged"

@@ -149,7 +149,8 @@ func (w *writer) step() Instant {
 	return w.nextSpaceCheck
 }
 
-// fail is for good: the kernel may have dropped the pages, so a second try could succeed and still lose them.
+// fail stops the log for good: the kernel may have dropped the pages, so a second try could succeed
+// and still lose them.
 func (w *writer) fail(err error) {
 	w.broken = true
 	w.node.shell.Fail(fmt.Errorf("writing the log: %w", err))

@@ -25,14 +25,14 @@ func (w *world) certifier(d *pb.RootDetail) authority.Certifier {
 	return authority.Certifier{Cluster: clusterID, Signers: w.signers, Active: certificate.Authority}
 }
 
-// storeSignature makes one attempt, as a front does.
+// storeSignature makes one attempt, as the Authority API does.
 func (w *world) storeSignature(root *history.Root, unstored *pb.RootRevision) {
 	request := &pb.StoreRevisions{Revisions: []*pb.RootRevision{unstored}}
 	_, err := call(w, w.shard(root.ID), request)
 	expect(err, request)
 }
 
-// amendSome amends unknown rows, each while two fronts race to issue the certificate that follows.
+// amendSome amends unknown rows, each while two nodes race to issue the certificate that follows.
 func (w *world) amendSome(ledger []*apiv1.Receipt) {
 	unknown := slices.DeleteFunc(slices.Clone(ledger), func(row *apiv1.Receipt) bool {
 		return ident.ParseOutcome(row.Outcome) != ident.Unknown
@@ -72,7 +72,8 @@ func (w *world) amend(row *apiv1.Receipt, outcome ident.Outcome) {
 	w.note("amended")
 }
 
-// revise does what a front does before it hands out a certificate. The time tells the rivals' revisions apart.
+// revise does what the Authority API does before it hands out a certificate.
+// The time tells the rivals' revisions apart.
 func (w *world) revise(root *history.Root, timeMs int64) {
 	detail := insist(w, w.shard(root.ID), inspection(root))
 	var news []*pb.PartitionAmendments

@@ -1,4 +1,4 @@
-// Package phrase words the parts that messages have in common.
+// Package phrase formats the counts and lists that appear in many messages.
 package phrase
 
 import (

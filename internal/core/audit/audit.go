@@ -1,6 +1,6 @@
 // Package audit keeps a group's log of who did what.
 //
-// An event is appended by the same entry that does the deed, so neither exists
+// An event is appended by the same entry that makes the change, so neither exists
 // without the other, and recording costs no extra round of replication.
 package audit
 

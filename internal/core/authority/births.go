@@ -128,7 +128,7 @@ func nameTaken(name string) error {
 }
 
 // name records children that were entered under another root, unless their
-// names were taken meanwhile. A loser stays in that manifest, and never gets a token.
+// names were taken meanwhile. A child whose name was taken stays in that manifest, and never gets a token.
 func (m *machine) name(n *pb.Naming) born {
 	parent := ident.CarrierFromKey(n.Parent)
 	record := m.root(parent.Birth)

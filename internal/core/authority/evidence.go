@@ -41,7 +41,8 @@ func (e evidence) closed(partition uint32) bool {
 	return leaf != nil && len(leaf.Open) == 0
 }
 
-// addLeaf keeps the later of two leaves. After a fence permits only close, so that is the one with fewer.
+// addLeaf keeps the later of two leaves.
+// After a fence no permit opens, so the later leaf is the one with fewer open permits.
 func (e evidence) addLeaf(leaf *pb.PartitionLeaf) (news bool) {
 	at, found := e.findLeaf(leaf.Partition)
 	switch {

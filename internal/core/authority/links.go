@@ -76,7 +76,7 @@ func (r *role) groupOf(id uint32) *topology.Group {
 }
 
 // renew answers only after a majority has confirmed this leadership, or a
-// deposed leader could vouch for roots that its successor has cut.
+// deposed leader could renew a view that lacks the fences of its successor.
 func (r *role) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
 	partition := request.Partition
 	delete(r.lowUntil, partition)

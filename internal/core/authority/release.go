@@ -76,7 +76,7 @@ func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool
 	return record.Release
 }
 
-// letGo leaves a record that also turns away a first rebind to that root that comes late.
+// letGo records that the root has released the carrier. The record also refuses a delayed rebind to that root.
 func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, abandoned bool) {
 	granted := holds(h, []byte(root))
 	if granted {

@@ -12,7 +12,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// A revoke writes when agents can no longer be refused, so its room is set aside as roots grow. Each root
+// A revoke must never be refused for lack of disk space, so its space is set aside while its root grows. Each root
 // that is not final has a share of the reserve, which depends only on its record and its manifest.
 
 // reserveKey names these sizes. To change one, change the key too: a shard then adds up its roots anew.

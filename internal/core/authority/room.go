@@ -10,7 +10,7 @@ import (
 )
 
 // A manifest is bounded in carriers, and in weight: the bytes that it and its
-// final evidence could come to. Those travel in one frame, to a front and in a
+// final evidence could come to. Those travel in one frame, to the Authority API and in a
 // snapshot, so without that bound agents could make their root uncertifiable.
 
 // tallyOverhead is what a tally has besides its carrier's birth root.

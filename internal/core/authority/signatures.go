@@ -14,8 +14,8 @@ import (
 )
 
 // A final certificate is rendered from its evidence on each request. Until its signature is stored, only the
-// key that its evidence names can give its bytes. Fronts send the signatures of the certificates that they
-// serve, and then sign those that nobody has asked for, so no revoke waits for this.
+// key that its evidence names can give its bytes. The Authority API sends the signatures of the certificates that it
+// serves, and then signs those that nobody has asked for, so no revoke waits for this.
 
 const (
 	signingKey = "signing"

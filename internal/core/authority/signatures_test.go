@@ -61,7 +61,7 @@ func TestAShardAsksForASignatureUntilItIsStored(t *testing.T) {
 	w.Check(again.Envelope == envelope && unstored == nil, "without the key it has other bytes")
 }
 
-// revise returns what a front would ask the shard to store for the amendments that there are now.
+// revise returns what the Authority API would ask the shard to store for the amendments that there are now.
 func revise(w *coretest.World, root ident.Root, timeMs int64) *pb.StoreRevisions {
 	w.T.Helper()
 	d := w.RootDetail(root)

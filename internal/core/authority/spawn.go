@@ -31,7 +31,7 @@ func (r *role) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRepl
 	}
 }
 
-// checkParent passes on a spawn's children, for which the front mints tokens, unless that would give
+// checkParent passes on a spawn's children, for which the Authority API mints tokens, unless that would give
 // a revoked parent authority: a child that it names again may have been rebound, and run on.
 // Children that have all ended are passed on, so that a late retry still learns what happened.
 func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {

@@ -32,8 +32,8 @@ func Load(path string, message proto.Message) error {
 		return err
 	}
 	end := max(len(data)-sha256.Size, 0)
-	if sum := sha256.Sum256(data[:end]); !bytes.Equal(sum[:], data[end:]) ||
-		proto.Unmarshal(data[:end], message) != nil {
+	sum := sha256.Sum256(data[:end])
+	if !bytes.Equal(sum[:], data[end:]) || proto.Unmarshal(data[:end], message) != nil {
 		return fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
 	return nil

@@ -2,6 +2,6 @@
 //
 // Each group is one state machine whose entries commit at once, as in
 // model/fence.pml. A script holds back chosen calls between groups, and can
-// Restart any group from a checkpoint. Replication has tests of its own, and
+// restart any group from a checkpoint. Replication has tests of its own, and
 // the simulator runs the two together.
 package coretest

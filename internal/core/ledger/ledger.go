@@ -45,7 +45,7 @@ var defaultTuning = tuning{
 
 // Ledger is one partition's rows. It is not safe for concurrent use.
 type Ledger struct {
-	// FirstVersion is the owner's to set, while it appends the rows of version 1's entries.
+	// FirstVersion is set by package sink, while it appends the rows of version 1's entries.
 	// They come before all others.
 	FirstVersion bool
 

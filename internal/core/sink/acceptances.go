@@ -27,10 +27,10 @@ func (r *role) takeListAcceptances(request *pb.ListAcceptances, reply replica.An
 }
 
 // packRows writes the number of acceptances, and then each as a Result followed by its carrier and key. Roots are
-// left out where they are the one asked for. The asker, and not the partition's one goroutine, spells the receipts.
+// left out where they are the one asked for. The asker, and not the partition's one goroutine, builds the receipts.
 func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
 	root, limit := ident.Root(request.Root), min(max(request.Rows, 1), maxPackedRows)
-	// What spelling adds to a row counts too, since the page that must fit is the client's.
+	// What a receipt adds to a row counts too, since the page that must fit is the client's.
 	const labelsAndDigits = 32
 	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits
 	page, count := &pb.AcceptancePage{}, 0

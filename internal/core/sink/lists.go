@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// The rest that a list earns: about five times what it takes to look at a root
-	// or a permit, to sort one that matches, and to spell one out.
+	// After making a list, the leader makes no other for about five times what it took to look at a root
+	// or a permit, to sort one that matches, and to encode one.
 	restToLook  = 300 * time.Nanosecond
 	restToSort  = time.Microsecond
 	restToSpell = 10 * time.Microsecond

@@ -128,7 +128,7 @@ func (r *Result) Err() error {
 	return refusals[r.Status]
 }
 
-// Names spells the ids of one partition.
+// Names formats the ids of one partition.
 type Names struct {
 	Cluster string
 	Group   *topology.Group

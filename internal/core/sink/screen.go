@@ -62,7 +62,7 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 	}
 }
 
-// hasRoomForPermit counts the root's other permits as being as large as this one, which only the greedy notice.
+// hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.
 func (r *role) hasRoomForPermit(root ident.Root, size int) bool {
 	own := len(r.permits.byRoot[root]) + r.reserved.byRoot[root]
 	return own < maxOpenPermitsRoot && share.Fits(size, own*size, r.permits.bytes+r.reserved.bytes, maxPermitBytes)

@@ -93,7 +93,7 @@ func (v *view) step(partition topology.GroupID, now replica.Instant) replica.Ins
 }
 
 // ask counts the lease from before the question left. Counting from the answer
-// would let a reply that was held up vouch for the time that it was held.
+// would make a delayed reply look fresh.
 func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Instant) {
 	s.asking = true
 	options := replica.CallOptions{Timeout: renewTimeout, Urgent: true}

@@ -34,8 +34,8 @@ func TestVersionOneIsNoPeerInEitherDirection(t *testing.T) {
 	defer dialled.Close()
 	must.Do(t, dialled.SetDeadline(time.Now().Add(timeout)))
 	_, _ = dialled.Write(append(binary.BigEndian.AppendUint32(nil, 1), 'x'))
-	if welcome, _ := io.ReadAll(dialled); len(welcome) > 0 || len(member.inbox) > 0 {
-		t.Errorf("version 1 got %d heartbeats, and passed %d frames", len(welcome), len(member.inbox))
+	if acceptPeer, _ := io.ReadAll(dialled); len(acceptPeer) > 0 || len(member.inbox) > 0 {
+		t.Errorf("version 1 got %d heartbeats, and passed %d frames", len(acceptPeer), len(member.inbox))
 	}
 
 	member.Send(3, replica.LaneRaft, []byte("entry"))

@@ -51,7 +51,7 @@ func (t *Transport) accept(listener net.Listener, receive func(topology.NodeID, 
 			defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 			conn := tls.Server(&buffered{socket, bufio.NewReaderSize(socket, socketBuffer)}, t.tls)
 			defer t.forget(conn)
-			from, err := t.welcome(conn)
+			from, err := t.acceptPeer(conn)
 			socket.Exempt()
 			if err == nil {
 				err = t.read(conn, from, receive)
@@ -66,8 +66,8 @@ func (t *Transport) accept(listener net.Listener, receive func(topology.NodeID, 
 	}
 }
 
-// welcome finds out which node has dialled, and tells it with a first heartbeat that it is accepted.
-func (t *Transport) welcome(conn *tls.Conn) (topology.NodeID, error) {
+// acceptPeer finds out which node has dialled, and tells it with a first heartbeat that it is accepted.
+func (t *Transport) acceptPeer(conn *tls.Conn) (topology.NodeID, error) {
 	if err := conn.SetDeadline(time.Now().Add(2 * silence)); err != nil {
 		return 0, err
 	}

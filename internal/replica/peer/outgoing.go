@@ -104,7 +104,8 @@ func (t *Transport) introduce(out *outgoing, to topology.NodeID, address string)
 	if other.node != to {
 		return fmt.Errorf("node %d answers at %s, where the map has node %d", other.node, address, to)
 	}
-	// In TLS 1.3 a client finishes before the server has judged it. The first heartbeat is the verdict.
+	// In TLS 1.3 a client's handshake ends before the server has checked its certificate.
+	// Only the first heartbeat shows that it was accepted.
 	if _, err := out.tls.Read(make([]byte, 1)); err != nil {
 		return fmt.Errorf("it did not accept this node: %w", err)
 	}
@@ -121,7 +122,7 @@ func (t *Transport) tunnel(socket net.Conn, to topology.NodeID, address string) 
 	if err := request.Write(socket); err != nil {
 		return err
 	}
-	// The node says nothing until it is spoken to, so the buffer cannot swallow any of its bytes.
+	// The node sends nothing before the TLS handshake begins, so this buffer reads only the proxy's reply.
 	//nolint:bodyclose // The body is the tunnel.
 	reply, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxProxyReply)), request)
 	if err != nil {

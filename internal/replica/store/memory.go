@@ -125,7 +125,8 @@ func (v *memoryView) Get(key []byte) ([]byte, bool) {
 }
 
 func (v *memoryView) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	// Lending copies makes a caller that keeps one fail here as it would on disk.
+	// The visitor gets copies that are later overwritten, so a caller that keeps one fails here as
+	// it would with Pebble.
 	var key, value []byte
 	v.tree().AscendGreaterOrEqual(pair{key: from}, func(p pair) bool {
 		if to != nil && bytes.Compare(p.key, to) >= 0 {

@@ -33,7 +33,7 @@ func (pebbleReader) Overlap(n int, job func(i int)) {
 	}
 }
 
-// Overlap has nothing to wait for, and so stays repeatable.
+// Overlap runs the jobs in turn, so that a simulation stays deterministic.
 func (*memoryView) Overlap(n int, job func(i int)) {
 	for i := range n {
 		job(i)

@@ -29,7 +29,8 @@ func (p pebbleFS) Remove(path string) error {
 	if err := p.FS.Remove(path); err != nil {
 		return err
 	}
-	// Another link is somebody's copy. After a failure here, closing the file frees the rest.
+	// A file that still has a hard link belongs to someone's copy, and is left whole.
+	// After a failure here, closing the file frees the rest.
 	if info, err := file.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
 		for size := info.Size() - shrinkStep; size > 0 && file.Truncate(size) == nil; size -= shrinkStep {
 			time.Sleep(shrinkPause)

@@ -123,7 +123,7 @@ func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
 }
 
 // syncTail makes durable a batch that a killed process wrote and never synced,
-// since the reader has now seen it and will vouch for it.
+// since the replica has now read it and will acknowledge it.
 func (l *Log) syncTail(tail segmentFile) error {
 	if tail.number == 0 {
 		return nil

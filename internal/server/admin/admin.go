@@ -5,7 +5,7 @@
 //   - A change of members is checked against what the nodes say of themselves, and
 //     is refused if the map has changed since.
 //   - A node takes a map or keys only from an authority node, and any node's word only about that node.
-//   - Looking and vouching work while the control group is down, since they bring it back.
+//   - Status and vouching work while the control group is down, since an operator needs them to bring it back.
 //   - An API key is passed on to the control group's leader, and to no other node.
 package admin
 
@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// lookTimeout is how long a node or a leader has to describe itself.
-	lookTimeout = time.Second
+	// statusTimeout is how long a node or a leader has to describe itself.
+	statusTimeout = time.Second
 	// callTimeout outlasts a failover.
 	callTimeout = 5 * time.Second
 	// upkeepInterval paces what a node does on its own while the control group is out of reach.
@@ -119,8 +119,8 @@ func (s *Server) GetMap(context.Context, *apiv1.GetMapRequest) (*apiv1.GetMapRes
 	return reply, nil
 }
 
-// mayLook authorizes a call that only describes nodes and groups.
-func (s *Server) mayLook(ctx context.Context) error {
+// authorizeStatus authorizes a call that only describes nodes and groups.
+func (s *Server) authorizeStatus(ctx context.Context) error {
 	_, err := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker)
 	return err
 }

@@ -25,7 +25,7 @@ const (
 
 // GetHealth implements apiv1.ClusterServer.
 func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*apiv1.Health, error) {
-	if err := s.mayLook(ctx); err != nil {
+	if err := s.authorizeStatus(ctx); err != nil {
 		return nil, err
 	}
 	m := s.config.Cache.Map()
@@ -35,7 +35,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		if g.Kind != topology.KindControl {
 			// A leader that does not answer shows as not measured.
 			asking.Go(func() {
-				gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(lookTimeout))
+				gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(statusTimeout))
 			})
 		}
 	}

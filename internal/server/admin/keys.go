@@ -30,8 +30,8 @@ func (s *Server) CreateKey(ctx context.Context, request *apiv1.CreateKeyRequest)
 // RevokeKey implements apiv1.ClusterServer.
 func (s *Server) RevokeKey(ctx context.Context, request *apiv1.RevokeKeyRequest) (*apiv1.KeyChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_RevokeKey{RevokeKey: request}}
-	if err := s.require(ctx, access.Operator); err != nil &&
-		!control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
+	err := s.require(ctx, access.Operator)
+	if err != nil && !control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
 		return nil, err
 	}
 	return s.changeKey(ctx, request.Name, change)

@@ -88,7 +88,7 @@ func (s *Server) changeMap(
 		change.Secret, change.MapVersion = rpc.Key(ctx), m.Proto.Version
 		_, event, err := control.Decide(s.config.Cache.State(), change, time.Time{})
 		if err == nil && event != nil {
-			err = s.checkPatiently(ctx, m, check)
+			err = s.checkWithRetries(ctx, m, check)
 		}
 		if err != nil {
 			return nil, err
@@ -101,9 +101,9 @@ func (s *Server) changeMap(
 	return &apiv1.MapChange{Map: state.Map, Unconfirmed: unconfirmed}, nil
 }
 
-// checkPatiently waits out an election. An obstacle that outlasts one needs the
+// checkWithRetries waits out an election. An obstacle that outlasts one needs the
 // operator, so it becomes INVALID, which clients show instead of retrying.
-func (s *Server) checkPatiently(ctx context.Context, m *topology.Map, check func(*cluster) error) error {
+func (s *Server) checkWithRetries(ctx context.Context, m *topology.Map, check func(*cluster) error) error {
 	for began, failures := time.Now(), 1; ; failures++ {
 		err := check(s.inspect(ctx, m))
 		obstacle, ok := errors.AsType[*reason.Error](err)

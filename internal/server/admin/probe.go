@@ -21,7 +21,7 @@ const (
 
 	maxQuestions = 256
 	// resendInterval covers a frame that was dropped while a connection was being made.
-	resendInterval = lookTimeout / 4
+	resendInterval = statusTimeout / 4
 	gossipFanout   = 3
 )
 
@@ -103,7 +103,7 @@ func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 // survey asks every node about itself, and offers it news, which may be nil. It
 // returns the answers that came in time, this node's among them.
 func (s *Server) survey(ctx context.Context, news *pb.ControlState) map[topology.NodeID]*pb.Probe {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	others := s.others()
 	probe := &pb.Probe{Nonce: rand.Uint64(), Version: s.config.Cache.State().Version, State: news}

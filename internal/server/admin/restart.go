@@ -15,7 +15,7 @@ func (s *Server) CheckRestart(
 	ctx context.Context,
 	request *apiv1.CheckRestartRequest,
 ) (*apiv1.CheckRestartResponse, error) {
-	if err := s.mayLook(ctx); err != nil {
+	if err := s.authorizeStatus(ctx); err != nil {
 		return nil, err
 	}
 	m := s.config.Cache.Map()

@@ -12,7 +12,7 @@ import (
 
 // GetNodeStatus implements apiv1.ClusterServer.
 func (s *Server) GetNodeStatus(ctx context.Context, _ *apiv1.GetNodeStatusRequest) (*apiv1.NodeStatus, error) {
-	if err := s.mayLook(ctx); err != nil {
+	if err := s.authorizeStatus(ctx); err != nil {
 		return nil, err
 	}
 	status := s.status()

@@ -65,7 +65,8 @@ func (s *Server) Vouch(ctx context.Context, request *apiv1.VouchRequest) (*apiv1
 	return reply, nil
 }
 
-// recordVouch comes before the deed. It writes to this node's disk, since the control group may be among the waiting.
+// recordVouch records the audit event before the node vouches.
+// It writes to this node's disk, since the control group may be among the waiting.
 func (s *Server) recordVouch(actor, self string, groups []string, note string) error {
 	s.config.Log.Warn("an operator vouches for this disk", "actor", actor, "groups", groups, "note", note)
 	event := &apiv1.AuditEvent{
@@ -76,8 +77,8 @@ func (s *Server) recordVouch(actor, self string, groups []string, note string) e
 	return control.Save(filepath.Join(s.config.DataDir, record.Id+eventSuffix), record)
 }
 
-// mayVouch cannot need the control group. Without it, the key is checked against the
-// newest keys that an authority node knows, so one that was revoked does not return with an old disk.
+// mayVouch authorizes a vouch, which must work while the control group is down. In that case the key is checked against
+// the newest keys that an authority node knows, so one that was revoked does not return with an old disk.
 func (s *Server) mayVouch(ctx context.Context) (actor string, err error) {
 	actor, err = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Operator)
 	if err != nil || s.config.Cache.Current() {

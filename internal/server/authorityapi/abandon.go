@@ -34,7 +34,7 @@ func (a *Server) ListPermits(
 	page, err := a.config.Sinks.Permits(ctx, r, partitions)
 	for i, permit := range page.GetPermits() {
 		if public := externalref.Public(permit.ExternalRef); public != permit.ExternalRef {
-			// A partition gives one page to all who ask the same.
+			// A partition shares one reply among all who ask the same, so the reply must not be changed.
 			page.Permits[i] = proto.CloneOf(permit)
 			page.Permits[i].ExternalRef = public
 		}

@@ -61,7 +61,7 @@ func (a *Server) ListAcceptances(
 	}
 	root, out := ident.NewRoot(r.Root, detail.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
 	for len(partitions) > 0 && len(out.Acceptances) < relay.FullPage && proto.Size(out) < relay.FullPageBytes {
-		// Pages double, so that a glance costs a partition little, and a long list few round trips.
+		// Pages double, so that a short list costs a partition little, and a long one takes few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.Number, Rows: max(relay.FullPage, at.Listed)}
 		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(partitions[0]))
 		if err != nil {

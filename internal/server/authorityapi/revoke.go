@@ -77,14 +77,14 @@ func waitOf(ctx context.Context, r *apiv1.RevokeRequest) time.Duration {
 	return wait
 }
 
-// slice returns how long the next request should wait, in whole milliseconds.
-func slice(until time.Time) time.Duration {
+// nextWait returns how long the next request should wait, in whole milliseconds.
+func nextWait(until time.Time) time.Duration {
 	return min(max(time.Until(until), 0), waitSlice).Round(time.Millisecond)
 }
 
 // cut ignores the caller's context: a revoke that has begun must not stop halfway because its caller hung up.
 func (a *Server) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
-	wait := slice(until)
+	wait := nextWait(until)
 	request := &pb.Cut{Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds())}
 	call := &relay.Call{To: c.shard, Writes: true, Holds: wait}
 	return a.revocations(context.Background(), request, call, len(c.items))
@@ -115,7 +115,7 @@ func (a *Server) follow(
 ) {
 	for places := slices.Clone(c.places); ; {
 		places = slices.DeleteFunc(places, func(place int) bool { return isFinal(states[place]) })
-		wait := slice(until)
+		wait := nextWait(until)
 		if len(places) == 0 || wait == 0 || ctx.Err() != nil || a.config.Life.Err() != nil {
 			return
 		}

@@ -18,11 +18,11 @@ const (
 	signUnaskedAfter = 5 * time.Second
 	// signaturesPerEntry is about a millisecond of a shard's work.
 	signaturesPerEntry = 256
-	// maxUnstored bounds the signatures that wait in a front. One that is dropped or lost is made again.
+	// maxUnstored bounds the signatures that wait on this node. One that is dropped or lost is made again.
 	maxUnstored = 1 << 16
 )
 
-// unstoredSignatures has the signatures of final certificates that this front has served.
+// unstoredSignatures has the signatures of final certificates that this node has served.
 type unstoredSignatures struct {
 	mu      sync.Mutex
 	waiting []*pb.RootRevision

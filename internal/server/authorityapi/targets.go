@@ -71,7 +71,7 @@ func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.R
 		return a.resolve(ctx, named)
 	}
 	selector := digestSelector(r, named)
-	// The pin comes first: by now the selector may match newer epochs, or none.
+	// A set that is already pinned wins, since by now the selector may match newer epochs, or none.
 	if pinned, err := a.pin(ctx, r.RequestId, selector, nil); err != nil || len(pinned) > 0 {
 		return pinned, err
 	}

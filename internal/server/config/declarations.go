@@ -7,7 +7,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 )
 
-// Declarations are what a service's owner vouches for when the service is made. The cluster map has the current ones.
+// Declarations are what a service's owner states about its upstream when the service is made.
+// The cluster map has the current ones.
 type Declarations struct {
 	FinalStatuses      []int32 `json:"finalStatuses,omitempty"`
 	ReadsHaveNoEffects bool    `json:"readsHaveNoEffects,omitzero"`

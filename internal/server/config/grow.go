@@ -142,7 +142,7 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 	if err := errors.Join(err, limits.Name("the node's name", name)); err != nil {
 		return Newcomer{}, err
 	}
-	// The placer adds to a map, and this one must only ever be the cluster's.
+	// The placer changes the map that it is given, and the plan's own map may only come from the cluster.
 	scratch := &placer{Plan: &Plan{Description: p.Description, Map: &apiv1.ClusterMap{}}}
 	node := scratch.addNode(name, machine).Placement
 	node.Authority, node.Runtime, node.Services = model.Authority, model.Runtime, slices.Clone(model.Services)

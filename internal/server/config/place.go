@@ -98,7 +98,7 @@ func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
 		node.Authority = owner == topology.KindAuthority
 		pool = append(pool, node)
 	}
-	// One machine is plainly for trying things out. More than one looks like redundancy, so it has to be.
+	// A cluster on one machine is only a trial. One on several must really survive the loss of a zone.
 	if len(p.machines) > 1 && len(inZone) < Replicas {
 		return nil, fmt.Errorf("the machines that run %s are in only %d of the %d zones that it takes to outlive "+
 			"one; add machines, or leave out the zones so that each machine is its own",

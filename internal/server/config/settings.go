@@ -125,7 +125,7 @@ func Load(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if n.WrittenBy == 0 {
-		// That generator set a cap of its own, under which a busy group starved on an idle machine.
+		// Version 1's generator set maxProcs by itself, to a value under which a busy group starved on an idle machine.
 		n.Runtime.MaxProcs = 0
 	}
 	if err := n.resolvePaths(dir); err != nil {

@@ -107,7 +107,7 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 			return
 		}
 		if err != nil {
-			// Out of file descriptors, which passes.
+			// The process is out of file descriptors, which is temporary.
 			time.Sleep(acceptRetry)
 			continue
 		}
@@ -119,9 +119,9 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 				socket.Close()
 			case isHTTP2 && toRPC != toWeb:
 				wholeMessage := timeoutPerMessage * p.timeout
-				toRPC.give(rpcserver.Meter(&impatient{conn, wholeMessage}, wholeMessage))
+				toRPC.give(rpcserver.Meter(&writeDeadlineConn{conn, wholeMessage}, wholeMessage))
 			default:
-				toWeb.give(&impatient{conn, p.timeout})
+				toWeb.give(&writeDeadlineConn{conn, p.timeout})
 			}
 		})
 	}
@@ -164,16 +164,16 @@ func (r *replayed) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// impatient limits the time for each part of a reply. A limit on the whole reply,
+// writeDeadlineConn limits the time for each part of a reply. A limit on the whole reply,
 // which is all that net/http has, would also cut off a revoke that waits.
-type impatient struct {
+type writeDeadlineConn struct {
 	net.Conn
 	timeout time.Duration
 }
 
-func (c *impatient) NetConn() net.Conn { return c.Conn }
+func (c *writeDeadlineConn) NetConn() net.Conn { return c.Conn }
 
-func (c *impatient) Write(p []byte) (written int, err error) {
+func (c *writeDeadlineConn) Write(p []byte) (written int, err error) {
 	// Every connection may have a buffer of up to ownBuffer. More than that is a whole reply.
 	const part, ownBuffer = 256 << 10, 32 << 10
 	if len(p) > ownBuffer {

@@ -69,14 +69,14 @@ func Gather[Answer any](start func(*Outbox[Answer]), take func([]Answer)) {
 	}
 }
 
-// Owe must precede the post of the same weight.
+// Owe counts calls as under way. It must come before the Post that answers them, with the same weight.
 func (o *Outbox[Answer]) Owe(weight int) {
 	o.mu.Lock()
 	o.owed += weight
 	o.mu.Unlock()
 }
 
-// Post never blocks.
+// Post queues answers for the stream's writer. It never blocks.
 func (o *Outbox[Answer]) Post(p Part[Answer]) {
 	o.mu.Lock()
 	o.ready = append(o.ready, p)

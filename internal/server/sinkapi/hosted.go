@@ -140,7 +140,8 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
 	op.Declaration = codec.BytesOf(r.Declaration)
 	if r.Declaration != "" && !declared.Has(h.server.config.Caller.Map().Declarations(h.name), r.Declaration) {
-		// The owner never made it, or has withdrawn it. If only this map is behind, the partition ends the permit.
+		// The service's owner never made this declaration, or has withdrawn it.
+		// If only this map is behind, the partition ends the permit.
 		op.Outcome = ident.Open
 	}
 	return CheckSettlement(r)

@@ -1,4 +1,4 @@
-// Package permitid spells permits. It imports nothing of the server, because clients route by it too.
+// Package permitid formats and parses permits. It imports nothing of the server, because clients route by it too.
 package permitid
 
 import (
