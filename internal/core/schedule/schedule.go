@@ -4,6 +4,7 @@
 //   - Work that is added is later either proposed or shed, exactly once.
 //   - Urgent work goes first and is never shed, but leaves a quarter of each entry to live work.
 //   - Live work that does not fit in one entry is served in equal shares of cost to each root.
+//   - A root with a long backlog gets a bounded rate while others have work, so that their entries stay small.
 //   - Live work waits at most about MaxWait, and what waits has a bounded cost.
 //
 // Like the cores that use it, it has no clock or goroutine of its own.
@@ -113,23 +114,23 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 		s.shed(late)
 	}
 	for s.urgent.cost+s.live.cost > 0 {
-		if due := s.due(); now < due {
+		if due := s.due(now); now < due {
 			return min(due, s.live.nextSweep())
 		}
 		s.forecast.noteEntry(now)
 		s.inFlight++
 		s.overlapAt = now + overlapAfter
-		s.propose(s.take(), func() { s.inFlight-- })
+		s.propose(s.take(now), func() { s.inFlight-- })
 	}
 	return never
 }
 
-func (s *Scheduler[T]) due() time.Duration {
+func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 	waiting, due := s.urgent.cost+s.live.cost, time.Duration(0)
 	switch {
 	case s.inFlight >= maxInFlight:
 		return never
-	case waiting >= entryCost:
+	case s.urgent.cost+s.live.ready(now) >= entryCost:
 		return 0
 	case waiting == s.patientCost:
 		due = s.patientUntil
@@ -141,16 +142,17 @@ func (s *Scheduler[T]) due() time.Duration {
 }
 
 // take removes the work of one entry.
-func (s *Scheduler[T]) take() []T {
-	work := make([]T, 0, min(s.urgent.len()+s.live.len, entryCost/operationCost+1))
+func (s *Scheduler[T]) take(now time.Duration) []T {
+	live := s.live.ready(now)
+	work := make([]T, 0, min(s.urgent.len()+s.live.len, min(s.urgent.cost+live, entryCost)/operationCost+1))
 	room := entryCost
 	s.patientCost = 0
-	for s.urgent.len() > 0 && room > min(s.live.cost, entryCost/4) {
+	for s.urgent.len() > 0 && room > min(live, entryCost/4) {
 		if len(work) > 0 && s.urgent.head().cost > entryCost {
 			break // So large an item shares its entry with no other urgent one.
 		}
 		next := s.urgent.pop()
 		work, room = append(work, next.work), room-next.cost
 	}
-	return s.live.take(work, max(room, entryCost/4))
+	return s.live.take(work, max(room, entryCost/4), now)
 }

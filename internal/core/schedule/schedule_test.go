@@ -107,15 +107,36 @@ func TestFloodsCostOtherRootsNothingButAFewEntries(t *testing.T) {
 		if wait := g.worstWait["busy"]; wait > 8*time.Millisecond {
 			t.Errorf("%v: a small effect waited %v", flood, wait)
 		}
-		total := 0
-		for _, cost := range g.served {
-			total += cost
-		}
-		if least, most := g.served["flood4"], g.served["flood0"]; total < 2950*capacity || least < most*9/10 {
-			t.Errorf("%v: capacity was unused or unequally shared: %v", flood, g.served)
+		for i := range 5 {
+			if rate := g.served[fmt.Sprint("flood", i)] / 3000; rate < heavyRate*9/10 || rate > heavyRate*5/4 {
+				t.Errorf("%v: a flood got %d in each millisecond: %v", flood, rate, g.served)
+			}
 		}
 		if g.shed["flood0"] > g.refused["flood0"]/10 {
 			t.Errorf("%v: too little was refused at once: shed %v, refused %v", flood, g.shed, g.refused)
+		}
+	}
+}
+
+func TestABusyRootIsHeldBackOnlyForOthersSake(t *testing.T) {
+	const stallEvery, stall = 500, 40
+	for name, load := range map[string]struct{ own, others int }{
+		"alone": {400, 0}, "below the rate": {30, 5}, "as busy as the rest": {130, 200},
+	} {
+		g := newGroup()
+		for ms := range 3000 {
+			g.offer("busy", load.own, 100)
+			for i := range load.others {
+				g.offer(fmt.Sprint("other", i), 1, 100)
+			}
+			if ms%stallEvery < stall {
+				g.now += time.Millisecond
+			} else {
+				g.millisecond()
+			}
+		}
+		if len(g.shed)+len(g.refused) > 0 || g.worstWait["busy"] > 3*stall*time.Millisecond {
+			t.Errorf("%s: it waited %v; shed %v, refused %v", name, g.worstWait["busy"], g.shed, g.refused)
 		}
 	}
 }
