@@ -62,12 +62,13 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 	if !a.config.Authority {
 		return errNoAuthority
 	}
+	var budget relay.WaitBudget
 	return relay.Stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
 		Conn:    connlimit.FromContext(s.Context()),
 		Receive: s.Recv,
 		Calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
 		Take: func(batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-			a.takeSpawns(s.Context(), batch, out)
+			a.takeSpawns(s.Context(), &budget, batch, out)
 		},
 		Size: func(answer *apiv1.SpawnAnswer) int {
 			size := 16 + len(answer.Error.GetMessage())
@@ -84,9 +85,11 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 
 // takeSpawns spreads a batch over the node's workers, since checking a parent's token for a dozen services
 // costs more than all else that a stream does. While they are busy, the stream is not read.
-func (a *Server) takeSpawns(ctx context.Context, batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
+func (a *Server) takeSpawns(
+	ctx context.Context, budget *relay.WaitBudget, batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer],
+) {
 	for rest := batch.Calls; len(rest) > 0; {
-		if err := a.config.Workers.Enter(ctx); err != nil {
+		if err := budget.Enter(ctx, a.config.Workers); err != nil {
 			out.Give(refuseSpawns(rest, err))
 			return
 		}

@@ -2,6 +2,7 @@ package sinkapi
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
@@ -16,6 +17,14 @@ const usualAnswerSize = 256
 func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 	ctx := calls.Context()
 	key, service := rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader)
+	var budget relay.WaitBudget
+	enter := func(batch []*apiv1.SinkCall) error {
+		// A revoke may be waiting for a settlement.
+		if slices.ContainsFunc(batch, func(c *apiv1.SinkCall) bool { return c.Settle != nil }) {
+			return s.config.Workers.Enter(ctx)
+		}
+		return budget.Enter(ctx, s.config.Workers)
+	}
 	return relay.Stream[*apiv1.SinkBatch, *apiv1.SinkAnswer]{
 		Conn:    connlimit.FromContext(ctx),
 		Receive: calls.Recv,
@@ -25,7 +34,7 @@ func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 			g := s.gate(key, cmp.Or(received.Service, service))
 			g.checkKey(received.Calls)
 			b := batch{server: s, routes: s.config.Caller.Map(), out: out, serviceOf: g.pass}
-			if err := s.config.Workers.Enter(ctx); err != nil {
+			if err := enter(received.Calls); err != nil {
 				b.serviceOf = func(*apiv1.SinkCall) (*hosted, error) { return nil, err }
 			} else {
 				defer s.config.Workers.Leave()
