@@ -102,7 +102,8 @@ func (c *Client) spawnCall(ctx context.Context, request *apiv1.SpawnRequest) (*g
 		return nil, nil, err
 	}
 	body, err := encode(&apiv1.SpawnRequest{Token: narrowed, Carriers: request.Carriers}, maxStreamed)
-	return c.routes.Load().shard(parent.Carrier.Home()), &call{ctx: ctx, field: rpc.FieldSpawn, body: body}, err
+	spawn := &call{ctx: ctx, root: parent.Carrier.Birth, field: rpc.FieldSpawn, body: body}
+	return c.routes.Load().shard(parent.Carrier.Home()), spawn, err
 }
 
 // Rebind puts carriers under another root. If only some are rebound, the error lists those.

@@ -43,6 +43,8 @@ type group struct {
 	heldCalls, heldBytes atomic.Int64
 	_                    cpu.CacheLinePad
 
+	overload overload
+
 	mu      sync.Mutex
 	members []*node
 	leader  *node
@@ -137,11 +139,18 @@ func (g *group) submit(c *call) error {
 	if g.client.life.Err() != nil {
 		return errClosed
 	}
-	if calls, bytes := g.heldCalls.Add(1), g.heldBytes.Add(int64(len(c.body))); calls > maxCalls || bytes > maxBytes {
+	c.began = g.client.now()
+	// A call without options has asked to wait for as long as it takes.
+	if c.root != "" && c.options != (Options{}) {
+		if err := g.overload.check(c.root, c.began); err != nil {
+			return err
+		}
+	}
+	calls, bytes := g.heldCalls.Add(1), g.heldBytes.Add(int64(len(c.body)))
+	if calls > maxCalls || bytes > maxBytes {
 		g.release(1, len(c.body))
 		return errFull
 	}
-	c.began = g.client.now()
 	usual := c.unary == nil && c.pinned == nil
 	first := g.arrivals.push(c)
 	if last := g.lastUsed.Load(); last == nil || !usual {
@@ -246,7 +255,11 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 	if (r.Temporary() || r.Uncertain()) && !c.options.Once && !c.ended(now) && g.client.life.Err() == nil {
 		g.register(c, nil)
 		c.failures++
-		c.last, c.retryAt = err, now+backoff.Delay(c.failures)
+		delay := backoff.Delay
+		if r == reason.Overloaded {
+			delay = backoff.DelayAfterOverload
+		}
+		c.last, c.retryAt = err, now+delay(c.failures)
 		return
 	}
 	g.detach(c)
@@ -275,9 +288,13 @@ func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 		}
 		g.sweepCall(c, now, &out)
 	}
+	behind := false
 	for _, b := range g.batchers {
 		b.dropEnded()
+		behind = behind || b.isBehind(now)
 	}
+	g.overload.behind.Store(behind)
+	g.overload.forget(now)
 	inUse = g.used || g.calls.len() > 0
 	if stalled && (g.answeredAt == 0 || now-g.answeredAt > stallAfter) {
 		doubted = append(doubted, g.members...)

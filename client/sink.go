@@ -102,7 +102,7 @@ func commitCall(ctx context.Context, service string, request *apiv1.CommitReques
 	body = protowire.AppendString(protowire.AppendTag(body, rpc.FieldToken, protowire.BytesType), narrowed)
 	body = protowire.AppendString(protowire.AppendTag(body, rpc.FieldKey, protowire.BytesType), request.Key)
 	body = protowire.AppendBytes(protowire.AppendTag(body, rpc.FieldPayload, protowire.BytesType), request.Payload)
-	return carrier, &call{ctx: ctx, field: rpc.FieldCommit, body: body}, limits.Count(
+	return carrier, &call{ctx: ctx, root: carrier.Birth, field: rpc.FieldCommit, body: body}, limits.Count(
 		"bytes of request", len(body), maxStreamed)
 }
 

@@ -17,6 +17,13 @@ func Delay(failures int) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
+// DelayAfterOverload is Delay for a call that was refused as one too many. No election
+// will end that, and retries prolong it, so the wait doubles all the way to two seconds.
+func DelayAfterOverload(failures int) time.Duration {
+	limit := min(16*time.Millisecond<<min(failures, 10), 2*time.Second)
+	return limit/2 + rand.N(limit/2)
+}
+
 // Wait sleeps for Delay, and reports whether ctx is still live.
 func Wait(ctx context.Context, failures int) bool {
 	timer := time.NewTimer(Delay(failures))

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// steadyGap is how long after the last live work the next is still expected. It outlasts a client's linger.
-	steadyGap = 6 * time.Millisecond
+	steadyGap = 7 * time.Millisecond
 	// After missesInARow waits that no live work has ended, nothing waits for restFor.
 	missesInARow = 2
 	restFor      = 250 * time.Millisecond
