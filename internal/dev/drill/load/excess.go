@@ -104,8 +104,8 @@ func (g *Generator) sendFlood(rng *rand.Rand, f *workload.Flood, via *client.Cli
 
 // sendExcessSpawn asks once for a carrier that will never act.
 func (g *Generator) sendExcessSpawn(via *client.Client, r *root, parent record.CarrierID) {
-	carrier := g.wallet.enrol(g.rec, 1)
-	g.conceive(carrier, r, parent)
+	carrier := g.tokens.addCarriers(g.rec, 1)
+	g.describeCarrier(carrier, r, parent)
 	g.rec.Carriers.At(carrier).Excess = true
 	g.spawnVia(via, r, []record.CarrierID{carrier}, once, func(error) {})
 }

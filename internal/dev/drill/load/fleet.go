@@ -24,8 +24,8 @@ type root struct {
 	workers atomic.Pointer[[]record.CarrierID]
 	// surges counts the surges that it is part of now.
 	surges atomic.Int32
-	// doomed is set by whoever takes on its revoke.
-	doomed atomic.Bool
+	// revoking is set by whoever takes on its revoke.
+	revoking atomic.Bool
 
 	mu sync.Mutex
 	// carriers are all that it surely holds. Parents are those of its own that may have children, and itself.
@@ -90,7 +90,7 @@ func (g *Generator) Populate() error {
 	const carriersPerCore = 2500
 	group, ctx := errgroup.WithContext(g.ctx)
 	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*carriersPerCore/(g.w.StartCarriers.High+20), 4), 1024))
-	for n := 0; n < len(g.ranks.seats) && ctx.Err() == nil; n++ {
+	for n := 0; n < len(g.ranks.holders) && ctx.Err() == nil; n++ {
 		id, _ := g.rec.Roots.Add()
 		rank, carriers := n, 0
 		if n < g.w.Roots {
@@ -126,7 +126,9 @@ func (g *Generator) replace(rank int) {
 }
 
 func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carriers int) (*root, error) {
-	request := &apiv1.CreateRootRequest{Root: g.rec.RootName(id), Services: g.serviceNames, Labels: map[string]string{"drill": g.rec.Prefix}}
+	request := &apiv1.CreateRootRequest{
+		Root: g.rec.RootName(id), Services: g.serviceNames, Labels: map[string]string{"drill": g.rec.Prefix},
+	}
 	var grant *apiv1.RootGrant
 	err := g.insist(ctx, func(ctx context.Context) (err error) {
 		grant, err = g.Client.CreateRoot(ctx, request)
@@ -138,11 +140,11 @@ func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carrier
 	g.rec.Roots.At(id).Created = g.rec.Now()
 	r := &root{id: id, rank: rank, token: grant.Token, created: carriers, parents: []record.CarrierID{record.NoCarrier}}
 
-	rng, first := g.random(streamRoot, int(id)), g.wallet.enrol(g.rec, carriers)
+	rng, first := g.random(streamRoot, int(id)), g.tokens.addCarriers(g.rec, carriers)
 	children := map[record.CarrierID][]record.CarrierID{}
 	for carrier := first; carrier < first+record.CarrierID(carriers); carrier++ {
 		parent := r.parents[rng.IntN(len(r.parents))]
-		g.conceive(carrier, r, parent)
+		g.describeCarrier(carrier, r, parent)
 		g.admit(r, carrier)
 		children[parent] = append(children[parent], carrier)
 	}
@@ -155,16 +157,16 @@ func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carrier
 	return r, nil
 }
 
-// conceive describes a carrier that is about to be asked for.
-func (g *Generator) conceive(carrier record.CarrierID, r *root, parent record.CarrierID) {
+// describeCarrier describes a carrier that is about to be asked for.
+func (g *Generator) describeCarrier(carrier record.CarrierID, r *root, parent record.CarrierID) {
 	*g.rec.Carriers.At(carrier) = record.Carrier{Root: r.id, Parent: parent}
-	g.wallet.pockets.At(carrier).depth = uint16(g.wallet.depth(parent) + 1)
+	g.tokens.slots.At(carrier).depth = uint16(g.tokens.depth(parent) + 1)
 }
 
 // admit lists a carrier among the root's own. The caller has the root to itself.
 func (g *Generator) admit(r *root, carrier record.CarrierID) {
 	r.carriers = append(r.carriers, carrier)
-	if g.wallet.depth(carrier) < g.w.DelegationDepth {
+	if g.tokens.depth(carrier) < g.w.DelegationDepth {
 		r.parents = append(r.parents, carrier)
 	}
 }
@@ -178,15 +180,15 @@ func (g *Generator) spawnTree(r *root, children map[record.CarrierID][]record.Ca
 	var failure atomic.Pointer[error]
 	var spawnChildren func(parent record.CarrierID)
 	spawnChildren = func(parent record.CarrierID) {
-		for brood := range slices.Chunk(children[parent], carriersPerSpawn) {
+		for siblings := range slices.Chunk(children[parent], carriersPerSpawn) {
 			calls.Add(1)
-			g.spawn(r, brood, untilDone, func(err error) {
+			g.spawn(r, siblings, untilDone, func(err error) {
 				defer calls.Done()
 				if err != nil {
 					failure.Store(&err)
 					return
 				}
-				for _, child := range brood {
+				for _, child := range siblings {
 					spawnChildren(child)
 				}
 			})

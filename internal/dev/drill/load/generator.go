@@ -57,11 +57,11 @@ type Generator struct {
 	serviceRanks Zipf
 	carrierRanks Zipf
 
-	wallet     wallet
+	tokens     tokenStore
 	ranks      ranks
 	successors []*root
 	surges     []*surge
-	agenda     *agenda
+	timers     *timers
 	// fetching bounds the certificates that are being fetched.
 	fetching chan struct{}
 
@@ -102,7 +102,7 @@ func New(ctx context.Context, config Config) *Generator {
 		fetching:     make(chan struct{}, concurrentFetches),
 	}
 	g.ctx, g.stop = context.WithCancelCause(ctx)
-	g.agenda = newAgenda(g.ctx, g.rec)
+	g.timers = newTimers(g.ctx, g.rec)
 	for i, s := range g.rec.Services {
 		g.services = append(g.services, service{
 			s.Name, nodesOf(config.Client, s.Name), time.Second + w.LongestEffect(i), new(counter),
@@ -129,7 +129,7 @@ func nodesOf(c *client.Client, service string) (names []string) {
 // Close ends whatever is still going on.
 func (g *Generator) Close() {
 	g.stop(nil)
-	g.agenda.wait()
+	g.timers.wait()
 }
 
 // Progress returns how many effects have been confirmed, and how many revokes acknowledged.
@@ -218,7 +218,7 @@ func (g *Generator) settle() error {
 // later runs task at the given time, or at once if the generator stops first. Task must not block.
 func (g *Generator) later(at record.Time, task func()) {
 	g.busy.Add(1)
-	g.agenda.add(at, func() {
+	g.timers.add(at, func() {
 		defer g.busy.Done()
 		task()
 	})

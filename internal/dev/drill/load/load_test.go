@@ -29,7 +29,7 @@ func TestDueTimesFollowFromTheSeedAlone(t *testing.T) {
 	dueTimes := func(seed int64, draws int) (due []record.Time) {
 		var mu sync.Mutex
 		g := idle(t, seed)
-		g.poisson(streamLive, 0, 3*ratePerLane, time.Second, 2*time.Second, func(rng *rand.Rand, at record.Time) {
+		g.poisson(streamLive, 0, 3*ratePerSender, time.Second, 2*time.Second, func(rng *rand.Rand, at record.Time) {
 			for range draws {
 				rng.Uint64()
 			}
@@ -47,11 +47,11 @@ func TestDueTimesFollowFromTheSeedAlone(t *testing.T) {
 	}
 	longGaps := 0
 	for i := range due[1:] {
-		if due[i+1]-due[i] > time.Second/(3*ratePerLane) {
+		if due[i+1]-due[i] > time.Second/(3*ratePerSender) {
 			longGaps++
 		}
 	}
-	if !near(float64(len(due)), 3*ratePerLane) || !near(float64(longGaps), float64(len(due))/math.E) {
+	if !near(float64(len(due)), 3*ratePerSender) || !near(float64(longGaps), float64(len(due))/math.E) {
 		t.Errorf("%d arrivals with %d gaps above the mean are not Poisson", len(due), longGaps)
 	}
 }
@@ -62,7 +62,7 @@ func TestAVacantRanksShareIsSpreadByWeight(t *testing.T) {
 		var r ranks
 		r.init(1000, 1)
 		if r.draw(rng) != nil {
-			t.Fatal("drew a root from empty seats")
+			t.Fatal("drew a root from empty holders")
 		}
 		for _, rank := range live {
 			r.swap(rank, nil, &root{rank: rank})
@@ -125,7 +125,7 @@ func TestAWorkersRetries(t *testing.T) {
 func TestAgendaRunsNothingEarlyAndEverythingOnceStopped(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	clock := &record.Record{Origin: time.Now()}
-	a, ran := newAgenda(ctx, clock), make(chan record.Time, 3)
+	a, ran := newTimers(ctx, clock), make(chan record.Time, 3)
 	note := func() { ran <- clock.Now() }
 	a.add(time.Hour, note)
 	a.add(30*time.Millisecond, note)
@@ -141,9 +141,9 @@ func TestAgendaRunsNothingEarlyAndEverythingOnceStopped(t *testing.T) {
 }
 
 func TestWalletKeepsTokensAcrossChunks(t *testing.T) {
-	w, rec := new(wallet), new(record.Record)
+	w, rec := new(tokenStore), new(record.Record)
 	token := func(id record.CarrierID) string { return strings.Repeat(record.CarrierName(id), 100+int(id%90)) }
-	first := w.enrol(rec, 20_000)
+	first := w.addCarriers(rec, 20_000)
 	for id := first; id < rec.Carriers.Len(); id++ {
 		w.put(id, token(id))
 	}
@@ -166,9 +166,9 @@ func BenchmarkCollect(b *testing.B) {
 			}
 			return tokens
 		},
-		"wallet": func() any {
-			w := new(wallet)
-			for id := w.enrol(new(record.Record), carriers); id < carriers; id++ {
+		"tokenStore": func() any {
+			w := new(tokenStore)
+			for id := w.addCarriers(new(record.Record), carriers); id < carriers; id++ {
 				w.put(id, token)
 			}
 			return w

@@ -29,7 +29,7 @@ func (l *lookahead) next() sender {
 		l.refill()
 	}
 	l.left--
-	if s := l.drawn[l.left]; s.root != nil && l.g.ranks.seats[s.root.rank].Load() == s.root {
+	if s := l.drawn[l.left]; s.root != nil && l.g.ranks.holders[s.root.rank].Load() == s.root {
 		return s
 	}
 	return nobody
@@ -61,7 +61,7 @@ func (l *lookahead) refill() {
 	}
 	for i, s := range l.drawn {
 		if s.worker != record.NoCarrier {
-			tokens[i] = l.g.wallet.token(s.worker)
+			tokens[i] = l.g.tokens.token(s.worker)
 		}
 	}
 	const cacheLine = 64

@@ -63,8 +63,8 @@ func (g *Generator) Recheck() error {
 			g.deliver(id, &e.Reply, liveAttempts, "", release)
 		}
 		take()
-		child := g.wallet.enrol(g.rec, 1)
-		g.conceive(child, r, record.NoCarrier)
+		child := g.tokens.addCarriers(g.rec, 1)
+		g.describeCarrier(child, r, record.NoCarrier)
 		g.spawn(r, []record.CarrierID{child}, liveAttempts, func(error) { release() })
 		take()
 		g.busy.Go(func() {

@@ -8,17 +8,17 @@ import (
 
 // ranks says which root has which share of live traffic. A vacant rank's share is spread over the rest.
 type ranks struct {
-	seats   []atomic.Pointer[root]
+	holders []atomic.Pointer[root]
 	weights Zipf
 	skew    float64
 
 	mu sync.Mutex
-	// occupied is a table of only the taken seats. It is made when drawing from
-	// all seats keeps missing, and dropped when a seat changes hands.
-	occupied atomic.Pointer[seating]
+	// occupied is a table of only the taken ranks. It is made when drawing from
+	// all ranks keeps missing, and dropped when a rank changes hands.
+	occupied atomic.Pointer[occupiedRanks]
 }
 
-type seating struct {
+type occupiedRanks struct {
 	roots   []*root
 	weights Zipf
 }
@@ -26,16 +26,16 @@ type seating struct {
 // drawsPerTry bounds the cost of missing before the exact table is used.
 const drawsPerTry = 16
 
-func (r *ranks) init(seats int, skew float64) {
-	r.seats, r.weights, r.skew = make([]atomic.Pointer[root], seats), NewZipf(seats, skew), skew
+func (r *ranks) init(holders int, skew float64) {
+	r.holders, r.weights, r.skew = make([]atomic.Pointer[root], holders), NewZipf(holders, skew), skew
 }
 
-// swap gives the root's seat from one holder to another, either of which may be nil.
+// swap gives a rank from one holder to another, either of which may be nil.
 func (r *ranks) swap(rank int, from, to *root) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.occupied.Store(nil)
-	return r.seats[rank].CompareAndSwap(from, to)
+	return r.holders[rank].CompareAndSwap(from, to)
 }
 
 // draw returns a live root by its weight, or nil if there is none.
@@ -43,11 +43,11 @@ func (r *ranks) draw(rng *rand.Rand) *root {
 	table := r.occupied.Load()
 	if table == nil {
 		for range drawsPerTry {
-			if root := r.seats[r.weights.Draw(rng, len(r.seats))].Load(); root != nil {
+			if root := r.holders[r.weights.Draw(rng, len(r.holders))].Load(); root != nil {
 				return root
 			}
 		}
-		table = r.survey()
+		table = r.listOccupied()
 	}
 	if len(table.roots) == 0 {
 		return nil
@@ -55,12 +55,12 @@ func (r *ranks) draw(rng *rand.Rand) *root {
 	return table.roots[table.weights.Draw(rng, len(table.roots))]
 }
 
-func (r *ranks) survey() *seating {
+func (r *ranks) listOccupied() *occupiedRanks {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	table, total := new(seating), 0.0
-	for rank := range r.seats {
-		if root := r.seats[rank].Load(); root != nil {
+	table, total := new(occupiedRanks), 0.0
+	for rank := range r.holders {
+		if root := r.holders[rank].Load(); root != nil {
 			total += weight(rank, r.skew)
 			table.roots, table.weights = append(table.roots, root), append(table.weights, total)
 		}
@@ -69,10 +69,10 @@ func (r *ranks) survey() *seating {
 	return table
 }
 
-// first returns the first root that take accepts, going once round the seats from the given rank.
+// first returns the first root that take accepts, going once round the ranks from the given rank.
 func (r *ranks) first(from int, take func(*root) bool) *root {
-	for i := range r.seats {
-		if root := r.seats[(from+i)%len(r.seats)].Load(); root != nil && take(root) {
+	for i := range r.holders {
+		if root := r.holders[(from+i)%len(r.holders)].Load(); root != nil && take(root) {
 			return root
 		}
 	}
@@ -82,9 +82,9 @@ func (r *ranks) first(from int, take func(*root) bool) *root {
 // any returns a root that take accepts, each about as likely as the next.
 func (r *ranks) any(rng *rand.Rand, take func(*root) bool) *root {
 	for range 4 * drawsPerTry {
-		if root := r.seats[rng.IntN(len(r.seats))].Load(); root != nil && take(root) {
+		if root := r.holders[rng.IntN(len(r.holders))].Load(); root != nil && take(root) {
 			return root
 		}
 	}
-	return r.first(rng.IntN(len(r.seats)), take)
+	return r.first(rng.IntN(len(r.holders)), take)
 }

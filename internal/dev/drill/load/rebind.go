@@ -18,7 +18,7 @@ const (
 	rebindsPerCall = 500
 )
 
-// move is the rebind of one carrier of a doomed root to its successor.
+// move is the rebind of one carrier of a root that is being revoked to its successor.
 type move struct {
 	*record.Rebind
 	rng      *rand.Rand
@@ -63,7 +63,7 @@ func (m *moves) take() []*move {
 	return due
 }
 
-// askRebinds repeats those that have no final answer, until patience runs out.
+// askRebinds repeats those that have no final answer, until the retries time out.
 func (g *Generator) askRebinds(open []*move) {
 	err := g.insist(g.ctx, func(ctx context.Context) error {
 		request := &apiv1.RebindBatchRequest{}

@@ -18,7 +18,7 @@ import (
 const (
 	once         = 1
 	liveAttempts = 5
-	// untilDone retries for as long as the generator's patience lasts.
+	// untilDone retries until the generator gives up.
 	untilDone = 0
 )
 
@@ -64,7 +64,7 @@ func callersMistake(err error) bool {
 	return err != nil && why != reason.Revoked && !why.Temporary() && !why.Uncertain()
 }
 
-// insist repeats a blocking call until it has a final answer, or patience runs out.
+// insist repeats a blocking call until it has a final answer, or the retries time out.
 func (g *Generator) insist(ctx context.Context, call func(context.Context) error) error {
 	state, sent := retries{limit: untilDone}, g.rec.Now()
 	for {
@@ -107,7 +107,7 @@ func (g *Generator) deliverVia(
 		retries: retries{limit: attempts}, g: g, via: via, id: id, reply: reply, node: node, then: then,
 		service: &g.services[e.Service()],
 	}
-	d.request.Token, d.request.Key, d.request.Payload = g.wallet.token(e.Carrier), record.Key(id), g.Payload(id)
+	d.request.Token, d.request.Key, d.request.Payload = g.tokens.token(e.Carrier), record.Key(id), g.Payload(id)
 	g.busy.Add(1)
 	reply.Sent = g.rec.Now()
 	d.attempt()
@@ -192,31 +192,31 @@ func (d *delivery) end(answer record.Answer) {
 	d.g.busy.Done()
 }
 
-// birth is one call that creates carriers with the same parent.
-type birth struct {
+// spawnCall is one call that creates carriers with the same parent.
+type spawnCall struct {
 	retries
-	g       *Generator
-	via     *client.Client
-	brood   []record.CarrierID
-	sent    record.Time
-	then    func(error)
-	request apiv1.SpawnRequest
+	g        *Generator
+	via      *client.Client
+	siblings []record.CarrierID
+	sent     record.Time
+	then     func(error)
+	request  apiv1.SpawnRequest
 }
 
-// spawn asks for carriers that have been conceived. Then runs when that has ended.
-func (g *Generator) spawn(r *root, brood []record.CarrierID, attempts int, then func(error)) {
-	g.spawnVia(g.Client, r, brood, attempts, then)
+// spawn asks for carriers that have been described. Then runs when that has ended.
+func (g *Generator) spawn(r *root, siblings []record.CarrierID, attempts int, then func(error)) {
+	g.spawnVia(g.Client, r, siblings, attempts, then)
 }
 
-func (g *Generator) spawnVia(via *client.Client, r *root, brood []record.CarrierID, attempts int, then func(error)) {
-	b := &birth{retries: retries{limit: attempts}, g: g, via: via, brood: brood, then: then}
+func (g *Generator) spawnVia(via *client.Client, r *root, siblings []record.CarrierID, attempts int, then func(error)) {
+	b := &spawnCall{retries: retries{limit: attempts}, g: g, via: via, siblings: siblings, then: then}
 	b.request.Token = r.token
-	if parent := g.rec.Carriers.At(brood[0]).Parent; parent != record.NoCarrier {
-		b.request.Token = g.wallet.token(parent)
+	if parent := g.rec.Carriers.At(siblings[0]).Parent; parent != record.NoCarrier {
+		b.request.Token = g.tokens.token(parent)
 	}
-	specs := make([]apiv1.CarrierSpec, len(brood))
-	b.request.Carriers = make([]*apiv1.CarrierSpec, len(brood))
-	for i, id := range brood {
+	specs := make([]apiv1.CarrierSpec, len(siblings))
+	b.request.Carriers = make([]*apiv1.CarrierSpec, len(siblings))
+	for i, id := range siblings {
 		specs[i].Name, specs[i].Kind, specs[i].Services = record.CarrierName(id), kinds[int(id)%len(kinds)],
 			g.serviceNames
 		b.request.Carriers[i] = &specs[i]
@@ -228,11 +228,11 @@ func (g *Generator) spawnVia(via *client.Client, r *root, brood []record.Carrier
 
 var kinds = []string{"task", "job", "callback", "reservation", "call"}
 
-func (b *birth) attempt() {
+func (b *spawnCall) attempt() {
 	b.via.SpawnFunc(b.g.ctx, &b.request, client.Options{Once: true, Timeout: b.timeout(time.Second)}, b.answered)
 }
 
-func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
+func (b *spawnCall) answered(response *apiv1.SpawnResponse, err error) {
 	if err == nil {
 		err = b.keep(response.GetCarriers())
 	}
@@ -250,7 +250,7 @@ func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
 		}
 	}
 	done := b.g.rec.Now()
-	for _, id := range b.brood {
+	for _, id := range b.siblings {
 		c := b.g.rec.Carriers.At(id)
 		c.Sent, c.Done, c.Answer = b.sent, done, end
 	}
@@ -258,12 +258,12 @@ func (b *birth) answered(response *apiv1.SpawnResponse, err error) {
 	b.g.busy.Done()
 }
 
-func (b *birth) keep(spawned []*apiv1.SpawnedCarrier) error {
-	if len(spawned) != len(b.brood) {
+func (b *spawnCall) keep(spawned []*apiv1.SpawnedCarrier) error {
+	if len(spawned) != len(b.siblings) {
 		return fmt.Errorf("%w: %d carriers were asked for, and %d came back",
-			reason.Invalid, len(b.brood), len(spawned))
+			reason.Invalid, len(b.siblings), len(spawned))
 	}
-	for i, id := range b.brood {
+	for i, id := range b.siblings {
 		born, ordinal := b.g.rec.ParseAddress(spawned[i].Id)
 		if born == record.NoRoot || spawned[i].Token == "" {
 			return fmt.Errorf("%w: the new carrier %q has no token, or is under no root of this run",
@@ -272,7 +272,7 @@ func (b *birth) keep(spawned []*apiv1.SpawnedCarrier) error {
 		c := b.g.rec.Carriers.At(id)
 		c.Root, c.Ordinal = born, ordinal
 		if !c.Excess {
-			b.g.wallet.put(id, spawned[i].Token)
+			b.g.tokens.put(id, spawned[i].Token)
 		}
 	}
 	return nil

@@ -56,12 +56,12 @@ func (g *Generator) operate(at record.Time, jobs []*job) {
 	})
 }
 
-// pick dooms up to n live roots.
+// pick takes up to n live roots to revoke.
 func (g *Generator) pick(rng *rand.Rand, storm workload.Storm, due record.Time, n int) (picked []*root) {
 	take := func(r *root) bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return r.holdsRebound == (storm.Pick == workload.Successors) && r.doomed.CompareAndSwap(false, true)
+		return r.holdsRebound == (storm.Pick == workload.Successors) && r.revoking.CompareAndSwap(false, true)
 	}
 	var surging []*root
 	for _, s := range g.surges {
@@ -95,7 +95,9 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 	j := g.newJob(r, index, due)
 	j.replaceAfter = storm.ReplaceAfter.Duration()
 	if chance(rng, storm.RepeatFraction) {
-		repeat := &job{root: r, second: true, Revoke: &record.Revoke{Storm: index, Due: due + between(rng, 0, repeatWithin)}}
+		repeat := &job{
+			root: r, second: true, Revoke: &record.Revoke{Storm: index, Due: due + between(rng, 0, repeatWithin)},
+		}
 		g.rec.Roots.At(r.id).Repeat = repeat.Revoke
 		g.operate(repeat.Due, []*job{repeat})
 	}
@@ -111,7 +113,7 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 			g.later(at, func() { g.attempt(own, r, carrier, at) })
 		}
 		if chance(rng, g.w.ZombieFraction) {
-			g.haunt(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
+			g.retryAsZombie(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
 		}
 		if chance(rng, g.w.RebindFraction) {
 			m := &move{rng: fork(rng), carrier: carrier, from: r, to: successor}
@@ -121,15 +123,15 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 	return j
 }
 
-// haunt makes an attempt at the given time, and again at the zombies' interval until the run ends.
-func (g *Generator) haunt(rng *rand.Rand, r *root, carrier record.CarrierID, at record.Time) {
+// retryAsZombie makes an attempt at the given time, and again at the zombies' interval until the run ends.
+func (g *Generator) retryAsZombie(rng *rand.Rand, r *root, carrier record.CarrierID, at record.Time) {
 	g.during(at, func() {
 		g.attempt(rng, r, carrier, at)
-		g.haunt(rng, r, carrier, at+g.w.ZombieRetry.Duration())
+		g.retryAsZombie(rng, r, carrier, at+g.w.ZombieRetry.Duration())
 	})
 }
 
-// attempt is one try by a carrier of a doomed root: an effect, or a child that then tries one.
+// attempt is one try by a carrier of a root that is being revoked: an effect, or a child that then tries one.
 func (g *Generator) attempt(rng *rand.Rand, r *root, carrier record.CarrierID, due record.Time) {
 	try := func(rng *rand.Rand, carrier record.CarrierID) {
 		id, e := g.newEffect(rng, record.Race, r, carrier, due)
@@ -139,8 +141,8 @@ func (g *Generator) attempt(rng *rand.Rand, r *root, carrier record.CarrierID, d
 		try(rng, carrier)
 		return
 	}
-	child, own := g.wallet.enrol(g.rec, 1), fork(rng)
-	g.conceive(child, r, carrier)
+	child, own := g.tokens.addCarriers(g.rec, 1), fork(rng)
+	g.describeCarrier(child, r, carrier)
 	g.spawn(r, []record.CarrierID{child}, once, func(err error) {
 		if err == nil {
 			try(own, child)

@@ -11,19 +11,19 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 )
 
-// ratePerLane is what one goroutine sends with time to spare. The number of lanes
+// ratePerSender is what one goroutine sends with time to spare. The number of senders
 // follows from the rate alone, so a seed means the same due times on any machine.
-const ratePerLane = 25_000
+const ratePerSender = 25_000
 
 // poisson starts goroutines that call send for each arrival between from and until.
 func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*rand.Rand, record.Time)) {
-	lanes := int(math.Ceil(rate / ratePerLane))
-	for lane := range lanes {
+	senders := int(math.Ceil(rate / ratePerSender))
+	for index := range senders {
 		// Arrivals have their own stream, since what send draws depends on which roots are live.
-		choices := g.random(stream, n<<24|lane)
+		choices := g.random(stream, n<<24|index)
 		arrivals := fork(choices)
 		g.busy.Go(func() {
-			gap, now := float64(time.Second)*float64(lanes)/rate, record.Time(0)
+			gap, now := float64(time.Second)*float64(senders)/rate, record.Time(0)
 			for at := float64(from) + arrivals.ExpFloat64()*gap; at < float64(until) &&
 				g.ctx.Err() == nil; at += arrivals.ExpFloat64() * gap {
 				due := record.Time(at)
@@ -51,15 +51,16 @@ func (g *Generator) pause(d time.Duration) {
 // closedLoop keeps inFlight requests going, for as long as more says so. Send
 // must call its last argument when its request has ended, and may draw senders ahead.
 func (g *Generator) closedLoop(
-	stream, inFlight int, more func(lane, lanes, sent int) bool, send func(*lookahead, func()),
+	stream, inFlight int, more func(index, senders, sent int) bool, send func(*lookahead, func()),
 ) {
-	const perLane = 1024
-	lanes := min((inFlight+perLane-1)/perLane, max(runtime.GOMAXPROCS(0)/2, 1))
-	for lane := range lanes {
+	const perSender = 1024
+	senders := min((inFlight+perSender-1)/perSender, max(runtime.GOMAXPROCS(0)/2, 1))
+	for index := range senders {
 		g.busy.Go(func() {
-			ahead, window := &lookahead{g: g, rng: g.random(stream, lane)}, make(chan struct{}, (inFlight+lane)/lanes)
+			ahead := &lookahead{g: g, rng: g.random(stream, index)}
+			window := make(chan struct{}, (inFlight+index)/senders)
 			release := func() { <-window }
-			for sent := 0; more(lane, lanes, sent) && g.ctx.Err() == nil; sent++ {
+			for sent := 0; more(index, senders, sent) && g.ctx.Err() == nil; sent++ {
 				window <- struct{}{}
 				send(ahead, release)
 			}
@@ -91,7 +92,7 @@ func (g *Generator) History() error {
 	if g.ranks.first(0, hasWorkers) == nil {
 		return errors.New("history_effects needs carriers, and no root drew any; raise start_carriers")
 	}
-	more := func(lane, lanes, sent int) bool { return sent*lanes+lane < g.w.HistoryEffects }
+	more := func(index, senders, sent int) bool { return sent*senders+index < g.w.HistoryEffects }
 	g.closedLoop(streamHistory, 512*runtime.GOMAXPROCS(0), more, func(ahead *lookahead, done func()) {
 		s := ahead.next()
 		if s.worker == record.NoCarrier {
@@ -215,8 +216,8 @@ func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Ti
 		g.endOneShots(r, 0)
 		return false
 	}
-	carrier := g.wallet.enrol(g.rec, 1)
-	g.conceive(carrier, r, parent)
+	carrier := g.tokens.addCarriers(g.rec, 1)
+	g.describeCarrier(carrier, r, parent)
 	id, e := g.newEffect(rng, classOf(r), r, carrier, due)
 	end := func() {
 		g.endOneShots(r, 1)
@@ -248,7 +249,7 @@ func (g *Generator) endOneShots(r *root, n int) {
 	r.open -= n
 	finished := r.open == 0 && r.created >= g.w.CarriersPerRoot
 	r.mu.Unlock()
-	if finished && r.doomed.CompareAndSwap(false, true) {
+	if finished && r.revoking.CompareAndSwap(false, true) {
 		j := g.newJob(r, record.NoStorm, g.rec.Now())
 		g.busy.Go(func() { g.revoke([]*job{j}, "the run has finished") })
 	}

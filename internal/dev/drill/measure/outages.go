@@ -13,12 +13,12 @@ const (
 	maxOutages     = 1000
 )
 
-// pulse has one bit for each millisecond of timed traffic, set if a live effect was confirmed in it.
-type pulse []byte
+// activity has one bit for each millisecond of timed traffic, set if a live effect was confirmed in it.
+type activity []byte
 
 // with returns p, changed in place if it is long enough, with the bits of other set too.
-func (p pulse) with(other pulse) pulse {
-	p = append(p, make(pulse, max(len(other)-len(p), 0))...)
+func (p activity) with(other activity) activity {
+	p = append(p, make(activity, max(len(other)-len(p), 0))...)
 	for i, bits := range other {
 		p[i] |= bits
 	}
@@ -26,7 +26,7 @@ func (p pulse) with(other pulse) pulse {
 }
 
 // silences yields the start and the length, in milliseconds, of each run of unset bits.
-func (p pulse) silences(durationS float64) iter.Seq2[int, int] {
+func (p activity) silences(durationS float64) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
 		from, end := 0, min(int(durationS*1000), 8*len(p))
 		for ms := range end + 1 {
@@ -41,16 +41,16 @@ func (p pulse) silences(durationS float64) iter.Seq2[int, int] {
 	}
 }
 
-func (p pulse) longestSilence(durationS float64) (longest Value) {
+func (p activity) longestSilence(durationS float64) (longest Value) {
 	for _, ms := range p.silences(durationS) {
 		longest = max(longest, Value(ms))
 	}
 	return longest
 }
 
-func (s *Samples) addPulse(service string, partition int, p pulse) {
+func (s *Samples) addActivity(service string, partition int, p activity) {
 	if s.Confirmations[service] == nil {
-		s.Confirmations[service] = map[int]pulse{}
+		s.Confirmations[service] = map[int]activity{}
 	}
 	s.Confirmations[service][partition] = s.Confirmations[service][partition].with(p)
 }
@@ -58,7 +58,7 @@ func (s *Samples) addPulse(service string, partition int, p pulse) {
 // longestOutage is the longest time in which all of one service's partitions were silent.
 func (s *Samples) longestOutage() (longest Value) {
 	for _, partitions := range s.Confirmations {
-		var service pulse
+		var service activity
 		for _, p := range partitions {
 			service = service.with(p)
 		}

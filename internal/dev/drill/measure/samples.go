@@ -17,8 +17,8 @@ type Samples struct {
 	// Counts add up when samples are merged, and Peaks keep the largest.
 	Counts map[string]int64 `json:"counts"`
 	Peaks  map[string]Value `json:"peaks"`
-	// Confirmations has a pulse for each partition that was offered live effects, by service and number.
-	Confirmations map[string]map[int]pulse `json:"confirmations"`
+	// Confirmations has the activity of each partition that was offered live effects, by service and number.
+	Confirmations map[string]map[int]activity `json:"confirmations"`
 }
 
 // Second is the requests that were due in one second.
@@ -111,7 +111,7 @@ const (
 func newSamples(seconds int) *Samples {
 	s := &Samples{
 		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
-		Confirmations: map[string]map[int]pulse{},
+		Confirmations: map[string]map[int]activity{},
 	}
 	for _, name := range []string{ackNet, certificateNet, firstReport, calm, stormy, flooded, refusal} {
 		s.Waits[name] = Histogram{}
@@ -151,7 +151,7 @@ func Merge(parts ...*Samples) *Samples {
 		}
 		for service, partitions := range part.Confirmations {
 			for partition, p := range partitions {
-				s.addPulse(service, partition, p)
+				s.addActivity(service, partition, p)
 			}
 		}
 	}

@@ -113,9 +113,9 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 	s := t.blank()
 	calmWaits, stormWaits := s.Waits[calm], s.Waits[stormy]
 	calmEnd := t.Start + t.w.FirstEvent()
-	confirmations := make([][]pulse, len(t.Services))
+	confirmations := make([][]activity, len(t.Services))
 	for n, service := range t.Services {
-		confirmations[n] = make([]pulse, len(service.Splits)+1)
+		confirmations[n] = make([]activity, len(service.Splits)+1)
 	}
 	var timed, offered, confirmed, overtaken, lost, failed int64
 	for id := from; id < to; id++ {
@@ -162,7 +162,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 	for service, partitions := range confirmations {
 		for partition, p := range partitions {
 			if p != nil {
-				s.addPulse(t.Services[service].Name, partition, p)
+				s.addActivity(t.Services[service].Name, partition, p)
 			}
 		}
 	}
@@ -185,9 +185,9 @@ func (t *taker) partitionOf(e *record.Effect) int {
 	return sort.Search(len(splits), func(i int) bool { return splits[i] > home })
 }
 
-func (t *taker) noteConfirmation(bits *pulse, e *record.Effect) {
+func (t *taker) noteConfirmation(bits *activity, e *record.Effect) {
 	if *bits == nil {
-		*bits = make(pulse, (t.End-t.Start).Milliseconds()/8+1)
+		*bits = make(activity, (t.End-t.Start).Milliseconds()/8+1)
 	}
 	if e.Answer == record.Confirmed && e.Done >= t.Start && e.Done < t.End {
 		ms := (e.Done - t.Start).Milliseconds()

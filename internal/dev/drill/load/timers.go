@@ -15,14 +15,14 @@ import (
 // sent together, which costs less than a wake-up for each.
 const tick = 200 * time.Microsecond
 
-// agenda runs short tasks at their times, on a few goroutines. Once its context
+// timers runs short tasks at their times, on a few goroutines. Once its context
 // has ended, every task runs at once.
-type agenda struct {
-	pages   []*page
+type timers struct {
+	queues  []*timerQueue
 	running sync.WaitGroup
 }
 
-type page struct {
+type timerQueue struct {
 	mu     sync.Mutex
 	tasks  tasks
 	closed bool
@@ -49,20 +49,20 @@ func (t *tasks) Pop() any {
 	return popped
 }
 
-func newAgenda(ctx context.Context, clock *record.Record) *agenda {
-	a := new(agenda)
+func newTimers(ctx context.Context, clock *record.Record) *timers {
+	a := new(timers)
 	for range max(runtime.GOMAXPROCS(0)/8, 1) {
-		p := &page{earlier: make(chan struct{}, 1)}
-		a.pages = append(a.pages, p)
+		p := &timerQueue{earlier: make(chan struct{}, 1)}
+		a.queues = append(a.queues, p)
 		a.running.Go(func() { p.run(ctx, clock) })
 	}
 	return a
 }
 
-func (a *agenda) wait() { a.running.Wait() }
+func (a *timers) wait() { a.running.Wait() }
 
-func (a *agenda) add(at record.Time, run func()) {
-	p := a.pages[rand.IntN(len(a.pages))]
+func (a *timers) add(at record.Time, run func()) {
+	p := a.queues[rand.IntN(len(a.queues))]
 	p.mu.Lock()
 	closed, first := p.closed, len(p.tasks) == 0 || at < p.tasks[0].at
 	if !closed {
@@ -79,7 +79,7 @@ func (a *agenda) add(at record.Time, run func()) {
 	}
 }
 
-func (p *page) run(ctx context.Context, clock *record.Record) {
+func (p *timerQueue) run(ctx context.Context, clock *record.Record) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -97,7 +97,7 @@ func (p *page) run(ctx context.Context, clock *record.Record) {
 }
 
 // runUntil runs the tasks that are due by now, and returns when the next one is.
-func (p *page) runUntil(now record.Time) record.Time {
+func (p *timerQueue) runUntil(now record.Time) record.Time {
 	for {
 		p.mu.Lock()
 		next := record.Never
