@@ -18,7 +18,9 @@ type born struct {
 	carriers [][]byte
 	// elsewhere has the roots that the parent was rebound to, oldest first, if any child is yet to be born.
 	elsewhere [][]byte
-	err       error
+	// enrolled says that children were entered in another root's manifest on the way.
+	enrolled bool
+	err      error
 }
 
 func (m *machine) births(command *pb.Births) []born {

@@ -176,7 +176,8 @@ func (r *role) sendItems(l *link, now replica.Instant) {
 }
 
 func (r *role) fetchLeaves(l *link, now replica.Instant) {
-	options := replica.CallOptions{Urgent: len(l.wanted) <= fewLeaves}
+	few := len(l.wanted) <= fewLeaves
+	options := replica.CallOptions{Urgent: few, Background: !few}
 	wanted := r.takeWanted(l, l.applied)
 	if len(wanted) == 0 {
 		return

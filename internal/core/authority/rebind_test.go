@@ -255,6 +255,17 @@ func TestNoChildIsNamedUnderARootAfterItsAcknowledgement(t *testing.T) {
 	w.Acknowledge(q)
 	enrolled()
 	_, err := spawn.Spawned()
-	w.Want(err, reason.Unavailable)
+	w.Want(err, reason.OutcomeUnknown)
 	w.Check(w.Child(c, "child", coretest.Both...).Birth == r, "the retry was not born under the root that is left")
+}
+
+func TestASpawnThatMadeAChildIsNotSaidToHaveDoneNothing(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	w.Acknowledge(r)
+	before := w.RootDetail(q).Root.Revocation.GetCarriers()
+	coretest.HoldAll[*pb.GetEnded](w, "")
+	_, err := w.StartSpawn(c, coretest.Both, "child").Spawned()
+	made := w.RootDetail(q).Root.Revocation.GetCarriers() > before
+	w.Check(!made || !reason.Of(err).Temporary(), "the manifest has the child, and the answer is %v", err)
 }

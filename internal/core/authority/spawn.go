@@ -27,8 +27,18 @@ func (r *role) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRepl
 				reply(out, nil)
 			}
 		}
-		r.spawn(parent, s.Children, false, func(b born) { r.checkParent(parent, b, done) })
+		r.spawn(parent, s.Children, false, func(spawned born) {
+			r.checkParent(parent, spawned, func(checked born) { done(checked.qualified(spawned.enrolled)) })
+		})
 	}
+}
+
+// qualified keeps a refusal from saying that nothing was done, when children were entered in a manifest.
+func (b born) qualified(enrolled bool) born {
+	if enrolled && reason.Of(b.err).Temporary() {
+		b.err = reason.OutcomeUnknown.Errorf("the children may exist: %s", reason.ToProto(b.err).Message)
+	}
+	return b
 }
 
 // checkParent passes on a spawn's children, for which the Authority API mints tokens, unless that would give
@@ -111,7 +121,10 @@ func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpe
 			case err != nil:
 				done(born{err: err})
 			default:
-				r.proposeNaming(enroll, enrolled.Carriers, found.carriers, done)
+				r.proposeNaming(enroll, enrolled.Carriers, found.carriers, func(named born) {
+					named.enrolled = true
+					done(named)
+				})
 			}
 		})
 }

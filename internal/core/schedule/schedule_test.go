@@ -182,3 +182,20 @@ func TestEveryJobEndsOnceAndInTime(t *testing.T) {
 		t.Fatalf("%d roots were shed, and %d are left", len(g.shed), len(g.live.backlogs))
 	}
 }
+
+func TestRequiredWorkWaitsForAnEntryOrItsTime(t *testing.T) {
+	g := newGroup()
+	g.AddRequired(1, 50*time.Millisecond, job{root: "late"})
+	g.AddRequired(1, 10*time.Millisecond, job{root: "soon"})
+	if wake := g.Step(0); wake != 10*time.Millisecond || len(g.entries) != 0 {
+		t.Fatalf("it made %d entries, and wakes at %v", len(g.entries), wake)
+	}
+	g.Step(10 * time.Millisecond)
+	g.applying[0]()
+	g.AddRequired(1, time.Hour, job{root: "patient"})
+	g.AddUrgent(1, job{root: "urgent"})
+	g.Step(11 * time.Millisecond)
+	if got := fmt.Sprint(g.entries); got != "[[{late 0 0} {soon 0 0}] [{patient 0 0} {urgent 0 0}]]" {
+		t.Errorf("the entries are %s", got)
+	}
+}

@@ -77,8 +77,9 @@ func (a *Server) inspect(ctx context.Context, request *pb.Inspect) (*pb.RootDeta
 	return a.read(ctx, request)
 }
 
+// read is in the class of evidence, which has a share of each round and does not queue behind spawns.
 func (a *Server) read(ctx context.Context, request *pb.Inspect) (*pb.RootDetail, error) {
-	return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(request.Root.Root)})
+	return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(request.Root.Root), Background: true})
 }
 
 func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {

@@ -158,6 +158,23 @@ func TestALostRebindIsSettledOnlyByAFinalAnswer(t *testing.T) {
 	}
 }
 
+func TestARevokeThatMayBeAcknowledgedIsNotCalledPending(t *testing.T) {
+	t.Parallel()
+	state := &apiv1.Revocation{Root: "a", Epoch: 1, State: "cut", Unconfirmed: true}
+	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+		if _, inspects := request.(*pb.Inspect); inspects {
+			reply(&pb.RootDetail{Root: &apiv1.Root{Root: "a", Epoch: 1, Revocation: state}}, nil)
+		} else {
+			reply(&pb.Revocations{Revocations: []*apiv1.Revocation{state}}, nil)
+		}
+	})
+	epoch := &apiv1.RootEpoch{Root: "a", Epoch: 1}
+	got(r.authority.GetRevocation(t.Context(), epoch)).fails(t, reason.Unavailable, "cannot confirm yet")
+	got(r.authority.GetRoot(t.Context(), epoch)).fails(t, reason.Unavailable, "cannot confirm yet")
+	revoke := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, WaitMs: new(uint32(0))}
+	got(r.authority.Revoke(t.Context(), revoke)).fails(t, reason.Pending, "cannot confirm yet")
+}
+
 func TestListsNeverHideAPartition(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil, func(to *topology.Group, request proto.Message, reply replica.Reply) {

@@ -252,6 +252,17 @@ func rebinding(u *user) {
 	failure := got(u.authority.Rebind(u.ctx, request)).fails(u, reason.Forbidden, "8 of 9", tooWide)
 	equal(u, "rebound despite the failure", fmt.Sprint(failure.Rebound), fmt.Sprint(carriers))
 	request.Carriers = carriers
+	batch := &apiv1.RebindBatchRequest{Rebinds: []*apiv1.RebindRequest{
+		{Carriers: []string{carriers[0], tooWide}, ToRoot: to.Root, ToEpoch: 1}, request,
+		{Carriers: carriers[:1], ToRoot: to.Root, ToEpoch: 2},
+	}}
+	var reasons []string
+	for _, answer := range got(u.authority.RebindBatch(u.ctx, batch)).ok(u).Answers {
+		reasons = append(reasons, fmt.Sprint(answer.Error.GetReason(), len(answer.Error.GetRebound())))
+	}
+	equal(u, "each rebind of a batch", fmt.Sprint(reasons), "[FORBIDDEN1 0 NOT_FOUND0]")
+	batch.Rebinds[1] = &apiv1.RebindRequest{Carriers: carriers, ToRoot: to.Root}
+	got(u.authority.RebindBatch(u.ctx, batch)).fails(u, reason.Invalid, "rebind 2", "toEpoch")
 	equal(u, "rebound", fmt.Sprint(got(u.authority.Rebind(u.ctx, request)).ok(u).Rebound), fmt.Sprint(carriers))
 
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, roots...)}).ok(u)
