@@ -184,10 +184,7 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 		return nil, err
 	}
 	complete(a.Receipt, s.service, carrier, request.Key, request.PayloadDigest)
-	return &apiv1.AdmitResponse{
-		Permit: a.Permit, AttemptId: a.AttemptId, Receipt: a.Receipt, Replayed: a.Replayed,
-		Declarations: a.Declarations, Proceed: a.Proceed,
-	}, nil
+	return rpc.AdmitResponse(a), nil
 }
 
 // CheckPermit says whether the permit's holder should still act.

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 const (
@@ -70,16 +71,16 @@ func (g *Guard) poll(ctx context.Context, listings chan<- []*apiv1.Permit) {
 		}
 		failing = err != nil
 		permits = slices.DeleteFunc(permits, func(p *apiv1.Permit) bool { return !p.Voidable })
-		pause := busyPollInterval
+		delay := busyPollInterval
 		if failing {
-			pause = pollInterval
+			delay = pollInterval
 		}
 		select {
 		case listings <- permits:
 		case <-ctx.Done():
 			return
 		}
-		if !sleep(ctx, pause-time.Since(began)) {
+		if !pause.For(ctx, delay-time.Since(began)) {
 			return
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 // A dead process's last admissions may reach the sink after its successor's first look, so it
@@ -67,14 +68,14 @@ func NewUnderLock(sink Sink, log *slog.Logger, lock *Lock) *Guard {
 }
 
 func (g *Guard) sweep(ctx context.Context) {
-	for pause := firstSweepPause; ; pause = min(2*pause, lastSweepPause) {
+	for delay := firstSweepPause; ; delay = min(2*delay, lastSweepPause) {
 		if found, complete := g.reportDeadHolders(ctx); found > 0 {
 			g.log.Info("an earlier process died with open permits, and the sink is told so", "permits", found)
-			pause = firstSweepPause
+			delay = firstSweepPause
 		} else if !complete {
-			pause = min(pause, time.Second)
+			delay = min(delay, time.Second)
 		}
-		if !sleep(ctx, pause) {
+		if !pause.For(ctx, delay) {
 			return
 		}
 	}
@@ -101,16 +102,4 @@ func (g *Guard) reportDeadHolders(ctx context.Context) (found int64, complete bo
 	}
 	complete = reports.Wait() == nil && complete
 	return reported.Load(), complete
-}
-
-// sleep reports whether ctx outlasted the pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	timer := time.NewTimer(pause)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 // Delay returns how long to wait after that many failures, counted from 1.
@@ -26,11 +28,6 @@ func DelayAfterOverload(failures int) time.Duration {
 
 // Wait sleeps for Delay, and reports whether ctx is still live.
 func Wait(ctx context.Context, failures int) bool {
-	timer := time.NewTimer(Delay(failures))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
+	pause.For(ctx, Delay(failures))
 	return ctx.Err() == nil
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -84,20 +85,13 @@ func (s *Server) Run(ctx context.Context) {
 	answering.Go(func() { s.answerQuestions(ctx) })
 	answering.Go(func() { s.monitor(ctx) })
 
-	tick := time.NewTicker(upkeepInterval)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	pause.Every(ctx, upkeepInterval, func() {
 		if !s.config.Cache.Current() {
 			s.gossip()
 		} else if err := s.deliverEvents(ctx); err != nil && ctx.Err() == nil {
 			s.config.Log.Warn("an audit event is still waiting on this node's disk", "error", err)
 		}
-	}
+	})
 }
 
 // GetMap implements apiv1.ClusterServer.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -15,21 +16,14 @@ const monitorInterval = 2 * time.Second
 
 // monitor has the node that leads the control group look at all the others now and then, until ctx ends.
 func (s *Server) monitor(ctx context.Context) {
-	tick := time.NewTicker(monitorInterval)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	pause.Every(ctx, monitorInterval, func() {
 		if s.config.Host.LeaderOf(topology.Control) == s.config.Self {
 			m := s.config.Cache.Map()
 			answers := s.survey(ctx, nil)
 			s.informSilent(answers)
 			s.raiseVersion(ctx, m, answers)
 		}
-	}
+	})
 }
 
 // informSilent sends the state to each node that did not answer. One whose disk was wiped

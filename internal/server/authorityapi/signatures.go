@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -50,18 +51,11 @@ func (a *Server) KeepSignatures(ctx context.Context) {
 	if !a.config.Authority {
 		return
 	}
-	ticker := time.NewTicker(storeSignaturesEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if err := a.signUnasked(ctx); err != nil && ctx.Err() == nil {
-				a.config.Log.Debug("signatures of certificates will be stored later", "error", err)
-			}
+	pause.Every(ctx, storeSignaturesEvery, func() {
+		if err := a.signUnasked(ctx); err != nil && ctx.Err() == nil {
+			a.config.Log.Debug("signatures of certificates will be stored later", "error", err)
 		}
-	}
+	})
 }
 
 // signUnasked stores the signatures that wait. It then signs, one at a time, the certificates of the

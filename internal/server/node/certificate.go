@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/server/config"
 )
 
@@ -62,20 +63,14 @@ func (c *certificates) keepCurrent(ctx context.Context, warn func(message string
 	if c.files == nil {
 		return
 	}
-	tick := time.NewTicker(reloadInterval)
-	defer tick.Stop()
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	failing := false
+	pause.Every(ctx, reloadInterval, func() {
 		err := c.reload()
 		if err != nil && !failing {
 			warn("the client port keeps its last certificate, since the files cannot be used", "error", err)
 		}
 		failing = err != nil
-	}
+	})
 }
 
 func (c *certificates) forClients() *tls.Config {

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -200,10 +201,7 @@ func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitRe
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.AdmitResponse{
-		Permit: answer.Permit, AttemptId: answer.AttemptId, Receipt: answer.Receipt, Replayed: answer.Replayed,
-		Declarations: answer.Declarations, Proceed: answer.Proceed,
-	}, nil
+	return rpc.AdmitResponse(answer), nil
 }
 
 func (h *hosted) CheckPermit(_ context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {

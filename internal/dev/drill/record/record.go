@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 // Time counts from the start of set-up, on the drill's monotonic clock. Zero means that it did not happen.
@@ -250,14 +251,7 @@ func (r *Record) Now() Time { return time.Since(r.Origin) }
 
 // SleepUntil waits for the time to come. It returns false if ctx ends first.
 func (r *Record) SleepUntil(ctx context.Context, t Time) bool {
-	timer := time.NewTimer(t - r.Now())
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return pause.For(ctx, t-r.Now())
 }
 
 // RootName returns a root's id in the product.
