@@ -58,7 +58,8 @@ func ManifestDigest(root ident.Root, entries iter.Seq[*Entry]) [32]byte {
 	hash := sha256.New()
 	buf := appendField(append(make([]byte, 0, 4<<10), manifestDomain...), string(root))
 	for e := range entries {
-		if buf = e.appendTo(buf, root); len(buf) >= flushAt {
+		buf = e.appendTo(buf, root)
+		if len(buf) >= flushAt {
 			hash.Write(buf)
 			buf = buf[:0]
 		}

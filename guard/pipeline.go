@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -114,10 +115,7 @@ func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Fi
 // takeAdmission reports whether the job's act is to start now.
 func (p *Pipeline) takeAdmission(j *job, request *apiv1.AdmitRequest, a *apiv1.SinkAnswer, finished *reports) bool {
 	g, ctx, err := p.guard, j.batch.ctx, reason.FromProto(a.Error)
-	j.admitted = &apiv1.AdmitResponse{
-		Permit: a.Permit, AttemptId: a.AttemptId, Receipt: a.Receipt, Replayed: a.Replayed,
-		Declarations: a.Declarations, Proceed: a.Proceed,
-	}
+	j.admitted = rpc.AdmitResponse(a)
 	switch {
 	case err == nil && mayActAtOnce(ctx, j.admitted):
 		j.act = Act{Attempt: j.attempt(j.admitted), Payload: j.effect.Payload, job: j}

@@ -169,7 +169,8 @@ func (s *adapterStory) awaitAmendments(ctx context.Context) {
 	s.persist(ctx, "certifying the amendments of "+s.name, func() (bool, error) {
 		certified := 0
 		for _, e := range s.epochs {
-			if s.finalCertificate(ctx, e); e.newest() != nil {
+			s.finalCertificate(ctx, e)
+			if e.newest() != nil {
 				certified += len(e.newest().Amendments)
 			}
 		}

@@ -122,7 +122,8 @@ func (f *findings) flag(c check, format string, args ...any) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.broken[c]++; f.broken[c] > examplesOfEach {
+	f.broken[c]++
+	if f.broken[c] > examplesOfEach {
 		return
 	}
 	example := fmt.Sprintf(format, args...)

@@ -191,7 +191,8 @@ func (j *adapterJudgement) judgeVisit(r *request, v *visit) {
 		}
 	case found.Declaration != "":
 		// A read is a read whatever becomes of it.
-		if b = r.behaviour; found.Declaration != b.declaration || found.Outcome != b.declared {
+		b = r.behaviour
+		if found.Declaration != b.declaration || found.Outcome != b.declared {
 			j.flag(outcomesFollowTheTable, "%s has the row %v", r, found.Receipt)
 		}
 	case slices.Contains(v.resolved, found.Outcome):

@@ -119,7 +119,8 @@ func (j *judgement) judgeFinal(e *epoch, s *statement) {
 		if !j.bucketFits(e, entry, sum) {
 			j.flag(bucketsAreTrue, "%s has %+v, and the ledger %+v", e, entry, sum)
 		}
-		if forced = forced || sum.Abandoned > 0; entry.Bucket == bucketIndeterminate {
+		forced = forced || sum.Abandoned > 0
+		if entry.Bucket == bucketIndeterminate {
 			verdict = bucketIndeterminate
 		}
 	}
@@ -158,7 +159,8 @@ func (j *judgement) endsSomewhere(from entry) bool {
 		if at < 0 {
 			return false
 		}
-		if from = listed[at]; from.Bucket != bucketRebound {
+		from = listed[at]
+		if from.Bucket != bucketRebound {
 			return true
 		}
 	}

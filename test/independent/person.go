@@ -76,7 +76,8 @@ func (s *adapterStory) stopJob(p *apiv1.Permit) string {
 func (s *adapterStory) settleOnWord(ctx context.Context, p *apiv1.Permit, outcome string) {
 	var said *settlement
 	s.locked(func() {
-		if said = s.settlements[p.AttemptId]; said == nil {
+		said = s.settlements[p.AttemptId]
+		if said == nil {
 			said = &settlement{sent: now(), got: never}
 			s.settlements[p.AttemptId] = said
 		}

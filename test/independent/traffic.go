@@ -99,7 +99,8 @@ func (s *story) aim(shots []shot, n int, random *rand.Rand) []shot {
 			next.key, next.options.Node = l.keys-1, s.anyMember(l.service)
 		default:
 			next.key, next.options.Once = l.keys, roll < 900
-			if l.keys++; roll < 40 {
+			l.keys++
+			if roll < 40 {
 				next.options.Node = s.anyMember(l.service)
 			}
 		}

@@ -138,7 +138,8 @@ func (s *story) use(ctx context.Context, h *holder, permit *apiv1.AdmitResponse)
 func (s *story) act(h *holder, attempt string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h.acted = !h.void; h.acted {
+	h.acted = !h.void
+	if h.acted {
 		h.route.acts = append(h.route.acts, act{key: h.key, attempt: attempt, at: now()})
 	}
 	return h.acted
@@ -176,11 +177,13 @@ func (s *story) resolve(ctx context.Context, e *epoch) {
 		var h *holder
 		outcome, abandon := failed, s.impatient && s.random.oneIn(2)
 		s.locked(func() {
-			if h = s.holders[permit.Holder]; h == nil {
+			h = s.holders[permit.Holder]
+			if h == nil {
 				return
 			}
 			h.noteOpen(permit.AttemptId, sent)
-			if h.void = h.void || !abandon; h.acted {
+			h.void = h.void || !abandon
+			if h.acted {
 				outcome = committed
 			}
 		})

@@ -99,7 +99,7 @@ func (c *conn) finishWriting() bool {
 		return err == nil
 	default:
 		c.abort()
-		<-c.written
+		<-c.written //nolint:errcheck // The abort has made the write fail.
 		return false
 	}
 }

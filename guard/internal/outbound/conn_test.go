@@ -44,7 +44,10 @@ func scripted(t *testing.T, secure bool, answer func(net.Conn)) (upstream *Upstr
 
 func get(t *testing.T, upstream *Upstream) string {
 	t.Helper()
-	response := must.Get(upstream.RoundTrip(must.Get(http.NewRequest(http.MethodGet, upstream.URL.String(), nil))))
+	response, err := upstream.RoundTrip(must.Get(http.NewRequest(http.MethodGet, upstream.URL.String(), nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return string(must.Get(io.ReadAll(response.Body)))
 }

@@ -246,8 +246,10 @@ func (g *Group) WallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(g.
 // Map implements replica.Leader.
 func (g *Group) Map() *topology.Map { return g.w.Layout }
 
+// Hurry implements replica.Leader.
+func (g *Group) Hurry() {}
+
 // LowOnDisk implements replica.Leader.
-func (g *Group) Hurry()          {}
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
 
 // Read implements replica.Leader.

@@ -161,7 +161,8 @@ func TestEveryJobEndsOnceAndInTime(t *testing.T) {
 	offered := map[string]int{}
 	for ms := range 3000 {
 		for range random.IntN(1500) * (1 - ms/2000) {
-			root, bytes := fmt.Sprint(random.IntN(1+random.IntN(3000))), 1<<random.IntN(1+random.IntN(1+random.IntN(21)))
+			root := fmt.Sprint(random.IntN(1 + random.IntN(3000)))
+			bytes := 1 << random.IntN(1+random.IntN(1+random.IntN(21)))
 			g.offer(root, 1, bytes)
 			offered[root] += Cost(1, bytes)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// ListPermits implements apiv1.AuthorityServer.
 func (a *Server) ListPermits(
 	ctx context.Context, r *apiv1.ListPermitsRequest,
 ) (*apiv1.ListPermitsResponse, error) {
@@ -42,6 +43,7 @@ func (a *Server) ListPermits(
 	return page, err
 }
 
+// AbandonPermits implements apiv1.AuthorityServer.
 func (a *Server) AbandonPermits(
 	ctx context.Context, r *apiv1.AbandonPermitsRequest,
 ) (*apiv1.AbandonPermitsResponse, error) {

@@ -23,6 +23,7 @@ func inspectAll(epoch *apiv1.RootEpoch) *pb.Inspect {
 	return &pb.Inspect{Root: epoch, Manifest: true, Evidence: true}
 }
 
+// GetCertificate implements apiv1.AuthorityServer.
 func (a *Server) GetCertificate(
 	ctx context.Context, r *apiv1.RootEpoch,
 ) (*apiv1.GetCertificateResponse, error) {
@@ -33,6 +34,7 @@ func (a *Server) GetCertificate(
 	return a.newestCertificate(ctx, detail)
 }
 
+// GetCertificateRevision implements apiv1.AuthorityServer.
 func (a *Server) GetCertificateRevision(
 	ctx context.Context, r *apiv1.GetCertificateRevisionRequest,
 ) (*apiv1.GetCertificateResponse, error) {

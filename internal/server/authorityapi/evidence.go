@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// GetRevocation implements apiv1.AuthorityServer.
 func (a *Server) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Revocation, error) {
 	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(r.Root)); err != nil {
 		return nil, err

@@ -36,6 +36,7 @@ type rebindItem struct {
 
 func (i rebindItem) home() ident.Slot { return i.carriers[i.place].Home() }
 
+// Rebind implements apiv1.AuthorityServer.
 func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {

@@ -35,6 +35,7 @@ const (
 	maxDetails = 1 << 20
 )
 
+// Revoke implements apiv1.AuthorityServer.
 func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err := cmp.Or(err, checkRevoke(r)); err != nil {

@@ -31,6 +31,7 @@ const stateLive = "live"
 
 var stateNames = []string{stateLive, "cut", "fenced", "acknowledged", "forced"}
 
+// CreateRoot implements apiv1.AuthorityServer.
 func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
@@ -43,6 +44,7 @@ func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*a
 	return a.grant(ctx, &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor})
 }
 
+// Reauthorize implements apiv1.AuthorityServer.
 func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (*apiv1.RootGrant, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err := cmp.Or(err, checkRoot(r.Root)); err != nil {
@@ -82,6 +84,7 @@ func (a *Server) read(ctx context.Context, request *pb.Inspect) (*pb.RootDetail,
 	return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(request.Root.Root), Background: true})
 }
 
+// GetRoot implements apiv1.AuthorityServer.
 func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, error) {
 	detail, err := a.inspect(ctx, &pb.Inspect{Root: r})
 	if err != nil {
@@ -95,6 +98,7 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 	return root, nil
 }
 
+// ListCarriers implements apiv1.AuthorityServer.
 func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.ListCarriersResponse, error) {
 	detail, err := a.inspect(ctx, &pb.Inspect{Root: r, Manifest: true})
 	if err != nil {
@@ -103,6 +107,7 @@ func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.L
 	return &apiv1.ListCarriersResponse{Carriers: authority.Carriers(detail)}, nil
 }
 
+// ListRoots implements apiv1.AuthorityServer.
 func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
 	if err := cmp.Or(a.authorizeRead(ctx), checkFilter(r)); err != nil {
 		return nil, err

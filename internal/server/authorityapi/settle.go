@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// SettlePermit implements apiv1.AuthorityServer.
 func (a *Server) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err != nil {
@@ -43,6 +44,7 @@ func (a *Server) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest)
 	return a.sendForPerson(ctx, permits[0].partition, op, actor, r.Note)
 }
 
+// AmendOutcome implements apiv1.AuthorityServer.
 func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest) (*apiv1.Receipt, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	if err != nil {

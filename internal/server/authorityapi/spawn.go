@@ -39,6 +39,7 @@ func (b *shardSpawns) add(id uint64, parent ident.Carrier, children []*apiv1.Car
 	b.children += len(children)
 }
 
+// Spawn implements apiv1.AuthorityServer.
 func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
 	if !a.config.Authority {
 		return nil, errNoAuthority
@@ -58,6 +59,7 @@ func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.Spawn
 	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
 }
 
+// SpawnStream implements apiv1.AuthorityServer.
 func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 	if !a.config.Authority {
 		return errNoAuthority

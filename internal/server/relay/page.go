@@ -16,7 +16,10 @@ import (
 const (
 	pageTokenVersion = 2
 	maxPageToken     = 512
-	// A page is sent once it has this many items or bytes.
+)
+
+// A page is sent once it has this many items or bytes.
+const (
 	FullPage      = 1000
 	FullPageBytes = 1 << 20
 )

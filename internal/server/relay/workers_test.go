@@ -41,7 +41,8 @@ func offer(t *testing.T, streams int, interval time.Duration) (served, refused i
 
 func TestStreamsRefuseTheirExcessRatherThanFallBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if served, refused, longest := offer(t, 12, 4*time.Millisecond); served < 9500 || longest > 250*time.Millisecond {
+		served, refused, longest := offer(t, 12, 4*time.Millisecond)
+		if served < 9500 || longest > 250*time.Millisecond {
 			t.Errorf("at three times the capacity, %d were served and %d refused, within %v", served, refused, longest)
 		}
 		if _, refused, _ := offer(t, 4, 8*time.Millisecond); refused > 0 {

@@ -22,6 +22,7 @@ const (
 	maxFenceWait = time.Second
 )
 
+// ListPermits implements apiv1.SinkServer.
 func (s *Server) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
 	g, services := s.gate(rpc.Key(ctx), cmp.Or(r.Service, rpc.Header(ctx, rpc.ServiceHeader))), s.config.Services
 	if g.err != nil {

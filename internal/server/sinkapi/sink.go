@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
+// Commit implements apiv1.SinkServer.
 func (s *Server) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
 	call := &apiv1.SinkCall{Commit: r}
 	h, err := s.serviceFor(ctx, call)
@@ -27,6 +28,7 @@ func (s *Server) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.Com
 	return &apiv1.CommitResponse{Receipt: answer.Receipt, Replayed: answer.Replayed}, nil
 }
 
+// Admit implements apiv1.SinkServer.
 func (s *Server) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
 	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Admit: r})
 	if err != nil {
@@ -35,6 +37,7 @@ func (s *Server) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.Admit
 	return h.Admit(ctx, r)
 }
 
+// CheckPermit implements apiv1.SinkServer.
 func (s *Server) CheckPermit(ctx context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
 	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Check: r})
 	if err != nil {
@@ -43,6 +46,7 @@ func (s *Server) CheckPermit(ctx context.Context, r *apiv1.CheckPermitRequest) (
 	return h.CheckPermit(ctx, r)
 }
 
+// Settle implements apiv1.SinkServer.
 func (s *Server) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
 	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Settle: r})
 	if err != nil {
