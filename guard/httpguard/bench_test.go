@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ func BenchmarkProxy(b *testing.B) {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.Copy(w, r.Body)
 	}), false)
+	// This process is the agents and the upstream. With its small heap it would do little but collect.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var tokens []string
 	for range 16 {
 		tokens = append(tokens, r.root(b).Token)

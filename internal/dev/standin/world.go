@@ -49,6 +49,15 @@ type incoming struct {
 	replies *outbox[reply]
 }
 
+// tick is how finely the ends of slow calls are timed.
+const tick = 500 * time.Microsecond
+
+// delayed is a call that is taking its time.
+type delayed struct {
+	incoming
+	entry Entry
+}
+
 // running is an attempt whose calls are taking their time.
 type running struct {
 	calls     int
@@ -70,6 +79,9 @@ type world struct {
 	random   *rand.Rand
 	running  map[string]*running
 	held     []incoming
+	// ending has the running calls, by the time since opened at which they end.
+	ending map[time.Duration][]delayed
+	opened time.Time
 	// unsent waits for the record to be written.
 	unsent []outgoing
 }
@@ -81,6 +93,7 @@ type outgoing struct {
 
 func openWorld(dir string, failed func(error)) (w *world, err error) {
 	w = &world{failed: failed, fates: fates{}, running: map[string]*running{}, random: rand.New(rand.NewPCG(0, 0))}
+	w.ending, w.opened = map[time.Duration][]delayed{}, time.Now()
 	w.record, err = openRecord(dir, w.note)
 	return w, err
 }
@@ -137,6 +150,7 @@ func (w *world) begin(in incoming, now int64) {
 	w.endLater(in, entry)
 }
 
+// endLater ends the call at the first tick after its delay. Calls that end together share a write and a reply.
 func (w *world) endLater(in incoming, entry Entry) {
 	r := w.running[in.Attempt]
 	if r == nil {
@@ -144,18 +158,27 @@ func (w *world) endLater(in incoming, entry Entry) {
 		w.running[in.Attempt] = r
 	}
 	r.calls++
-	time.AfterFunc(entry.Delay, func() {
-		w.step(func(now int64) {
-			w.end(in, entry, now)
-			r.calls--
-			if r.calls == 0 {
-				delete(w.running, in.Attempt)
-				for _, resolver := range r.resolvers {
-					w.take(resolver, now)
-				}
+	due := (time.Since(w.opened) + entry.Delay + tick).Truncate(tick)
+	if w.ending[due] == nil {
+		time.AfterFunc(time.Until(w.opened.Add(due)), func() { w.step(func(now int64) { w.endDue(due, now) }) })
+	}
+	w.ending[due] = append(w.ending[due], delayed{in, entry})
+}
+
+func (w *world) endDue(due time.Duration, now int64) {
+	calls := w.ending[due]
+	delete(w.ending, due)
+	for _, call := range calls {
+		w.end(call.incoming, call.entry, now)
+		r := w.running[call.Attempt]
+		r.calls--
+		if r.calls == 0 {
+			delete(w.running, call.Attempt)
+			for _, resolver := range r.resolvers {
+				w.take(resolver, now)
 			}
-		})
-	})
+		}
+	}
 }
 
 func (w *world) end(in incoming, entry Entry, now int64) {

@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -49,4 +51,35 @@ func TestStreamsRefuseTheirExcessRatherThanFallBehind(t *testing.T) {
 			t.Errorf("at half the capacity, %d were refused", refused)
 		}
 	})
+}
+func TestWorkersLeaveHalfTheProcessorsAndRefuseLateWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, ctx := NewWorkers(4), t.Context()
+		if err := errors.Join(w.Enter(ctx), w.Enter(ctx)); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		if err := w.Enter(ctx); !errors.Is(err, reason.Overloaded) || time.Since(began) != schedule.MaxWait {
+			t.Errorf("a third got %v after %v", err, time.Since(began))
+		}
+		time.AfterFunc(time.Minute, w.Leave)
+		if err := w.EnterToFinish(ctx); err != nil {
+			t.Errorf("committed work got %v", err)
+		}
+	})
+}
+
+func TestWorkersDropWorkWhoseCallerHasGone(t *testing.T) {
+	w := NewWorkers(1)
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	if w.Enter(gone) == nil {
+		t.Fatal("new work was taken")
+	}
+	if err := w.Enter(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if w.EnterToFinish(gone) == nil {
+		t.Error("committed work was waited for")
+	}
 }
