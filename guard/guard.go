@@ -37,7 +37,7 @@ type Guard struct {
 	sink      Sink
 	log       *slog.Logger
 	leftovers *leftovers
-	pulse     *pulse
+	heartbeat *heartbeat
 	// lock and stopSweeping are set by NewUnderLock.
 	lock         *Lock
 	stopSweeping func()
@@ -48,7 +48,9 @@ type Guard struct {
 
 // New returns a guard on the sink. A nil log means slog.Default. Close it before the process ends.
 func New(sink Sink, log *slog.Logger) *Guard {
-	return &Guard{sink: sink, log: cmp.Or(log, slog.Default()), leftovers: newLeftovers(), pulse: newPulse(sink)}
+	return &Guard{
+		sink: sink, log: cmp.Or(log, slog.Default()), leftovers: newLeftovers(), heartbeat: newHeartbeat(sink),
+	}
 }
 
 // Effect is one call of an agent.
@@ -245,7 +247,7 @@ func (g *Guard) actAndSettle(
 }
 
 func (g *Guard) act(ctx context.Context, t *task, admitted *apiv1.AdmitResponse) (Result, error) {
-	defer g.pulse.remove(g.pulse.add(admitted.Permit))
+	defer g.heartbeat.remove(g.heartbeat.add(admitted.Permit))
 	return t.upstream.Act(ctx, t.attempt(admitted), t.effect.Payload)
 }
 
@@ -312,7 +314,7 @@ func (g *Guard) conclude(end *ending, receipt *apiv1.Receipt, err error) (*apiv1
 
 func isFailed(receipt *apiv1.Receipt) bool { return receipt.GetOutcome() == ident.Failed.String() }
 
-// retry repeats a call that ended with err while its error is transient, until ctx or timeout ends.
+// retry repeats a call that ended with err while its error is transient, until ctx ends or timeout has passed.
 func retry(ctx context.Context, err error, call func(context.Context) error) error {
 	if !transient(err) {
 		return err

@@ -101,7 +101,7 @@ func (g *Guard) Close(ctx context.Context) error {
 	if g.stopSweeping != nil {
 		g.stopSweeping()
 	}
-	g.pulse.close()
+	g.heartbeat.close()
 	l := g.leftovers
 	l.mu.Lock()
 	l.closed = true

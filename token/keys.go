@@ -95,7 +95,7 @@ func (k *Keyring) Mint(carrier ident.Carrier, services []string) string {
 	for _, service := range services {
 		out = k.appendMAC(appendAudience(out, service), s, service, k.Active)
 	}
-	return seal(out)
+	return withChecksum(out)
 }
 
 // Verify checks that the token was minted by this cluster for every one of the audiences.

@@ -128,7 +128,7 @@ func (t Token) Narrow(audiences ...string) (string, error) {
 			out = append(appendAudience(out, audience), mac...)
 		}
 	}
-	return seal(out), nil
+	return withChecksum(out), nil
 }
 
 // mac looks in rest first, and leaves in it what follows the MAC. Audiences that
@@ -168,8 +168,8 @@ func appendChecksum(b []byte, body string) []byte {
 	return hex.AppendEncode(append(b, '.'), sum[:])
 }
 
-// seal adds the checksum and takes ownership of b.
-func seal(b []byte) string {
+// withChecksum adds the checksum and takes ownership of b.
+func withChecksum(b []byte) string {
 	b = appendChecksum(b, codec.View(b))
 	return codec.View(b)
 }

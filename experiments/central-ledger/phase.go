@@ -19,7 +19,7 @@ const (
 	faultAt, outage = 500 * time.Millisecond, 6 * time.Second
 	// stalledFrom is well above a calm wait, and below an election.
 	stalledFrom = 300 * time.Millisecond
-	patience    = 90 * time.Second
+	timeout     = 90 * time.Second
 )
 
 // phase is a spell of traffic and revokes on a settled cluster.
@@ -77,7 +77,7 @@ func summarize(h measure.Histogram) waits {
 }
 
 func (x *experiment) runPhase(ctx context.Context, p phase) (*result, error) {
-	ctx, cancel := context.WithTimeout(ctx, p.length+patience)
+	ctx, cancel := context.WithTimeout(ctx, p.length+timeout)
 	defer cancel()
 	count := int(p.length.Seconds() * revokesPerSecond)
 	if count > len(x.victims) {

@@ -26,10 +26,10 @@ import (
 )
 
 const (
-	service  = "tickets"
-	revokes  = 50
-	warmUp   = 4 * time.Second
-	patience = time.Second
+	service = "tickets"
+	revokes = 50
+	warmUp  = 4 * time.Second
+	timeout = time.Second
 )
 
 func main() {
@@ -118,7 +118,7 @@ func newRoot(ctx context.Context, operator *client.Client) (root, token string) 
 
 // revoke connects anew, as the command line does, and waits for the acknowledgement.
 func revoke(config client.Config, root string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	operator, err := client.New(ctx, config)
 	if err != nil {
@@ -171,7 +171,7 @@ func timeRevokes(what string, config client.Config, roots []string) {
 // work commits with no retries, so that a closed connection shows as a failure.
 func work(ctx context.Context, agent *client.Client, token string) {
 	var t tally
-	once, ended := client.Options{Once: true, Timeout: patience}, make(chan error, 1)
+	once, ended := client.Options{Once: true, Timeout: timeout}, make(chan error, 1)
 	for ctx.Err() == nil {
 		began := time.Now()
 		agent.CommitFunc(context.WithoutCancel(ctx), service, &apiv1.CommitRequest{Token: token, Key: rand.Text()},

@@ -17,10 +17,10 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-// An agent has uploadPatience for each uploadStep bytes of a large body.
+// An agent has uploadTimeout for each uploadStep bytes of a large body.
 const (
-	uploadStep     = 256 << 10
-	uploadPatience = 30 * time.Second
+	uploadStep    = 256 << 10
+	uploadTimeout = 30 * time.Second
 )
 
 var (
@@ -156,6 +156,6 @@ func (h *handler) storeBody(w http.ResponseWriter, r *http.Request, c *call) err
 			}
 		}
 		// A server that has no deadlines sets no limit.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadPatience))
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 	}
 }

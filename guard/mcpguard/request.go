@@ -28,9 +28,9 @@ const (
 	smallBody       = 16 << 10
 	maxKnownSenders = 128
 	maxOtherSenders = 16
-	// slotPatience is how long a large request waits for a slot, and then how long it has to arrive.
-	slotPatience = 10 * time.Second
-	maxID        = 256
+	// slotTimeout is how long a large request waits for a slot, and then how long it has to arrive.
+	slotTimeout = 10 * time.Second
+	maxID       = 256
 )
 
 // rejection is the answer to a message that is not valid MCP.
@@ -59,7 +59,7 @@ func (g *Gateway) readMessage(w http.ResponseWriter, r *http.Request) (mcpwire.O
 		}
 		defer release()
 		control := http.NewResponseController(w)
-		_ = control.SetReadDeadline(time.Now().Add(slotPatience))
+		_ = control.SetReadDeadline(time.Now().Add(slotTimeout))
 		_, err = body.ReadFrom(rest)
 		if err == nil {
 			_ = control.SetReadDeadline(time.Time{})
@@ -95,7 +95,7 @@ func (g *Gateway) takeSlot(r *http.Request) (release func()) {
 	select {
 	case g.otherSenders <- struct{}{}:
 		return func() { <-g.otherSenders }
-	case <-time.After(slotPatience):
+	case <-time.After(slotTimeout):
 		return nil
 	}
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// writePatience is how long an agent has to take writeChunk bytes.
-	writePatience = 30 * time.Second
-	writeChunk    = 256 << 10
+	// writeTimeout is how long an agent has to take writeChunk bytes.
+	writeTimeout = 30 * time.Second
+	writeChunk   = 256 << 10
 	// keepAliveInterval is how often a quiet stream gets a comment, so that proxies keep it open.
 	keepAliveInterval = 15 * time.Second
 	// maxQueued bounds, in bytes, the messages that wait for one slow agent.
@@ -112,7 +112,7 @@ func (out *responder) write(parts ...[]byte) {
 // Write gives the agent a limited time for each chunk.
 func (out *responder) Write(p []byte) (int, error) {
 	for chunk := range slices.Chunk(p, writeChunk) {
-		_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writePatience))
+		_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := out.w.Write(chunk); err != nil {
 			return 0, err
 		}

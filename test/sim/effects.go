@@ -14,10 +14,11 @@ import (
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
-// till is the atomic service. Its result counts its effects, so that replicas whose state differs give themselves away.
-type till struct{ w *world }
+// paymentService is the atomic service.
+// Its result counts its effects, so that replicas whose state differs give themselves away.
+type paymentService struct{ w *world }
 
-func (t till) Apply(state service.State, effect service.Effect) ([]byte, error) {
+func (t paymentService) Apply(state service.State, effect service.Effect) ([]byte, error) {
 	count, _ := binary.Uvarint(state.Get("count"))
 	result := binary.AppendUvarint(nil, count+1)
 	state.Set("count", result)

@@ -166,7 +166,7 @@ func rebindIsRepeated(w *world) {
 // The leader takes an effect, and wakes long after the acknowledgement.
 func sinkIsPaused(w *world) {
 	root, carrier := w.agent()
-	leader := w.groups[w.till().ID].leader
+	leader := w.groups[w.paymentService().ID].leader
 	w.send(leader.node.id, carrier, payments, habits{})
 	w.sleep(w.plan.latency + w.jitter())
 	leader.pause(20 * time.Second)

@@ -124,10 +124,10 @@ func forgottenAcknowledgement(w *world) {
 func oldDiskNamesOldMembers(w *world) {
 	carrier := w.begin()
 	old := w.node(3).clone()
-	w.move(w.till(), 1, 4)
+	w.move(w.paymentService(), 1, 4)
 	w.awaitClients()
 	w.awaitReplicas()
-	w.move(w.till(), 2, 5)
+	w.move(w.paymentService(), 2, 5)
 	w.soon(w.joined(5))
 	w.connect(nodes(1, 3, 4, 5))
 	w.soon(func() bool { return slices.Equal(w.statusOf(4).Voters, nodes(3, 4, 5)) })
@@ -144,7 +144,7 @@ func oldDiskNamesOldMembers(w *world) {
 // A replica that has been moved away must delete itself, although its log is under its floor.
 func movedReplicaRestartsBehind(w *world) {
 	carrier := w.begin()
-	w.move(w.till(), 3, 4)
+	w.move(w.paymentService(), 3, 4)
 	w.soon(w.joined(4))
 	w.node(3).crash(true)
 	w.sleep(time.Second)
@@ -154,7 +154,7 @@ func movedReplicaRestartsBehind(w *world) {
 // The leader sends an entry before its own sync, to a learner alone, and then every voter loses power.
 func onlyALearnerHasTheLastEntry(w *world) {
 	carrier := w.begin()
-	w.move(w.till(), 3, 4)
+	w.move(w.paymentService(), 3, 4)
 	w.soon(func() bool { return len(w.statusOf(1).Learners) > 0 })
 	w.connect(nodes(1, 4))
 	w.node(1).stalledUntil = w.now + 300*ms

@@ -60,10 +60,12 @@ func runScripts(t *testing.T, scripts []script) {
 	}
 }
 
-// till is the payments partition, on which scripts play out.
-func (w *world) till() *topology.Group { return w.layout.Partitions(payments)[0] }
+// paymentService is the payments partition, on which scripts play out.
+func (w *world) paymentService() *topology.Group { return w.layout.Partitions(payments)[0] }
 
-func (w *world) statusOf(id topology.NodeID) replica.Status { return w.node(id).status(w.till().ID) }
+func (w *world) statusOf(id topology.NodeID) replica.Status {
+	return w.node(id).status(w.paymentService().ID)
+}
 
 // rootIn creates a root in the first or the second shard.
 func (w *world) rootIn(shard int) *history.Root {
@@ -118,7 +120,8 @@ func (w *world) soon(holds func() bool) { w.await(ms/4, 3*time.Second, holds) }
 
 func (w *world) leads(ids ...topology.NodeID) func() bool {
 	return func() bool {
-		return !w.groups[w.till().ID].leader.dead && slices.Contains(ids, w.groups[w.till().ID].leader.node.id)
+		return !w.groups[w.paymentService().ID].leader.dead &&
+			slices.Contains(ids, w.groups[w.paymentService().ID].leader.node.id)
 	}
 }
 

@@ -133,7 +133,7 @@ func (w *world) build() {
 		topology.KindControl:   control.Open(w.initial),
 		topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: certificate.Authority}),
 		topology.KindSink: sink.Open(sink.Config{
-			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: till{w}},
+			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: paymentService{w}},
 			LedgerMemory: w.plan.ledgerMemory,
 		}),
 	}

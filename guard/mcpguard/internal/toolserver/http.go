@@ -21,8 +21,8 @@ const (
 	maxResumes = 5
 	// The bounds of the wait before a stream is opened again.
 	minReopenDelay, maxReopenDelay = 200 * time.Millisecond, 30 * time.Second
-	// drainPatience is how long a stream has to end after its response, for its connection to be used again.
-	drainPatience = time.Second
+	// drainTimeout is how long a stream has to end after its response, for its connection to be used again.
+	drainTimeout = time.Second
 )
 
 // endpoint is a server that speaks Streamable HTTP. It follows no redirect.
@@ -110,7 +110,7 @@ func (e *endpoint) exchange(
 func drain(body io.ReadCloser, hangUp func()) {
 	defer hangUp()
 	defer body.Close()
-	defer time.AfterFunc(drainPatience, hangUp).Stop()
+	defer time.AfterFunc(drainTimeout, hangUp).Stop()
 	_, _ = io.Copy(io.Discard, body)
 }
 

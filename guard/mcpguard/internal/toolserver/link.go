@@ -13,8 +13,8 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 )
 
-// discoverPatience is how long to wait for an older server, which may ignore server/discover.
-const discoverPatience = 5 * time.Second
+// discoverTimeout is how long to wait for an older server, which may ignore server/discover.
+const discoverTimeout = 5 * time.Second
 
 // link is the gateway's own connection to the server: one run of a command, or the handshakes with a URL.
 type link struct {
@@ -38,7 +38,7 @@ func (l *link) broken() bool { return l.process != nil && l.process.hasEnded() }
 
 // discover asks whether the server speaks the stateless protocol, and returns its result if so.
 func discover(ctx context.Context, c *conn) mcpwire.Object {
-	ctx, cancel := context.WithTimeout(ctx, discoverPatience)
+	ctx, cancel := context.WithTimeout(ctx, discoverTimeout)
 	defer cancel()
 	result, _ := resultOf(c.call(ctx, ownRequest("server/discover", nil)))
 	var versions []string

@@ -17,8 +17,8 @@ const (
 	maxSessionsPerRoot = maxSessions / 4
 	// maxSessionIdle is how long a session is kept with no call.
 	maxSessionIdle = time.Hour
-	// streamPatience is how long a session's first call waits for the stream on which the server may ask for input.
-	streamPatience = time.Second
+	// streamTimeout is how long a session's first call waits for the stream on which the server may ask for input.
+	streamTimeout = time.Second
 )
 
 // Agent is one client of one carrier.
@@ -113,7 +113,7 @@ func (t *sessions) begin(ctx context.Context, s *session, client Client) error {
 	})
 	select {
 	case <-tried:
-	case <-time.After(streamPatience):
+	case <-time.After(streamTimeout):
 	}
 	return nil
 }

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// exitPatience is how long a server has to end after its input is closed, and again after SIGTERM.
-	exitPatience  = 5 * time.Second
+	// exitTimeout is how long a server has to end after its input is closed, and again after SIGTERM.
+	exitTimeout   = 5 * time.Second
 	maxLoggedLine = 1 << 10
 )
 
@@ -71,7 +71,7 @@ func startProcess(arguments []string, log *slog.Logger) (_ *process, output *os.
 		defer close(p.exited)
 		_ = command.Wait()
 		// A child of the server may keep its output open.
-		_ = output.SetReadDeadline(time.Now().Add(exitPatience))
+		_ = output.SetReadDeadline(time.Now().Add(exitTimeout))
 	}()
 	return p, output, nil
 }
@@ -191,7 +191,7 @@ func (p *process) stop() {
 		select {
 		case <-p.exited:
 			return
-		case <-time.After(exitPatience):
+		case <-time.After(exitTimeout):
 			_ = p.command.Process.Signal(signal)
 		}
 	}

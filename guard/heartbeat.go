@@ -8,12 +8,12 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 )
 
-// pulseInterval keeps a holder's silence under the second after which the sink may call a resolver.
-const pulseInterval = 300 * time.Millisecond
+// heartbeatInterval keeps a holder's silence under the second after which the sink may call a resolver.
+const heartbeatInterval = 300 * time.Millisecond
 
-// pulse checks the permits of slow acts again and again, which tells the sink that
+// heartbeat checks the permits of slow acts again and again, which tells the sink that
 // their holder is alive. One timer serves them all, and a quick act never meets it.
-type pulse struct {
+type heartbeat struct {
 	sink Sink
 	life context.Context
 	end  context.CancelFunc
@@ -26,30 +26,30 @@ type pulse struct {
 
 type slowAct struct {
 	permit string
-	// position is its place in pulse.acts.
+	// position is its place in heartbeat.acts.
 	position int
 	// seen is set by the first beat that finds the act, so the second is the first to check it.
 	seen, checking bool
 }
 
-func newPulse(sink Sink) *pulse {
+func newHeartbeat(sink Sink) *heartbeat {
 	life, end := context.WithCancel(context.Background())
-	return &pulse{sink: sink, life: life, end: end}
+	return &heartbeat{sink: sink, life: life, end: end}
 }
 
-func (p *pulse) add(permit string) *slowAct {
+func (p *heartbeat) add(permit string) *slowAct {
 	a := &slowAct{permit: permit}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a.position, p.acts = len(p.acts), append(p.acts, a)
 	if !p.armed {
 		p.armed = true
-		time.AfterFunc(pulseInterval, p.beat)
+		time.AfterFunc(heartbeatInterval, p.beat)
 	}
 	return a
 }
 
-func (p *pulse) remove(a *slowAct) {
+func (p *heartbeat) remove(a *slowAct) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last := len(p.acts) - 1
@@ -58,14 +58,14 @@ func (p *pulse) remove(a *slowAct) {
 	p.acts = p.acts[:last]
 }
 
-func (p *pulse) beat() {
+func (p *heartbeat) beat() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.armed = len(p.acts) > 0 && p.life.Err() == nil
 	if !p.armed {
 		return
 	}
-	time.AfterFunc(pulseInterval, p.beat)
+	time.AfterFunc(heartbeatInterval, p.beat)
 	for _, a := range p.acts {
 		if a.seen && !a.checking {
 			a.checking = true
@@ -75,7 +75,7 @@ func (p *pulse) beat() {
 	}
 }
 
-func (p *pulse) check(a *slowAct) {
+func (p *heartbeat) check(a *slowAct) {
 	// The act has begun, so no answer can change anything.
 	_, _ = p.sink.CheckPermit(p.life, &apiv1.CheckPermitRequest{Permit: a.permit})
 	p.mu.Lock()
@@ -83,7 +83,7 @@ func (p *pulse) check(a *slowAct) {
 	a.checking = false
 }
 
-func (p *pulse) close() {
+func (p *heartbeat) close() {
 	p.mu.Lock()
 	p.end()
 	p.mu.Unlock()
