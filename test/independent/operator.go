@@ -250,6 +250,10 @@ func (s *story) look(ctx context.Context, e *epoch) {
 }
 
 func (e *epoch) noteState(sent instant, state *apiv1.Revocation) {
+	// A new leader may say that it cannot confirm an acknowledgement yet, which withdraws none.
+	if state.Unconfirmed && stageOf(state) == stageCut {
+		return
+	}
 	e.sightings = append(e.sightings, sighting{sent, now(), stageOf(state)})
 	if stageOf(state) >= stageAcknowledged {
 		e.shown = append(e.shown, state)
