@@ -69,6 +69,9 @@ func (c *checkpoint) Write(w store.Writer) {
 	for _, r := range c.before.replaced {
 		for page := range r.pages() {
 			w.Delete(pageKey(r.id, page))
+			if page%pagesPerGroup == 0 {
+				w.Delete(filtersKey(r.id, page/pagesPerGroup))
+			}
 		}
 	}
 	c.after.rows, c.after.lastChained, c.after.replaced = c.rows, c.history.lastChained, nil

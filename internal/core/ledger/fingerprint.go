@@ -43,8 +43,7 @@ func (h *hasher) hash(input []byte) fingerprint {
 }
 
 // filter is a blocked Bloom filter of one page: a lookup reads one cache line,
-// and about one in a thousand passes falsely. Filters are never stored, since
-// building one costs about as much as reading it would.
+// and about one in a thousand passes falsely. Filters are stored, so this is part of the format.
 type filter []filterBlock
 
 type filterBlock [8]uint64

@@ -15,6 +15,7 @@ import (
 //
 //	L                    meta
 //	D bucket number      record of the directory
+//	F run group          filters of a group of pages
 //	H root               head
 //	R root lastSequence  chunk: consecutive rows of one root
 //	T root               tallies
@@ -25,6 +26,7 @@ const formatVersion = 2
 
 const (
 	directoryPrefix = 'D'
+	filtersPrefix   = 'F'
 	headPrefix      = 'H'
 	chunkPrefix     = store.Permanent
 	talliesPrefix   = 'T'
@@ -45,9 +47,13 @@ func chunkKey(root ident.Root, lastSequence uint64) []byte {
 	return appendChunkKey(make([]byte, 0, 9+len(root)), root, lastSequence)
 }
 
-func pageKey(run, page uint64) []byte {
-	key := append(make([]byte, 0, 17), pagePrefix)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, run), page)
+func pageKey(run, page uint64) []byte { return runKey(pagePrefix, run, page) }
+
+func filtersKey(run, group uint64) []byte { return runKey(filtersPrefix, run, group) }
+
+func runKey(prefix byte, run, number uint64) []byte {
+	key := append(make([]byte, 0, 17), prefix)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, run), number)
 }
 
 // mustHold reports damage that got past the store's checksums as the store would have.

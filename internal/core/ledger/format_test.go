@@ -165,6 +165,17 @@ func FuzzDecoders(f *testing.F) {
 		roundTrip(t, value, decodeHead, func(h head) []byte { return appendHead(nil, &h) })
 		roundTrip(t, value, func(b []byte) []entry { return decodePage([]entry{}, b, 5) },
 			func(p []entry) []byte { return appendPage(nil, p, 5) })
+		roundTrip(t, value, decodeFilters, func(filters []filter) (b []byte) {
+			for _, f := range filters {
+				b = appendFilter(b, f)
+			}
+			return b
+		})
+		roundTrip(t, value, func(b []byte) []byte {
+			l := listings{position: map[ident.Root]int{}}
+			l.apply(b)
+			return l.encode()
+		}, func(b []byte) []byte { return b })
 		var first tallies
 		if !panicsWithReadError(func() { first = decode(value) }) {
 			second := decode(appendTallies(nil, first.set, first.through))

@@ -65,22 +65,38 @@ func (w *rootWriter) replace(runs []run, from, to int, with ...run) []run {
 	return slices.Replace(runs, from, to, with...)
 }
 
-// writePages writes up to count more pages of a run, from stored runs and newer entries.
+// writePages writes count more pages of a run, and the rest of their group, from stored runs and newer entries.
 func (w *rootWriter) writePages(s *headUpdate, out *run, inputs []run, fresh []entry, count uint64) {
 	cursors := make([]cursor, len(inputs)+1)
 	for i := range inputs {
 		cursors[i].run = &inputs[i]
 	}
 	cursors[len(inputs)].rest = fresh
-	for end := min(out.writtenPages+count, out.pages()); out.writtenPages < end; out.writtenPages++ {
-		from, to := out.pageStart(out.writtenPages), out.pageStart(out.writtenPages+1)
+	first, end := out.writtenPages, out.writtenPages+count
+	end = min((end+pagesPerGroup-1)/pagesPerGroup*pagesPerGroup, out.pages())
+	for number := first; number < end; number++ {
+		from, to := out.pageStart(number), out.pageStart(number+1)
 		w.page = w.page[:0]
 		for i := range cursors {
 			w.page = cursors[i].take(w.history.state, from, to, w.page)
 		}
 		page := w.pageSorter.sort(w.page, from, to)
 		w.value = appendPage(w.value[:0], page, out.after)
-		w.out.Set(pageKey(out.id, out.writtenPages), w.value)
-		s.filters = append(s.filters, pageFilter{run: out.id, page: out.writtenPages, filter: newFilter(page)})
+		w.out.Set(pageKey(out.id, number), w.value)
+		s.filters = append(s.filters, pageFilter{run: out.id, page: number, filter: newFilter(page)})
+		// A merge that format 1 began may resume within a group, which then gets no record.
+		inGroup := number%pagesPerGroup + 1
+		if (inGroup == pagesPerGroup || number == end-1) && number+1-inGroup >= first {
+			w.writeFilters(s.filters[len(s.filters)-int(inGroup):])
+		}
 	}
+	out.writtenPages = end
+}
+
+func (w *rootWriter) writeFilters(group []pageFilter) {
+	w.value = w.value[:0]
+	for _, f := range group {
+		w.value = appendFilter(w.value, f.filter)
+	}
+	w.out.Set(filtersKey(group[0].run, group[0].page/pagesPerGroup), w.value)
 }

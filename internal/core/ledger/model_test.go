@@ -403,12 +403,12 @@ func checkPages(t *testing.T, db store.Reader) {
 	want, got := map[string]bool{}, map[string]bool{}
 	name := func(id, pages uint64) {
 		for page := range pages {
-			want[string(pageKey(id, page))] = true
+			want[string(pageKey(id, page))], want[string(filtersKey(id, page/pagesPerGroup))] = true, true
 		}
 	}
 	db.Scan(nil, nil, func(key, value []byte) bool {
 		switch key[0] {
-		case pagePrefix:
+		case pagePrefix, filtersPrefix:
 			got[string(key)] = true
 		case headPrefix:
 			for _, r := range decodeHead(value).runs {

@@ -75,11 +75,14 @@ func (rl *RootLedger) findInTail(q *query) bool {
 func (rl *RootLedger) findInRun(i int, q *query) bool {
 	r := &rl.head.runs[i]
 	number := r.pageOf(q.fingerprint)
+	l := rl.ledger
+	if r.filters[number] == nil && l.cache.hasRoomForFilters() {
+		rl.keepFilters(r, r.readFilters(l.state, number))
+	}
 	known := r.filters[number]
 	if known != nil && !known.mayHave(q.fingerprint) {
 		return true
 	}
-	l := rl.ledger
 	page := r.readPage(l.state, number, l.page[:0])
 	l.page = page
 	if known == nil && l.cache.makeRoom(rl, rl.head.runs[:i], filterBytes(len(page))) {

@@ -170,16 +170,3 @@ func (l *Ledger) warmFilters(roots []*RootLedger, prints []fingerprint) {
 		l.loadFilters(missing)
 	}
 }
-
-// loadFilters reads pages together. After a start no page has a filter, and a long history has 200,000 pages.
-func (l *Ledger) loadFilters(missing []probe) {
-	filters := make([]filter, len(missing))
-	l.state.Overlap(len(missing), func(i int) {
-		filters[i] = newFilter(missing[i].run.readPage(l.state, missing[i].page, nil))
-	})
-	for i, p := range missing {
-		if p.run.filters[p.page] == nil && l.cache.makeRoom(p.owner, nil, filters[i].size()) {
-			p.owner.keepFilter(p.run, p.page, filters[i])
-		}
-	}
-}
