@@ -151,8 +151,8 @@ func (w *rootWriter) write(rl *RootLedger) {
 	s := w.history.frozen.spanOf(rl)
 	stored := s.end - s.rows
 	w.tags = w.tags[:0]
-	if !s.listed && stored > rl.head.indexed.rows {
-		w.history.scanStored(rl.root, rl.head.indexed.sequence, w.addTag)
+	if !s.listed {
+		w.tags = append(w.tags, w.history.frozen.storedTags[rl]...)
 	}
 	w.writeChunks(rl, w.addTag)
 	switch {

@@ -19,6 +19,8 @@ type generation struct {
 	roots []*RootLedger
 	// hot are those of them with at least tuning.hotRows.
 	hot []*RootLedger
+	// storedTags has the tail, before these rows, of each root that the directory lacks.
+	storedTags map[*RootLedger][]byte
 	// skips has every rowsPerSkip-th row of each root, so that a scan need not follow all the links.
 	skips map[*RootLedger][]skip
 }
@@ -67,7 +69,9 @@ func newGeneration(number uint64, table *splitSlots) *generation {
 	if table == nil {
 		table = newSplitSlots(0)
 	}
-	return &generation{number: number, newest: table, skips: map[*RootLedger][]skip{}}
+	return &generation{
+		number: number, newest: table, storedTags: map[*RootLedger][]byte{}, skips: map[*RootLedger][]skip{},
+	}
 }
 
 var emptySpan span
@@ -88,6 +92,9 @@ func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
 	s := &rl.spans[g.number%2]
 	if s.generation != g.number {
 		*s = span{generation: g.number, owner: uint32(len(g.roots)), listed: rl.listed}
+		if !rl.listed && rl.tail.rows > 0 {
+			g.storedTags[rl] = rl.tail.tags()
+		}
 		rl.listed = true
 		g.roots = append(g.roots, rl)
 	}

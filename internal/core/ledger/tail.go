@@ -31,6 +31,21 @@ func (s *tailSet) position(tag uint32) *uint32 {
 
 func (s *tailSet) mayHave(f fingerprint) bool { return s.rows > 0 && *s.position(f.tag()) != 0 }
 
+// tags returns one tag for each row, as the directory stores them. The last stands in for those that are repeats.
+func (s *tailSet) tags() []byte {
+	size := tagBytes * int(s.rows)
+	tags := make([]byte, 0, size)
+	for _, tag := range s.slots {
+		if tag != 0 {
+			tags = appendTag(tags, fingerprint(tag))
+		}
+	}
+	for len(tags) < size {
+		tags = append(tags, tags[len(tags)-tagBytes:]...)
+	}
+	return tags
+}
+
 // add reports whether the table has grown.
 func (s *tailSet) add(f fingerprint) (grown bool) {
 	s.rows++
