@@ -71,7 +71,6 @@ func someOf(services []string) string {
 // judge places every carrier, and draws the verdict.
 func (c *Certificate) judge(ev *evidence) error {
 	unfenced := unfencedServices{ev: ev, byReach: map[reach][]string{}, all: map[string]bool{}}
-	c.Carriers = make([]Carrier, len(ev.carriers))
 	for i := range ev.carriers {
 		f := &ev.carriers[i]
 		c.Carriers[i] = ev.place(f, unfenced.of(f))

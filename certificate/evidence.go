@@ -40,11 +40,12 @@ type facts struct {
 	chainedIn, countedIn *leaf
 }
 
-func gather(in *Input) (*evidence, error) {
+// gather keeps what it finds about each carrier in carriers, which is zero and as long as the manifest.
+func gather(in *Input, carriers []facts) (*evidence, error) {
 	if in.Cluster == "" || !wellFormed(in.Root) {
 		return nil, errors.New("the cluster or the root is not named")
 	}
-	ev := &evidence{cluster: in.Cluster, root: in.Root}
+	ev := &evidence{cluster: in.Cluster, root: in.Root, carriers: carriers}
 	if err := ev.addManifest(in.Manifest); err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func wellFormed(r ident.Root) bool {
 }
 
 func (ev *evidence) addManifest(manifest []Entry) error {
-	ev.carriers, ev.displaced, ev.scopes = make([]facts, len(manifest)), map[ident.Carrier]*facts{}, [][]string{}
+	ev.displaced, ev.scopes = map[ident.Carrier]*facts{}, [][]string{}
 	scopeOf := map[string]int{}
 	for i := range manifest {
 		e, f := &manifest[i], &ev.carriers[i]

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/leafv1"
@@ -97,8 +98,30 @@ func Reissue(in *Input, keyID string, signature []byte) ([]byte, error) {
 	return render(in, keyID, func([]byte) ([]byte, error) { return signature, nil })
 }
 
+// workspace has the memory that grows with a manifest. Reusing it spares a node that issues
+// thousands of certificates most of its page faults and garbage collections.
+type workspace struct {
+	facts    []facts
+	carriers []Carrier
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// resize makes room for n carriers. All of the room is zero until it is used.
+func (w *workspace) resize(n int) *workspace {
+	clear(w.facts)
+	clear(w.carriers)
+	if w.carriers == nil || cap(w.carriers) < n {
+		w.facts, w.carriers = make([]facts, n, n+n/8), make([]Carrier, n, n+n/8)
+	}
+	w.facts, w.carriers = w.facts[:n], w.carriers[:n]
+	return w
+}
+
 func render(in *Input, keyID string, sign signFunc) ([]byte, error) {
-	s, err := derive(in)
+	room := workspaces.Get().(*workspace)
+	defer func() { workspaces.Put(room.resize(0)) }()
+	s, err := deriveIn(room, in)
 	if err != nil {
 		return nil, fmt.Errorf("the evidence gives no certificate: %w", err)
 	}
@@ -110,8 +133,11 @@ func render(in *Input, keyID string, sign signFunc) ([]byte, error) {
 }
 
 // derive returns the only statement that the input supports.
-func derive(in *Input) (*statement, error) {
-	ev, err := gather(in)
+func derive(in *Input) (*statement, error) { return deriveIn(new(workspace), in) }
+
+func deriveIn(room *workspace, in *Input) (*statement, error) {
+	room.resize(len(in.Manifest))
+	ev, err := gather(in, room.facts)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +153,7 @@ func derive(in *Input) (*statement, error) {
 		},
 		Grounds: ev.grounds, Amendments: ev.amendments, Services: in.Services,
 		Scopes: ev.scopes, Releases: ev.releaseRecords(), Leaves: make([]LeafRecord, len(ev.leaves)),
-		evidence: ev,
+		Carriers: room.carriers, evidence: ev,
 	}}
 	if in.FirstFormat {
 		s.PredicateType = firstPredicateType

@@ -45,7 +45,15 @@ func (ev *evidence) addLeaves(all []*leafv1.SignedLeaf, firstFormat bool) error 
 	slices.SortFunc(ev.leaves, func(a, b *leaf) int {
 		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.FirstSlot, b.FirstSlot))
 	})
-	buffer := make([]Tally, 0, len(ev.carriers))
+	most := 0
+	for _, l := range ev.leaves {
+		counted := 0
+		for _, c := range l.Counts {
+			counted += len(c.Committed)
+		}
+		most = max(most, counted)
+	}
+	buffer := make([]Tally, 0, most)
 	for i, l := range ev.leaves {
 		l.inScope = make([]bool, len(ev.scopes))
 		for scope, services := range ev.scopes {

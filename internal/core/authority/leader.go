@@ -83,6 +83,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeAdopts(request, replica.AnswerTo(request, reply))
 	case *pb.Releases:
 		r.takeReleases(request, replica.AnswerTo(request, reply))
+	case *pb.CheckRoots:
+		r.checkRoots(request, replica.AnswerTo(request, reply))
 	case *pb.Cut:
 		r.takeCut(request, replica.AnswerTo(request, reply))
 	case *pb.Renew:
@@ -129,6 +131,8 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Releases, func(r *pb.RootRelease) bool { return carrier(r.GetRelease().GetCarrier()) })
 	case *pb.GetEnded:
 		return all(request.Carriers, carrier)
+	case *pb.CheckRoots:
+		return all(request.Roots, root)
 	case *pb.Cut:
 		return all(request.Roots, root)
 	}

@@ -117,3 +117,19 @@ func (r *role) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
 	}
 }
+
+// checkRoots confirms the leadership only before it denies an epoch, since one that exists always will.
+func (r *role) checkRoots(request *pb.CheckRoots, reply replica.Answer[*pb.Empty]) {
+	check := func() error { return r.unknownAmong(request.Roots) }
+	if check() == nil {
+		reply(&pb.Empty{}, nil)
+		return
+	}
+	r.leader.Read(func() {
+		if err := check(); err != nil {
+			reply(nil, err)
+		} else {
+			reply(&pb.Empty{}, nil)
+		}
+	})
+}

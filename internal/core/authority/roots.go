@@ -125,14 +125,19 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 
 // planCut reports whether any of the epochs is live. It refuses them all if one is unknown.
 func (m *machine) planCut(c *pb.Cut) (_ result, writes bool) {
-	for _, key := range c.Roots {
-		record := m.root(ident.Root(key))
-		if record == nil {
-			return result{refusal: m.unknown(ident.Root(key))}, false
-		}
-		writes = writes || record.Cut == nil
+	if err := m.unknownAmong(c.Roots); err != nil {
+		return result{refusal: err}, false
 	}
-	return result{}, writes
+	return result{}, slices.ContainsFunc(c.Roots, func(key []byte) bool { return m.root(ident.Root(key)).Cut == nil })
+}
+
+func (m *machine) unknownAmong(roots [][]byte) error {
+	for _, key := range roots {
+		if m.root(ident.Root(key)) == nil {
+			return m.unknown(ident.Root(key))
+		}
+	}
+	return nil
 }
 
 // cut retires the epochs, and returns those that were live.

@@ -68,7 +68,7 @@ func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.R
 		if r.DryRun || a.fitOneCut(named) {
 			return named, nil
 		}
-		return a.resolve(ctx, named)
+		return named, a.checkExist(ctx, named)
 	}
 	selector := digestSelector(r, named)
 	// A set that is already pinned wins, since by now the selector may match newer epochs, or none.
@@ -145,6 +145,15 @@ func (a *Server) pin(
 		pinned[i] = ident.Root(key)
 	}
 	return pinned, nil
+}
+
+func (a *Server) checkExist(ctx context.Context, roots []ident.Root) error {
+	check := func(c chunk[ident.Root]) error {
+		call := &relay.Call{To: c.shard, Urgent: true}
+		_, err := relay.Ask(ctx, a.config.Caller, &pb.CheckRoots{Roots: keysOf(c.items)}, call)
+		return err
+	}
+	return eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, check)
 }
 
 // resolve checks that the epochs exist, and replaces epoch 0 with the newest.

@@ -61,6 +61,10 @@ func (r *rig) LeaderOf(group topology.GroupID) topology.NodeID {
 }
 
 func (r *rig) Call(to topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
+	if _, checks := request.(*pb.CheckRoots); checks {
+		done(&pb.Empty{}, nil) // Every root exists.
+		return
+	}
 	r.script(r.routes.Group(to), request, done)
 }
 

@@ -722,6 +722,51 @@ func (x *Await) GetWaitMs() uint32 {
 	return 0
 }
 
+// Fails with NOT_FOUND unless every epoch exists. Reply: Empty.
+type CheckRoots struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRoots) Reset() {
+	*x = CheckRoots{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRoots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRoots) ProtoMessage() {}
+
+func (x *CheckRoots) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRoots.ProtoReflect.Descriptor instead.
+func (*CheckRoots) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckRoots) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
 type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
@@ -732,7 +777,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +789,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +802,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revocations) GetRevocations() []*commonv1.Revocation {
@@ -777,7 +822,7 @@ type GetEnded struct {
 
 func (x *GetEnded) Reset() {
 	*x = GetEnded{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +834,7 @@ func (x *GetEnded) String() string {
 func (*GetEnded) ProtoMessage() {}
 
 func (x *GetEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +847,7 @@ func (x *GetEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnded.ProtoReflect.Descriptor instead.
 func (*GetEnded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetEnded) GetCarriers() [][]byte {
@@ -822,7 +867,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +879,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +892,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ended) GetEnded() []bool {
@@ -872,7 +917,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +929,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +942,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pin) GetRequestId() string {
@@ -933,7 +978,7 @@ type SelectRoots struct {
 
 func (x *SelectRoots) Reset() {
 	*x = SelectRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +990,7 @@ func (x *SelectRoots) String() string {
 func (*SelectRoots) ProtoMessage() {}
 
 func (x *SelectRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1003,7 @@ func (x *SelectRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectRoots.ProtoReflect.Descriptor instead.
 func (*SelectRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SelectRoots) GetLabels() map[string]string {
@@ -994,7 +1039,7 @@ type ListRoots struct {
 
 func (x *ListRoots) Reset() {
 	*x = ListRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1051,7 @@ func (x *ListRoots) String() string {
 func (*ListRoots) ProtoMessage() {}
 
 func (x *ListRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1064,7 @@ func (x *ListRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoots.ProtoReflect.Descriptor instead.
 func (*ListRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRoots) GetFilter() *apiv1.ListRootsRequest {
@@ -1047,7 +1092,7 @@ type RootPage struct {
 
 func (x *RootPage) Reset() {
 	*x = RootPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1104,7 @@ func (x *RootPage) String() string {
 func (*RootPage) ProtoMessage() {}
 
 func (x *RootPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1117,7 @@ func (x *RootPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootPage.ProtoReflect.Descriptor instead.
 func (*RootPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RootPage) GetRoots() []*apiv1.Root {
@@ -1102,7 +1147,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1159,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1172,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Inspect) GetRoot() *commonv1.RootEpoch {
@@ -1171,7 +1216,7 @@ type RootDetail struct {
 
 func (x *RootDetail) Reset() {
 	*x = RootDetail{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1228,7 @@ func (x *RootDetail) String() string {
 func (*RootDetail) ProtoMessage() {}
 
 func (x *RootDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1241,7 @@ func (x *RootDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootDetail.ProtoReflect.Descriptor instead.
 func (*RootDetail) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RootDetail) GetRoot() *apiv1.Root {
@@ -1274,7 +1319,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1331,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1344,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Adoption) GetCarrier() []byte {
@@ -1339,7 +1384,7 @@ type CutRecord struct {
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1396,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1409,7 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CutRecord) GetActor() string {
@@ -1434,7 +1479,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1491,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1504,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Evidence) GetLeaves() []*PartitionLeaf {
@@ -1528,7 +1573,7 @@ type PartitionLeaf struct {
 
 func (x *PartitionLeaf) Reset() {
 	*x = PartitionLeaf{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1585,7 @@ func (x *PartitionLeaf) String() string {
 func (*PartitionLeaf) ProtoMessage() {}
 
 func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1598,7 @@ func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLeaf.ProtoReflect.Descriptor instead.
 func (*PartitionLeaf) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionLeaf) GetRoot() []byte {
@@ -1612,7 +1657,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1669,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1682,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1674,7 +1719,7 @@ type ListAudit struct {
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1731,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1744,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1729,7 +1774,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1786,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1799,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -1827,7 +1872,10 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"O\n" +
 	"\x05Await\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"I\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\"\n" +
+	"\n" +
+	"CheckRoots\x12\x14\n" +
+	"\x05roots\x18\x01 \x03(\fR\x05roots\"I\n" +
 	"\vRevocations\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"&\n" +
 	"\bGetEnded\x12\x1a\n" +
@@ -1920,7 +1968,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
@@ -1935,65 +1983,66 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*CarrierResults)(nil),         // 10: rootfence.internal.v1.CarrierResults
 	(*Cut)(nil),                    // 11: rootfence.internal.v1.Cut
 	(*Await)(nil),                  // 12: rootfence.internal.v1.Await
-	(*Revocations)(nil),            // 13: rootfence.internal.v1.Revocations
-	(*GetEnded)(nil),               // 14: rootfence.internal.v1.GetEnded
-	(*Ended)(nil),                  // 15: rootfence.internal.v1.Ended
-	(*Pin)(nil),                    // 16: rootfence.internal.v1.Pin
-	(*SelectRoots)(nil),            // 17: rootfence.internal.v1.SelectRoots
-	(*ListRoots)(nil),              // 18: rootfence.internal.v1.ListRoots
-	(*RootPage)(nil),               // 19: rootfence.internal.v1.RootPage
-	(*Inspect)(nil),                // 20: rootfence.internal.v1.Inspect
-	(*RootDetail)(nil),             // 21: rootfence.internal.v1.RootDetail
-	(*Adoption)(nil),               // 22: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 23: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 24: rootfence.internal.v1.Evidence
-	(*PartitionLeaf)(nil),          // 25: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 26: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 27: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 28: rootfence.internal.v1.AuditPage
-	nil,                            // 29: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 30: rootfence.internal.v1.SelectRoots.LabelsEntry
-	(*apiv1.CarrierSpec)(nil),      // 31: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 32: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 33: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 34: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 35: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 36: rootfence.v1.Root
-	(*Revision)(nil),               // 37: rootfence.internal.v1.Revision
-	(*leafv1.SignedLeaf)(nil),      // 38: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 39: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 40: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 41: rootfence.v1.AuditEvent
+	(*CheckRoots)(nil),             // 13: rootfence.internal.v1.CheckRoots
+	(*Revocations)(nil),            // 14: rootfence.internal.v1.Revocations
+	(*GetEnded)(nil),               // 15: rootfence.internal.v1.GetEnded
+	(*Ended)(nil),                  // 16: rootfence.internal.v1.Ended
+	(*Pin)(nil),                    // 17: rootfence.internal.v1.Pin
+	(*SelectRoots)(nil),            // 18: rootfence.internal.v1.SelectRoots
+	(*ListRoots)(nil),              // 19: rootfence.internal.v1.ListRoots
+	(*RootPage)(nil),               // 20: rootfence.internal.v1.RootPage
+	(*Inspect)(nil),                // 21: rootfence.internal.v1.Inspect
+	(*RootDetail)(nil),             // 22: rootfence.internal.v1.RootDetail
+	(*Adoption)(nil),               // 23: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),              // 24: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),               // 25: rootfence.internal.v1.Evidence
+	(*PartitionLeaf)(nil),          // 26: rootfence.internal.v1.PartitionLeaf
+	(*Release)(nil),                // 27: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 28: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 29: rootfence.internal.v1.AuditPage
+	nil,                            // 30: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 31: rootfence.internal.v1.SelectRoots.LabelsEntry
+	(*apiv1.CarrierSpec)(nil),      // 32: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),         // 33: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 34: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 35: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 36: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 37: rootfence.v1.Root
+	(*Revision)(nil),               // 38: rootfence.internal.v1.Revision
+	(*leafv1.SignedLeaf)(nil),      // 39: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 40: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 41: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 42: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	29, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	30, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
 	4,  // 2: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	31, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	32, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
 	6,  // 4: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	32, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	33, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
 	8,  // 6: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
 	2,  // 7: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
 	10, // 8: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
-	32, // 9: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	33, // 10: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	34, // 11: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	30, // 12: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	35, // 13: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	36, // 14: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	33, // 15: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	36, // 16: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	22, // 17: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	23, // 18: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	24, // 19: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	37, // 20: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	31, // 21: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	25, // 22: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	26, // 23: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	38, // 24: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	39, // 25: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	40, // 26: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	41, // 27: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	33, // 9: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	34, // 10: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	35, // 11: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	31, // 12: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	36, // 13: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	37, // 14: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	34, // 15: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	37, // 16: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	23, // 17: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	24, // 18: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	25, // 19: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	38, // 20: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	32, // 21: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	26, // 22: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	27, // 23: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	39, // 24: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	40, // 25: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	41, // 26: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	42, // 27: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -2013,7 +2062,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
