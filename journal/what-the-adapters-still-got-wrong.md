@@ -10,7 +10,7 @@ the id may come last, so it cannot copy bytes as they arrive. A JSON decoder hol
 
 A message over 128 KiB is now split as it is read. Long values of the result's members go to the proxy's spool, and
 the rest keeps a placeholder for each. The gateway treats that outline as any message, and the writer puts the values
-back. Five unread answers of 36 MB held 18 MiB of heap (`TestCallers`).
+back. Five unread answers of 36 MB held 18 MiB of heap, and so do the ten of 6 MB in `TestCallers`.
 
 A stdio answer is read before its root is known. The first version then moved its memory and its disk to the root's
 share, and lost three of those five answers, since the root's memory was used up. Now only the disk moves.

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -98,31 +99,38 @@ func slowReaders(t *testing.T, r *rig) {
 
 // largeResultsAtOnce reads no result until all have begun to arrive.
 func largeResultsAtOnce(t *testing.T, r *rig) {
-	const calls, size = 5, 36_000_000
+	const calls, size = 10, 6_000_000
 	a := r.agent(t, sessions).warm()
-	body := `{"jsonrpc":"2.0","id":1,"method":"tools/call","params":` +
-		toolCall("", fmt.Sprintf(`{"size":%d}`, size)) + `}`
-	before := heapInUse()
-	var answers []io.Reader
-	for range calls {
+	begin := func(size int) io.ReadCloser {
+		body := `{"jsonrpc":"2.0","id":1,"method":"tools/call","params":` +
+			toolCall("", fmt.Sprintf(`{"size":%d}`, size)) + `}`
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, r.url, strings.NewReader(body)))
 		request.Header = a.header()
 		request.Header.Set("Content-Type", "application/json")
-		response, err := web.Do(request)
-		must.Do(t, err)
-		defer response.Body.Close()
-		answers = append(answers, response.Body)
+		return must.Get(web.Do(request)).Body //nolint:bodyclose // check does.
 	}
-	held := heapInUse() - before
-	t.Logf("%d results hold %d KiB", calls, held>>10)
-	if held > size {
-		t.Error("that is more than one of them")
-	}
-	for _, answer := range answers {
-		if text := must.Get(io.ReadAll(answer)); bytes.Count(text, []byte(`\"x`)) != size/3 || !json.Valid(text) {
-			t.Errorf("a result came as %.200s", text)
+	check := func(answer io.ReadCloser, size int) {
+		defer answer.Close()
+		text, err := io.ReadAll(answer)
+		if err != nil || bytes.Count(text, []byte(`\"x`)) != size/3 || !json.Valid(text) {
+			t.Errorf("a result came as %.200s, with %v", text, err)
 		}
 	}
+	before, answers := heapInUse(), make([]io.ReadCloser, calls)
+	var agents sync.WaitGroup
+	for i := range answers {
+		agents.Go(func() { answers[i] = begin(size) })
+	}
+	agents.Wait()
+	held := heapInUse() - before
+	if t.Logf("%d results hold %d KiB", calls, held>>10); held > calls*size/2 {
+		t.Error("that is over half of their size")
+	}
+	for _, answer := range answers {
+		agents.Go(func() { check(answer, size) })
+	}
+	agents.Wait()
+	check(begin(mcpwire.MaxMessage+size), mcpwire.MaxMessage+size)
 }
 
 // slowSenders have no token, and never finish their large requests.

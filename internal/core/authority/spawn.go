@@ -62,8 +62,8 @@ func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
 		case parentIsLive, childrenEnded:
 			done(b)
 		case slices.Contains(states, notKnown):
-			done(born{err: reason.Unavailable.Errorf(
-				"a shard did not say whether the parent is still live; try again")})
+			done(born{err: reason.OutcomeUnknown.Errorf("a shard did not say whether the parent is still live, " +
+				"and its children may be in a manifest; try again with the same names")})
 		default:
 			birth := r.root(parent.Birth)
 			done(born{err: cannotSpawn(parent.Birth, birth, holdingOf(birth, parent.Ordinal))})
@@ -138,6 +138,10 @@ func (r *role) proposeNaming(enroll *pb.Enroll, enrolled, carriers [][]byte, don
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}
 	r.submit(entry, len(naming.Children), 0, func(res result) {
 		named := res.born[0]
+		if reason.Of(named.err).Temporary() {
+			named.err = reason.OutcomeUnknown.Errorf(
+				"the children are in a manifest, but were not named (%v); try again with the same names", named.err)
+		}
 		if named.err != nil {
 			done(named)
 			return
