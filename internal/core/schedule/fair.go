@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -26,7 +27,9 @@ const (
 	// Otherwise a few roots that each have one ready would fill several entries in a row.
 	largeCost      = 64 << 10
 	largeAllowance = entryCost / 4
-	sweepInterval  = MaxWait / 10
+	// minLimit leaves room for the largest item.
+	minLimit      = 4 * entryCost
+	sweepInterval = MaxWait / 10
 )
 
 // fairQueue serves roots by deficit round robin. While little waits there is
@@ -35,6 +38,9 @@ type fairQueue[T any] struct {
 	len, cost int
 	// surplus is the part of cost by which backlogs exceed heavyCost.
 	surplus int
+	// limit is set once a root that is not heavy has had work shed, to what was then left. The group as a whole is
+	// overloaded, and a root's own limit would not last. It holds until the queue is next empty.
+	limit int
 	// Either unsorted or backlogs has every item.
 	unsorted fifo[T]
 	backlogs map[ident.Root]*backlog[T]
@@ -60,6 +66,9 @@ type backlog[T any] struct {
 
 func (q *fairQueue[T]) add(it item[T]) bool {
 	q.noteRoot(it.root, it.arrived)
+	if q.len == 0 {
+		q.limit = 0
+	}
 	if len(q.turns) == 0 && q.cost+it.cost <= unsortedCost {
 		q.unsorted.push(it)
 	} else {
@@ -81,10 +90,11 @@ func (q *fairQueue[T]) add(it item[T]) bool {
 }
 
 func (q *fairQueue[T]) hasRoom(b *backlog[T], cost int) bool {
+	limit := cmp.Or(q.limit, maxWaitingCost)
 	if b == nil {
-		return share.Fits(cost, 0, q.cost, maxWaitingCost)
+		return share.Fits(cost, 0, q.cost, limit)
 	}
-	return share.Fits(cost, b.cost, q.cost, maxWaitingCost) && (b.limit == 0 || b.cost+cost <= b.limit)
+	return share.Fits(cost, b.cost, q.cost, limit) && (b.limit == 0 || b.cost+cost <= b.limit)
 }
 
 func (q *fairQueue[T]) backlogOf(root ident.Root) *backlog[T] {
@@ -210,14 +220,19 @@ func (q *fairQueue[T]) removeLate(now time.Duration) (late []T) {
 		}
 	}
 	sweep(&q.unsorted)
+	overloaded := false
 	for _, b := range q.turns {
 		before := b.cost
 		sweep(&b.fifo)
+		overloaded = overloaded || b.cost < before && before <= heavyCost
 		if b.len() == 0 {
 			delete(q.backlogs, b.root)
 		} else if b.cost < before {
 			b.limit = b.cost
 		}
+	}
+	if overloaded {
+		q.limit = max(q.cost, minLimit)
 	}
 	q.turns = slices.DeleteFunc(q.turns, func(b *backlog[T]) bool { return b.len() == 0 })
 	return late

@@ -141,6 +141,27 @@ func TestABusyRootIsHeldBackOnlyForOthersSake(t *testing.T) {
 	}
 }
 
+func TestAnOverloadByManyRootsIsRefusedAtOnce(t *testing.T) {
+	g := newGroup()
+	for ms := range 4000 {
+		for i := range 150 * (1 - ms/3000) {
+			g.offer(fmt.Sprint(ms*150+i), 1, 100)
+		}
+		if ms%10 == 0 {
+			g.millisecond()
+		} else {
+			g.now += time.Millisecond
+		}
+	}
+	if len(g.shed) > len(g.refused)/5 || len(g.served) < 300*capacity/Cost(1, 100) {
+		t.Errorf("%d were served, %d shed and %d refused", len(g.served), len(g.shed), len(g.refused))
+	}
+	g.offer("after", 10_000, 100)
+	if g.refused["after"] > 0 {
+		t.Error("the limit outlasted the overload")
+	}
+}
+
 func TestUrgentWorkGoesFirstAndLeavesAFloor(t *testing.T) {
 	g := newGroup()
 	for range 2000 {
