@@ -20,6 +20,8 @@ type batch struct {
 	out    *outbox
 	// serviceOf returns a call's service, if the caller may use it.
 	serviceOf func(*apiv1.SinkCall) (*hosted, error)
+	// note, if set, is told the root of birth of each valid commit, and "" for any other valid call.
+	note func(ident.Root)
 
 	requests []*request
 	external []*externalCalls
@@ -62,6 +64,11 @@ func (b *batch) add(call *apiv1.SinkCall, left int) error {
 	partition, err := h.prepare(b.routes, call, &op)
 	if err != nil {
 		return err
+	}
+	if b.note != nil && op.Kind == sink.Commit {
+		b.note(op.Carrier.Birth)
+	} else if b.note != nil {
+		b.note("")
 	}
 	if op.Kind == sink.Commit && partition.External {
 		return b.addExternal(h.runner, partition.ID, op.Carrier, call)
