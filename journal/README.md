@@ -42,6 +42,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [Stalls and wake-ups](stalls-and-wake-ups.md)
 - [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
+- [Rows stay in Pebble, and segment files lost](ledger-storage.md)
+- [A start takes seconds, whatever the rate was](bounded-restart.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)
 

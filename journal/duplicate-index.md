@@ -36,7 +36,7 @@ With the load average rising to 73, a second `ledger` run gave 2.38 µs at 4.8M 
 A checkpoint writes each root's new rows as chunks of up to 8 KiB. The first 512 are the root's tail, with four bytes of fingerprint each
 in memory. Then they are sealed, off the apply goroutine: sorted into a run, merged with earlier runs as a binary counter carries, and
 folded into the stored tallies. A merge of more than 256,000 entries, or eight times the new rows if that is more, is spread over
-checkpoints. Each page of a run has a Bloom filter of two bytes a row, which is only a cache and is rebuilt from the page. A root with
+checkpoints. Each page of a run has a Bloom filter of two bytes a row, which was at first only a cache, and is [now stored](bounded-restart.md). A root with
 4,096 unsaved rows keeps running tallies, or else a root that takes all the traffic would have a whole interval to add up at its revoke.
 
 Agents choose keys, so fingerprints are SipHash under a secret that is kept in the store.

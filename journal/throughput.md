@@ -44,9 +44,9 @@ The profile-guided build ran alternately with c8f23b6 on family 25. Its profiles
 
 We expected 3 to 6%. Inlining does not shorten a wait for memory or a system call.
 
-## What the rate costs at a restart
+## What the rate cost at a restart
 
-Timing a restart straight after this run gave 26 to 33 s, against under 2 s after the long history at the storm's rate. We profiled one. **It is not fixed.**
+Timing a restart straight after this run gave 26 to 33 s, against under 2 s after the long history at the storm's rate. We profiled one. [It was fixed later](bounded-restart.md).
 
 | part | time | why |
 |---|--:|---|
