@@ -28,7 +28,6 @@ import (
 const (
 	service = "tickets"
 	revokes = 50
-	warmUp  = 4 * time.Second
 	timeout = time.Second
 )
 
@@ -40,9 +39,11 @@ func main() {
 	streams := flag.Int("streams", 0, "for each connection")
 	mib := flag.Int("mib", 0, "for each stream or body")
 	withToken := flag.Bool("token", false, "show a revoked root's token first")
+	warmUp := flag.Duration("warm-up", 4*time.Second, "from the hostile clients' start to the first revoke")
 	target := flag.String("attack", "", "for the child process: the cluster.json")
 	show := flag.String("show", "", "for the child process: the token")
 	flag.Parse()
+	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	if *target != "" {
 		attack(must.Get(client.ReadClusterFile(*target)), func() *hostile.Client {
 			return &hostile.Client{
@@ -81,7 +82,8 @@ func main() {
 	// The hostile clients get a process of their own, so that they do not delay the measured ones in Go's scheduler.
 	attacker := exec.CommandContext(ctx, os.Args[0], append(os.Args[1:], "-attack", cluster.Path, "-show", shown)...)
 	must.Get(0, attacker.Start())
-	time.Sleep(warmUp)
+	log.Print("the hostile clients start")
+	time.Sleep(*warmUp)
 	timeRevokes("revokes by operatorUrl", config, roots[:revokes])
 	config.OperatorURLs = nil
 	timeRevokes("revokes by url", config, roots[revokes:])
@@ -135,20 +137,34 @@ func revoke(config client.Config, root string) error {
 type tally struct {
 	times  []time.Duration
 	failed int
+	// last is the last failure's message, and repeats how often it has come in a row.
+	last    string
+	repeats int
+}
+
+func (t *tally) printRepeats() {
+	if t.repeats > 1 {
+		log.Printf("that failure came %d times in a row", t.repeats)
+	}
+	t.last, t.repeats = "", 0
 }
 
 func (t *tally) add(began time.Time, err error) {
 	if err != nil {
 		t.failed++
-		if t.failed == 1 {
-			log.Print("first failure: ", err)
+		if err.Error() != t.last {
+			t.printRepeats()
+			log.Printf("failed after %v: %v", time.Since(began).Round(100*time.Microsecond), err)
 		}
+		t.last, t.repeats = err.Error(), t.repeats+1
 		return
 	}
+	t.printRepeats()
 	t.times = append(t.times, time.Since(began).Round(100*time.Microsecond))
 }
 
 func (t *tally) print(what string) {
+	t.printRepeats()
 	slices.Sort(t.times)
 	if n := len(t.times); n > 0 {
 		log.Printf("%s: %d failed, %d took a median of %v and at most %v",
