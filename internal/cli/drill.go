@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
@@ -93,7 +94,7 @@ only if every promise and each of the file's limits holds.`,
 		"start timed traffic at `TIME` (RFC 3339 or Unix seconds), and keep what \"drill merge\" needs")
 	command.MarkFlagsMutuallyExclusive("rate", "in-flight")
 	addReportFlag(command, &flags.report)
-	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand())
+	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand(), newDrillHostileCommand())
 	return command
 }
 
@@ -226,6 +227,18 @@ func newDrillDrawCommand() *cobra.Command {
 			encoder := json.NewEncoder(command.OutOrStdout())
 			encoder.SetIndent("", " ")
 			return encoder.Encode(workload.Draw(seed))
+		},
+	}
+}
+
+func newDrillHostileCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    hostile.Command,
+		Short:  "Run a drill's hostile clients, which the drill starts by itself",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return hostile.Serve(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 }

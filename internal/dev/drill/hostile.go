@@ -1,8 +1,9 @@
 package drill
 
 import (
+	"cmp"
 	"context"
-	"net/http"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,12 +31,18 @@ func (r *run) holdPort(ctx context.Context, event workload.Hostile, node, url st
 	}
 	ctx, cancel := context.WithTimeout(ctx, event.For.Duration())
 	defer cancel()
-	c := &hostile.Client{
-		Kind: event.Kind, URL: url, TLS: r.http.Transport.(*http.Transport).TLSClientConfig,
+	job := hostile.Job{
+		Kind: event.Kind, URL: url, Cluster: r.Cluster,
 		Connections: event.Connections, Streams: event.Streams, Bytes: event.Bytes,
 	}
-	err := c.Run(ctx)
-	r.Log.Info(
-		"hostile clients end", "kind", c.Kind, "node", node, "opened", c.Opened.Load(), "closed", c.Closed.Load())
+	if r.local != nil {
+		job.Cluster = r.local.Path
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	counts, err := job.Run(ctx, cmp.Or(r.Binary, self))
+	r.Log.Info("hostile clients end", "kind", job.Kind, "node", node, "opened", counts.Opened, "closed", counts.Closed)
 	return err
 }

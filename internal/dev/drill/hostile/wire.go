@@ -25,7 +25,7 @@ const (
 
 var filler = make([]byte, frameSize)
 
-func awaitEnd(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
+func awaitEnd(from io.Reader) { _, _ = io.Copy(io.Discard, from) }
 
 func (c *Client) holdBody(conn net.Conn) {
 	_, err := fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: application/proto\r\n"+
