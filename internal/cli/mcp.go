@@ -141,6 +141,7 @@ func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 	listener = connlimit.New(connlimit.Limits{
 		Connections: connlimit.WithinOpenFiles(gatewayConnections),
 		KnownBytes:  gatewayBytes, AnonymousBytes: gatewayBytes / 4,
+		StartsPerSecond: connlimit.StartsForProcessors(),
 	}).Listener(listener)
 	url = "://" + listener.Addr().String() + "/mcp"
 	if security == nil {

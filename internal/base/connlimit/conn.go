@@ -16,7 +16,9 @@ const greetingFactor = 16
 type Conn struct {
 	net.Conn
 	pool *Pool
+	host string
 
+	started               atomic.Bool
 	known, evicted        atomic.Bool
 	bytes                 atomic.Int64
 	heardAt, holdingSince atomic.Int64
@@ -64,6 +66,13 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.AwaitTurn()
 	n, err := c.Conn.Read(p)
 	c.heardAt.Store(c.pool.now())
+	if n > 0 && !c.started.Load() {
+		// The wait comes after the first bytes, so that a silent connection takes nobody's turn.
+		if !c.pool.starts.await(c.host, c.left) {
+			return 0, net.ErrClosed
+		}
+		c.started.Store(true)
+	}
 	if !c.handedOver.Load() {
 		c.greeting.Add(n * greetingFactor)
 	}
@@ -98,6 +107,7 @@ func (c *Conn) evict() {
 		return
 	}
 	c.evicted.Store(true)
+	c.pool.starts.slow()
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		// Otherwise the kernel would keep what the caller has not read. It fails only on a closed socket.
 		_ = socket.SetLinger(0)
@@ -163,6 +173,7 @@ func (h *Hold) change(apply func()) {
 	}
 	c.bytes.Add(more)
 	class.bytes.Add(more)
+	c.owner.pace.held.Add(more)
 	c.mu.Unlock()
 	if more <= 0 {
 		return

@@ -7,8 +7,11 @@ import (
 )
 
 // Closing connections bounds memory but not work, since their owner can fill new ones as fast as the network allows.
-// So after an owner has lost a connection for its bytes, its heavy connections are slowed down together.
+// So an owner's heavy connections are slowed down together while it holds many bytes, and for a time after it has
+// lost a connection for them.
 const (
+	// fullSpeedBytes is what a root or an address may hold and not be slowed. A key may hold keyWeight times that.
+	fullSpeedBytes = 64 << 20
 	// heavyBytes is what a connection may hold and not be slowed.
 	heavyBytes = 64 << 10
 	// slowedBytesPerSecond is how fast they may then add bytes, and minPause spaces their reads.
@@ -21,6 +24,9 @@ const (
 type pace struct {
 	turn          chan struct{}
 	until, unpaid atomic.Int64
+	// held is the owner's bytes, and fullSpeed the most with which it is not slowed.
+	held      atomic.Int64
+	fullSpeed int64
 }
 
 // paceOf returns the pace for a new owner, which is the old one if that was slowed. It needs the pool's lock.
@@ -28,7 +34,11 @@ func (c *class) paceOf(caller Caller) *pace {
 	if p := c.slowed[caller]; p != nil {
 		return p
 	}
-	return &pace{turn: make(chan struct{}, 1)}
+	p := &pace{turn: make(chan struct{}, 1), fullSpeed: fullSpeedBytes}
+	if caller.IsKey {
+		p.fullSpeed *= keyWeight
+	}
+	return p
 }
 
 // slow needs the pool's lock.
@@ -43,7 +53,8 @@ func (c *Conn) slowedPace() *pace {
 	if c == nil || c.bytes.Load() <= heavyBytes {
 		return nil
 	}
-	if p := c.pace.Load(); p.until.Load() != 0 && c.pool.now() < p.until.Load() {
+	p := c.pace.Load()
+	if p.held.Load() > p.fullSpeed || p.until.Load() != 0 && c.pool.now() < p.until.Load() {
 		return p
 	}
 	return nil

@@ -1,6 +1,6 @@
 // Package connlimit bounds a server's connections, and the bytes that it holds for them.
 //
-// A newcomer is never made to wait. When a bound is passed, the pool closes a connection of whoever has the most.
+// A newcomer never waits for a place. When a bound is passed, the pool closes a connection of whoever has the most.
 // Callers that have shown no valid token or key are anonymous. They have bytes of their own and an eighth of the
 // connections, so they cannot push out a known caller, and known callers cannot keep out a newcomer.
 package connlimit
@@ -28,6 +28,8 @@ type Limits struct {
 	KnownBytes, AnonymousBytes int64
 	// AnonymousLife, if set, is how long a connection may stay anonymous.
 	AnonymousLife time.Duration
+	// StartsPerSecond, if set, is how many new connections are read from in a second. The others wait their turn.
+	StartsPerSecond int
 }
 
 // WithinOpenFiles lowers a number of connections to a quarter of the process's limit on open files.
@@ -76,6 +78,7 @@ type class struct {
 type Pool struct {
 	limits Limits
 	began  time.Time
+	starts *startQueue
 
 	mu                       sync.Mutex
 	anonymous, known         class
@@ -95,7 +98,7 @@ func (e *evictions) recent() bool { return e.count > 0 && time.Since(e.last) < s
 // New returns an empty pool.
 func New(limits Limits) *Pool {
 	return &Pool{
-		limits: limits, began: time.Now(),
+		limits: limits, began: time.Now(), starts: newStartQueue(limits.StartsPerSecond),
 		anonymous: class{owners: map[Caller]*owner{}, slowed: map[Caller]*pace{}, byteLimit: limits.AnonymousBytes},
 		known:     class{owners: map[Caller]*owner{}, slowed: map[Caller]*pace{}, byteLimit: limits.KnownBytes},
 	}
@@ -106,9 +109,9 @@ func (p *Pool) now() int64 { return int64(time.Since(p.began)) }
 // Add takes in a socket as anonymous. If the pool is full, it closes the oldest anonymous connection of the address
 // that has the most.
 func (p *Pool) Add(socket net.Conn) *Conn {
-	c := &Conn{Conn: socket, pool: p, left: make(chan struct{})}
-	c.greeting.conn = c
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	c := &Conn{Conn: socket, pool: p, host: host, left: make(chan struct{})}
+	c.greeting.conn = c
 	var victim *Conn
 	p.mu.Lock()
 	if p.anonymous.count+p.known.count >= p.limits.Connections {
@@ -172,6 +175,7 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 		}
 		from.count--
 		from.bytes.Add(-c.bytes.Load())
+		c.owner.pace.held.Add(-c.bytes.Load())
 		c.owner.conns.Remove(c.place)
 		if c.owner.conns.Len() == 0 {
 			delete(from.owners, c.owner.caller)
@@ -192,6 +196,7 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 	c.place = c.owner.conns.PushBack(c)
 	to.count++
 	to.bytes.Add(c.bytes.Load())
+	c.owner.pace.held.Add(c.bytes.Load())
 }
 
 // shed closes connections until the class is within its bytes.

@@ -21,13 +21,7 @@ func (o *owner) all() iter.Seq[*Conn] {
 
 func (o *owner) shareOfConnections() int64 { return o.share(int64(o.conns.Len())) }
 
-func (o *owner) shareOfBytes() int64 {
-	var bytes int64
-	for c := range o.all() {
-		bytes += c.bytes.Load()
-	}
-	return o.share(bytes)
-}
+func (o *owner) shareOfBytes() int64 { return o.share(o.pace.held.Load()) }
 
 // greatest returns the owner with the highest measure.
 func (c *class) greatest(measure func(*owner) int64) (found *owner) {

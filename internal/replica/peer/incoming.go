@@ -36,7 +36,9 @@ func (b *buffered) Read(p []byte) (int, error) { return b.reader.Read(p) }
 
 func (t *Transport) accept(listener net.Listener, receive func(topology.NodeID, []byte)) {
 	// Callers that never finish a handshake make way for newer ones, and so cannot keep a node out.
-	handshakes := connlimit.New(connlimit.Limits{Connections: t.maxHandshakes, AnonymousBytes: handshakeBytes})
+	handshakes := connlimit.New(connlimit.Limits{
+		Connections: t.maxHandshakes, AnonymousBytes: handshakeBytes, StartsPerSecond: connlimit.StartsForProcessors(),
+	})
 	complaints := rate.Sometimes{Interval: time.Second}
 	for t.ctx.Err() == nil {
 		accepted, err := listener.Accept()

@@ -38,6 +38,7 @@ func newPools(c *config.Node, files fileBudget) pools {
 		clients: connlimit.New(connlimit.Limits{
 			Connections: connlimit.WithinOpenFiles(cmp.Or(c.ClientConnections, defaultClientConnections)),
 			KnownBytes:  bytes, AnonymousBytes: bytes / anonymousPart,
+			StartsPerSecond: connlimit.StartsForProcessors(),
 		}),
 		operators: connlimit.New(connlimit.Limits{
 			Connections: files.operators, KnownBytes: operatorBytes, AnonymousBytes: operatorAnonymousBytes,
