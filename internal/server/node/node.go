@@ -75,6 +75,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	if n.files, err = budgetOpenFiles(c, n.cache.Map()); err != nil {
 		return err
 	}
+	growFileTable()
 	n.pools = newPools(c, n.files)
 	ports, err := listen(c, certificates, n.pools)
 	if err != nil {
