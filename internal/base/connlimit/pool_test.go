@@ -132,24 +132,39 @@ func TestEveryByteIsGivenBackOnce(t *testing.T) {
 
 func TestOnlyTheHeavyConnectionsOfAnOwnerThatLostOneAreSlowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, hostile := New(Limits{Connections: 64, KnownBytes: 64 << 20}), Caller{Name: "hostile"}
-		add(p, 1, 1, hostile)[0].Hold(65 << 20)
+		p, hostile := New(Limits{Connections: 64, KnownBytes: 60 << 20}), Caller{Name: "hostile"}
+		add(p, 1, 1, hostile)[0].Hold(61 << 20)
 		heavy, light, other := add(p, 1, 1, hostile)[0], add(p, 1, 1, hostile)[0], add(p, 1, 1, Caller{Name: "a"})[0]
 		heavy.Hold(32 << 20)
 		light.Hold(1 << 10)
 		other.Hold(16 << 20)
-		wait := func(c *Conn) time.Duration {
-			began := time.Now()
-			_, _ = c.Read(nil)
-			return time.Since(began)
-		}
-		got := []time.Duration{wait(light), wait(other), wait(heavy)}
+		got := []time.Duration{timeRead(light), timeRead(other), timeRead(heavy)}
 		if got[0]+got[1] != 0 || got[2] != time.Second/2 {
 			t.Errorf("the light, the other root's and the heavy connection waited %v", got)
 		}
 		time.Sleep(shortFor)
-		if got := wait(heavy); got != 0 {
+		if got := timeRead(heavy); got != 0 {
 			t.Errorf("later, the heavy connection still waited %v", got)
+		}
+	})
+}
+
+func TestARootIsSlowedWhileItHoldsManyBytesThoughThePoolHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(Limits{Connections: 64, KnownBytes: 1 << 30})
+		root, key := add(p, 2, 1, Caller{Name: "a"}), add(p, 1, 1, Caller{Name: "workers", IsKey: true})[0]
+		key.Hold(2 * fullSpeedBytes)
+		root[0].Hold(fullSpeedBytes)
+		if waited := timeRead(root[0]) + timeRead(key); waited != 0 {
+			t.Errorf("within their shares, a root and a key waited %v", waited)
+		}
+		root[1].Hold(slowedBytesPerSecond / 2)
+		if waited := timeRead(root[1]); waited != time.Second/2 {
+			t.Errorf("past its share, the root waited %v", waited)
+		}
+		root[0].Close()
+		if waited := timeRead(root[1]); waited != 0 {
+			t.Errorf("back within its share, the root waited %v", waited)
 		}
 	})
 }

@@ -64,6 +64,7 @@ func TestEveryKindOfTraffic(t *testing.T) {
 			{"at_s": 1, "roots": 12, "over_s": 2, "pick": "random", "repeat_fraction": 0.5, "replace_after_s": 0.1},
 			{"at_s": 2, "roots": 1, "pick": "surging"}, {"at_s": 3, "roots": 5, "pick": "busiest"},
 			{"at_s": 4, "roots": 3, "pick": "successors"}],
+		"hostile": [{"at_s": 1, "for_s": 1, "kind": "idle", "target": "authority", "connections": 4}],
 		"faults": [{"at_s": 3, "for_s": 1, "kind": "kill", "target": "workers", "count": 50, "redeliver_s": 1}],
 		"limits": {"duplicate_commits": 0, "certificate_bytes": 1}`)
 	report, err := drill.Run(t.Context(), w, drill.Options{

@@ -1,0 +1,94 @@
+package connlimit
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// startAll reads once from each connection, in order, and returns a count of those that have been let in.
+func startAll(conns []*Conn) *atomic.Int64 {
+	started := new(atomic.Int64)
+	for _, c := range conns {
+		go func() {
+			if _, err := c.Read(nil); err == nil {
+				started.Add(1)
+			}
+		}()
+		synctest.Wait()
+	}
+	return started
+}
+
+func timeRead(c *Conn) time.Duration {
+	began := time.Now()
+	_, _ = c.Read(nil)
+	return time.Since(began)
+}
+
+func wantAbout(t *testing.T, started *atomic.Int64, want int64) {
+	t.Helper()
+	synctest.Wait()
+	if got := started.Load(); got < want-2 || got > want {
+		t.Errorf("%d connections have started, want %d", got, want)
+	}
+}
+
+func TestAFleetStartsAtTheRateAndANewcomerDoesNotWaitForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(Limits{Connections: 4000, AnonymousBytes: 1 << 20, StartsPerSecond: 1000})
+		established := add(p, 1, 1, Caller{})[0]
+		timeRead(established)
+		fleet := startAll(add(p, 2000, 1, Caller{}))
+		wantAbout(t, fleet, startsAtOnce)
+		time.Sleep(time.Second)
+		wantAbout(t, fleet, startsAtOnce+1000)
+		if waited := timeRead(established); waited != 0 {
+			t.Errorf("an established connection waited %v", waited)
+		}
+		if waited := timeRead(add(p, 1, 1, Caller{})[0]); waited > 2*time.Millisecond {
+			t.Errorf("a newcomer from the same address waited %v", waited)
+		}
+		time.Sleep(time.Second)
+		wantAbout(t, fleet, 2000)
+	})
+}
+
+func TestAddressesTakeTurnsToStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(Limits{Connections: 4000, AnonymousBytes: 1 << 20, StartsPerSecond: 1000})
+		startAll(add(p, 500, 1, Caller{}))
+		other := startAll(add(p, 100, 2, Caller{}))
+		startAll(add(p, 500, 1, Caller{}))
+		time.Sleep(200 * time.Millisecond)
+		wantAbout(t, other, 100)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAShortPoolStartsFewerAndNoneThatItHasClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(Limits{Connections: 1000, AnonymousBytes: 1 << 20, StartsPerSecond: 1000})
+		oldest, failure := add(p, 1, 1, Caller{})[0], make(chan error)
+		flood := startAll(add(p, 999, 1, Caller{}))
+		go func() {
+			_, err := oldest.Read(nil)
+			failure <- err
+		}()
+		synctest.Wait()
+		add(p, 1, 1, Caller{})
+		if err := <-failure; !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the closed connection's read returned %v", err)
+		}
+		time.Sleep(time.Second)
+		wantAbout(t, flood, startsAtOnce+1000/shortDivisor+1)
+		time.Sleep(shortFor)
+		wantAbout(t, flood, 999)
+		if len(p.starts.byAddress) != 0 {
+			t.Error("the queue keeps an address that has nobody waiting")
+		}
+	})
+}
