@@ -1,7 +1,6 @@
 package client
 
 import (
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +13,10 @@ const (
 	// A root is throttled once a group has refused its calls for throttleAfter, with no pause as long.
 	// A stall or an election is over sooner.
 	throttleAfter = time.Second
-	// A throttled root may send callsPerServed for each call that was served, and one more every probeEvery.
-	callsPerServed = 1.1
-	probeEvery     = 100 * time.Millisecond
+	// A throttled root may send 11 calls for each 10 that were served, and one more every probeEvery.
+	creditPerServed = 11
+	creditPerCall   = 10
+	probeEvery      = 100 * time.Millisecond
 	// maxUnsent is the age of the oldest unsent call at which a group that does answer counts as behind.
 	maxUnsent = 250 * time.Millisecond
 )
@@ -33,74 +33,79 @@ var (
 type overload struct {
 	// behind is set while calls queue for a stream that is moving.
 	behind atomic.Bool
-	// anyRefused lets the usual call skip the lock.
-	anyRefused atomic.Bool
-
-	mu      sync.Mutex
-	refused map[ident.Root]*refusedRoot
+	// refused has a *refusedRoot for each ident.Root. It changes only under the group's lock. Senders
+	// read it without one, since those that queue for a lock are woken one at a time.
+	refused sync.Map
+	// refusedRoots counts them, which lets the usual call skip the search.
+	refusedRoots atomic.Int64
 }
 
-// refusedRoot is a root that has had a call refused as OVERLOADED within the last throttleAfter.
+// refusedRoot is a root that has lately had a call refused as OVERLOADED. Its times are instants.
 type refusedRoot struct {
-	firstRefused, lastRefused, lastProbe instant
-	// credit is how many calls it may send.
-	credit float64
+	firstRefused           instant
+	lastRefused, lastProbe atomic.Int64
+	credit                 atomic.Int64
 }
 
-// check returns why a new call of the root is not to be sent, or nil.
+// find returns nil unless the root has been refused within the last throttleAfter.
+func (o *overload) find(root ident.Root, now instant) *refusedRoot {
+	if o.refusedRoots.Load() == 0 {
+		return nil
+	}
+	if r, ok := o.refused.Load(root); ok && r.(*refusedRoot).recent(now) {
+		return r.(*refusedRoot)
+	}
+	return nil
+}
+
+func (r *refusedRoot) recent(now instant) bool {
+	return now-instant(r.lastRefused.Load()) < throttleAfter
+}
+
+func (r *refusedRoot) throttled() bool {
+	return r != nil && instant(r.lastRefused.Load())-r.firstRefused >= throttleAfter
+}
+
+// check returns why a new call of the root is not to be sent, or nil. Senders that race may overdraw a little.
 func (o *overload) check(root ident.Root, now instant) error {
 	if o.behind.Load() {
 		return errBehind
 	}
-	if !o.anyRefused.Load() {
-		return nil
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	switch r := o.refused[root]; {
-	case !r.recent(now) || !r.throttled():
-	case r.credit >= 1:
-		r.credit--
-	case now-r.lastProbe >= probeEvery:
-		r.lastProbe = now
+	switch r := o.find(root, now); {
+	case !r.throttled():
+	case r.credit.Load() >= creditPerCall:
+		r.credit.Add(-creditPerCall)
+	case now-instant(r.lastProbe.Load()) >= probeEvery:
+		r.lastProbe.Store(int64(now))
 	default:
 		return errThrottled
 	}
 	return nil
 }
 
-func (r *refusedRoot) recent(now instant) bool { return r != nil && now-r.lastRefused < throttleAfter }
-
-func (r *refusedRoot) throttled() bool { return r.lastRefused-r.firstRefused >= throttleAfter }
-
 // note takes a node's answer to a call of the root.
 func (o *overload) note(root ident.Root, refused bool, now instant) {
-	if !refused && !o.anyRefused.Load() {
-		return
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	switch r := o.refused[root]; {
-	case refused && !r.recent(now):
-		if o.refused == nil {
-			o.refused = map[ident.Root]*refusedRoot{}
+	switch r := o.find(root, now); {
+	case refused && r == nil:
+		r = &refusedRoot{firstRefused: now}
+		r.lastRefused.Store(int64(now))
+		if _, replaced := o.refused.Swap(root, r); !replaced {
+			o.refusedRoots.Add(1)
 		}
-		o.refused[root] = &refusedRoot{firstRefused: now, lastRefused: now}
-		o.anyRefused.Store(true)
 	case refused:
-		r.lastRefused = now
-	case r != nil && r.throttled():
-		r.credit += callsPerServed
+		r.lastRefused.Store(int64(now))
+	case r.throttled():
+		r.credit.Add(creditPerServed)
 	}
 }
 
 // forget drops the roots that are no longer being refused.
 func (o *overload) forget(now instant) {
-	if !o.anyRefused.Load() {
-		return
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	maps.DeleteFunc(o.refused, func(_ ident.Root, r *refusedRoot) bool { return !r.recent(now) })
-	o.anyRefused.Store(len(o.refused) > 0)
+	o.refused.Range(func(root, r any) bool {
+		if !r.(*refusedRoot).recent(now) {
+			o.refused.Delete(root)
+			o.refusedRoots.Add(-1)
+		}
+		return true
+	})
 }

@@ -38,8 +38,9 @@ func TestARefusedRootSendsLittleMoreThanIsServed(t *testing.T) {
 		t.Errorf("another root sent %d of 3,000 calls", sent)
 	}
 	offer(o, runaway, 3100*time.Millisecond, 4*time.Second, 30)
-	if sent, _ := offer(o, runaway, 4*time.Second, 5*time.Second, 30); sent != 30_000 || len(o.refused) > 0 {
-		t.Errorf("a second after the overload %d of 30,000 calls were sent, with %d roots kept", sent, len(o.refused))
+	if sent, _ := offer(o, runaway, 4*time.Second, 5*time.Second, 30); sent != 30_000 || o.refusedRoots.Load() > 0 {
+		t.Errorf("a second after the overload %d of 30,000 calls were sent, with %d roots kept",
+			sent, o.refusedRoots.Load())
 	}
 }
 

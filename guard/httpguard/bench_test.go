@@ -26,7 +26,7 @@ func BenchmarkProxy(b *testing.B) {
 	for range 16 {
 		tokens = append(tokens, r.root(b).Token)
 	}
-	const callers = 1024
+	const callers = 3000
 	targets := []struct {
 		name string
 		urls []string
@@ -37,7 +37,8 @@ func BenchmarkProxy(b *testing.B) {
 	for _, load := range []measure.Load{
 		{Name: "one-caller", Callers: 1},
 		{Name: "10000-a-second", Callers: 256, Gap: 100 * time.Microsecond},
-		{Name: "1024-callers", Callers: callers},
+		{Name: "60000-a-second", Callers: callers, Gap: time.Second / 60_000},
+		{Name: "3000-callers", Callers: callers},
 	} {
 		for _, target := range targets {
 			web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}}
