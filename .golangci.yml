@@ -3,7 +3,11 @@ run:
   build-tags: [faults, integration]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, misspell, nilerr, revive, unconvert, usestdlibvars]
+  enable: [bodyclose, copyloopvar, errorlint, lll, misspell, nilerr, revive, unconvert, usestdlibvars]
+  settings:
+    lll:
+      line-length: 120
+      tab-width: 4
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -123,7 +123,8 @@ func largeResultsAtOnce(t *testing.T, r *rig) {
 	}
 	agents.Wait()
 	held := heapInUse() - before
-	if t.Logf("%d results hold %d KiB", calls, held>>10); held > calls*size/2 {
+	t.Logf("%d results hold %d KiB", calls, held>>10)
+	if held > calls*size/2 {
 		t.Error("that is over half of their size")
 	}
 	for _, answer := range answers {

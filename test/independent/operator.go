@@ -22,7 +22,8 @@ func (s *story) newEpoch(ctx context.Context, root string, number uint32,
 	e := &epoch{root: root, number: number, cutSent: never, issuer: "operator"}
 	s.insist(ctx, "starting "+e.String(), func() error {
 		got, err := grant()
-		if e.token = got.GetToken(); err == nil && got.Epoch != number {
+		e.token = got.GetToken()
+		if err == nil && got.Epoch != number {
 			s.flag(revokesHitTheirSet, "starting %s gave epoch %d", e, got.Epoch)
 		}
 		return err
