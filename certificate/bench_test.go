@@ -24,10 +24,17 @@ func forEachSize(b *testing.B, run func(*testing.B, *history)) {
 
 func BenchmarkManifestDigest(b *testing.B) {
 	h := fleet(runRoot, 300, 0)
-	b.ReportAllocs()
-	for b.Loop() {
-		digestOf(h.Root, h.Manifest)
-	}
+	packed := must.Get(pack(h.Root, h.Services, h.Manifest))
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			digestOf(h.Root, h.Manifest)
+		}
+	})
+	b.Run("packed", func(b *testing.B) {
+		for b.Loop() {
+			packed.Digest()
+		}
+	})
 }
 
 func BenchmarkIssue(b *testing.B) {
