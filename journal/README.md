@@ -39,6 +39,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The client, the front and the generator under load](hot-path.md)
 - [Runtime settings for nodes that share a machine](runtime-settings.md)
 - [Where the storm's time goes](storm-latency.md)
+- [A revoke in two commits](two-commits.md)
 - [Stalls and wake-ups](stalls-and-wake-ups.md)
 - [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
