@@ -28,7 +28,7 @@ It is a lower bound: every chunk's place stays in memory, and it has no snapshot
 | 5,000 leaves from the page cache, at 19M and 64M | 0.73, 1.28 s | 0.68, 1.37 s |
 | **500 leaves from the disk**, at 19M and 64M | 0.38, 3.7 s | 3.2, 7.0 s |
 
-The 3.7 s is out of line: six other runs on Pebble, of 32M to 96M rows, gave 0.48 to 1.2 s. It probably shared the disk with the run beside it.
+The 3.7 s is out of line: seven other runs on Pebble, of 32M to 96M rows, gave 0.48 to 1.2 s. It probably shared the disk with the run beside it.
 
 **Segments save 13 to 24% of the ledger's CPU**, which is 0.4 to 1.2 µs on each replica. The heap and the reopening could be bounded by storing each root's places, which would give back some of that.
 What cannot be mended so simply is the last row. Most roots are quiet, and add a row or two to each checkpoint. In segments those rows lie in hundreds of files for good, so a leaf, an export or archiving the root takes a read for nearly every row.
