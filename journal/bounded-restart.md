@@ -48,6 +48,8 @@ The runs of 64M were side by side. Those of 96M were not, and their CPU before t
 
 ## What is missed
 
+`power-loss.json`, in the build with faults, passed its limits with no violation, but a partition was silent for 7.2 s. The processes were down for 2.7 s of that, and the machine's load average reached 220.
+
 **96 million rows of live roots do not fit the default 256 MiB**, and a start then takes about 10 s. Roots leave memory and come back at about 400 µs each, before a start as well as after.
 The storm's busiest partition gets there in about half an hour if no root ever ends. The second run of 96M also showed that the directory read such a root's tail a second time, which is fixed and was not timed again.
 

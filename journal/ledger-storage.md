@@ -43,7 +43,7 @@ We kept Pebble. An archive can take a root's chunks from it as one range of keys
 | A Bloom filter in memory for each kind of key, built in the background | In the storm, reads of single keys fell from 17 s of CPU to 4 |
 | The sink no longer caches that a root has no record, which its ledger knows | Not measured apart |
 | [A bound on the log, and a directory of roots](bounded-restart.md) | Disk at full throughput: 272 bytes an effect, from 494 |
-| Files are written at a pace, in pieces, and synced as they go | Its effect on a p99 was not measured apart, nor on a capped disk |
+| Files are written at a pace, in pieces, and synced as they go | See below |
 | A leaf's stored part is summed in the background, from when the fence is proposed | Takes about 150 µs off the partition's goroutine for a root with a long tail, or 1 ms from the disk |
 
 All of them together, at c6826ac against the same commit without them, alternately on a quiet 32-core machine: `throughput.json` for 16 s with 30 carriers a root, `--colocate --in-flight 40000`.
@@ -54,6 +54,17 @@ All of them together, at c6826ac against the same commit without them, alternate
 | with | 1,248,000; 1,242,000; 1,250,000 | 14.0, 13.9, 14.0 | 96, 82, 77 |
 
 The first run on that machine is always slow, so the gain is **5% more effects for 7% less CPU**. The goal needed a third less.
+
+## Pacing
+
+`go run ./experiments/checkpoint-bursts` times a log's syncs while a store on the same disk takes a checkpoint of 16 MB every 3 s. Three runs each, alternately, on a disk that other work kept busy:
+
+| a sync's p90, ms | during checkpoints | between them |
+|---|--:|--:|
+| at full speed | 6.18, 4.16, 1.98 | 3.35, 1.87, 1.96 |
+| paced | 2.48, 2.46, 0.76 | 2.05, 2.19, 1.53 |
+
+At full speed a checkpoint doubled the p90 in two runs of three. Paced, it is hard to see, and takes about eight times as long. That is weak evidence, and **no capped disk was tried**.
 
 ## Tuning that did not pay
 
