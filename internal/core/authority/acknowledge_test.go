@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,20 @@ func TestRebindsShareEntriesAndLetACutPass(t *testing.T) {
 	}
 	// The slots of shard 0 have one partition of each service.
 	w.Check(w.Entries-before == 4, "%d entries, not the adoptions, the holds and two of grants", w.Entries-before)
+}
+
+func TestAPartitionThatIsSlowAtLeavesAnswersWithThoseItHas(t *testing.T) {
+	w := coretest.NewWorld(t)
+	r := w.Root("r", 0, "pay")
+	w.Carrier(r, "c", "pay")
+	w.Acknowledge(r)
+	partition := w.Layout.Partition("pay", r.Slot())
+	fetch := w.Send(partition, &pb.Deliver{Wanted: slices.Repeat([][]byte{[]byte(r)}, 64)})
+	for range 3 {
+		w.Groups[partition.ID].Role.Step()
+		w.Now += 100 * time.Millisecond
+	}
+	w.Check(fetch.Done, "no answer within the shard's timeout")
+	leaves := len(fetch.Reply.(*pb.Delivered).Leaves)
+	w.Check(leaves > 0 && leaves < 64, "the answer has %d leaves", leaves)
 }

@@ -16,7 +16,10 @@ const (
 	// maxLeafBytes bounds one reply's leaves, so that a renewal never waits long behind it.
 	maxLeafBytes = 256 << 10
 	// leavesPerStep is about a millisecond's work, after which live effects get their turn.
-	leavesPerStep   = 12
+	leavesPerStep = 12
+	// leafPatience is when a delivery is answered with the leaves that it has. It is well within the shard's
+	// timeout, or a partition that is slow at leaves would make them only for callers that have gone.
+	leafPatience    = 150 * time.Millisecond
 	leavesPerReport = 32
 	// leavesAhead are prepared in the background, and a leaf that is not ready is looked at again after leafRetry.
 	leavesAhead   = 48
@@ -32,6 +35,7 @@ type delivery struct {
 	reply  replica.Answer[*pb.Delivered]
 	// urgent says that acknowledgements wait for it.
 	urgent bool
+	due    replica.Instant
 	// prepared is the number of roots at the start of wanted whose leaves have been begun.
 	prepared int
 }
@@ -62,6 +66,7 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replica.Answer[*pb.Delivered]) {
 	d := &delivery{
 		wanted: slices.Clip(request.Wanted), reply: reply, urgent: len(request.Items) > 0,
+		due: r.leader.Now() + leafPatience,
 		out: &pb.Delivered{Applied: r.record.Applied[request.Shard], Confirmed: fences.confirmed},
 	}
 	for _, root := range fences.unconfirmed {
@@ -94,7 +99,7 @@ func checkFeed(items []*pb.FeedItem) error {
 func (r *role) answerDeliveries(now replica.Instant) replica.Instant {
 	for budget := leavesPerStep; len(r.deliveries) > 0; {
 		switch d := r.deliveries[0]; {
-		case len(d.wanted) == 0 || d.size >= maxLeafBytes:
+		case len(d.wanted) == 0 || d.size >= maxLeafBytes || now >= d.due:
 			r.deliveries = slices.Delete(r.deliveries, 0, 1)
 			r.sign(d.out.Leaves)
 			d.reply(d.out, nil)
