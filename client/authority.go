@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/receipts"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -247,8 +246,8 @@ func (c *Client) ListAcceptances(
 	if err != nil {
 		return nil, err
 	}
-	page, err := receipts.DecodePage(answer.([]byte))
-	if err != nil {
+	page := &apiv1.ListAcceptancesResponse{}
+	if err := page.UnmarshalVTUnsafe(answer.([]byte)); err != nil {
 		return nil, reason.Unavailable.Errorf(
 			"a page of the ledger cannot be read (%v); check the versions of client and cluster", err)
 	}

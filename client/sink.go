@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -92,18 +93,13 @@ func commitCall(ctx context.Context, service string, request *apiv1.CommitReques
 	if err := limits.Count("bytes of payload", len(request.Payload), limits.Payload); err != nil {
 		return carrier, nil, err
 	}
-	// Text that is not UTF-8 would make the node refuse the whole batch.
+	// The codec does not check this.
 	if !utf8.ValidString(request.Key) || !utf8.ValidString(narrowed) {
 		return carrier, nil, errNotText("its key or token is not UTF-8")
 	}
-	// This is proto.Marshal of a CommitRequest, without the message and the pass that sizes it.
-	const framing = 3 * 4
-	body := make([]byte, 0, framing+len(narrowed)+len(request.Key)+len(request.Payload))
-	body = protowire.AppendString(protowire.AppendTag(body, rpc.FieldToken, protowire.BytesType), narrowed)
-	body = protowire.AppendString(protowire.AppendTag(body, rpc.FieldKey, protowire.BytesType), request.Key)
-	body = protowire.AppendBytes(protowire.AppendTag(body, rpc.FieldPayload, protowire.BytesType), request.Payload)
-	return carrier, &call{ctx: ctx, root: carrier.Birth, field: rpc.FieldCommit, body: body}, limits.Count(
-		"bytes of request", len(body), maxStreamed)
+	body, err := (&apiv1.CommitRequest{Token: narrowed, Key: request.Key, Payload: request.Payload}).MarshalVT()
+	commit := &call{ctx: ctx, root: carrier.Birth, field: rpc.FieldCommit, body: body}
+	return carrier, commit, cmp.Or(err, limits.Count("bytes of request", len(body), maxStreamed))
 }
 
 func committed(answer any, err error) (*apiv1.CommitResponse, error) {

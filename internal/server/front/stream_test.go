@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -88,6 +90,26 @@ func TestAStreamMatchesAnswersToCalls(t *testing.T) {
 		}
 	}
 	equal(t, "calls to the two partitions", requests.Load(), 2)
+}
+
+func TestTextThatIsNotUTF8FailsOnlyItsOwnCall(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, answerOps)
+	batch := commits("tickets", 0, 3, same(r.token("a", "tickets")))
+	batch.Calls[0].Commit.Key, batch.Calls[1].Commit.Token = "\xff", "rft1_\xff"
+	method, shape := apiv1.Sink_Stream_FullMethodName, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	stream, raw := got(r.conn.NewStream(t.Context(), shape, method)).ok(t), &emptypb.Empty{}
+	raw.ProtoReflect().SetUnknown(got(batch.MarshalVT()).ok(t))
+	got(0, stream.SendMsg(raw)).ok(t)
+	answers := make([]string, len(batch.Calls))
+	for left := len(answers); left > 0; {
+		var reply apiv1.SinkAnswers
+		got(0, stream.RecvMsg(&reply)).ok(t)
+		for _, a := range reply.Answers {
+			answers[a.Id], left = a.Error.GetReason()+a.Receipt.GetOutcome(), left-1
+		}
+	}
+	equal(t, "the answers", fmt.Sprint(answers), "[INVALID UNAUTHENTICATED committed]")
 }
 
 func TestAStreamSplitsLargeRequestsAndAnswers(t *testing.T) {

@@ -2,7 +2,7 @@ package rpc
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// Field numbers in the streams' messages, for the code that reads or writes them by hand.
+// Field numbers in the streams' messages, for the client, which puts a batch together from encoded requests.
 const (
 	FieldSinkService protowire.Number = 1
 	FieldSinkCalls   protowire.Number = 2
@@ -14,8 +14,4 @@ const (
 	FieldAdmit  protowire.Number = 3
 	FieldCheck  protowire.Number = 4
 	FieldSettle protowire.Number = 5
-
-	FieldToken   protowire.Number = 1
-	FieldKey     protowire.Number = 2
-	FieldPayload protowire.Number = 3
 )

@@ -196,12 +196,12 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 			serveConnect(post(apiv1.Sink_Commit_FullMethodName, string(body)), "Content-Type",
 				contentType).Header().Get(reason.Header))
 	}
-	streamed := func(call *apiv1.SinkCall) reason.Reason {
+	streamed := func(calls ...*apiv1.SinkCall) reason.Reason {
 		stream, err := sink.Stream(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := stream.Send(&apiv1.SinkBatch{Service: "mail", Calls: []*apiv1.SinkCall{call}}); err != nil {
+		if err := stream.Send(&apiv1.SinkBatch{Service: "mail", Calls: calls}); err != nil {
 			t.Fatal(err)
 		}
 		if _, err = stream.Recv(); errors.Is(err, io.EOF) {
@@ -210,15 +210,14 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 		return reason.Of(rpc.FromGRPC(err))
 	}
 	for name, c := range map[string]struct{ got, want reason.Reason }{
-		"large, over gRPC":   {unary(large), reason.Overloaded},
-		"small, over gRPC":   {unary(small), ""},
-		"large, as JSON":     {overConnect("application/json", protojson.Marshal, large), reason.Overloaded},
-		"small, as JSON":     {overConnect("application/json", protojson.Marshal, small), ""},
-		"large, binary":      {overConnect("application/proto", proto.Marshal, large), reason.Overloaded},
-		"a batch of commits": {streamed(&apiv1.SinkCall{Id: 1, Commit: large}), ""},
-		"another batch": {
-			streamed(&apiv1.SinkCall{Id: 1, Settle: &apiv1.SettleRequest{Result: large.Payload}}), reason.Overloaded,
-		},
+		"large, over gRPC":       {unary(large), reason.Overloaded},
+		"small, over gRPC":       {unary(small), ""},
+		"large, as JSON":         {overConnect("application/json", protojson.Marshal, large), reason.Overloaded},
+		"small, as JSON":         {overConnect("application/json", protojson.Marshal, small), ""},
+		"large, binary":          {overConnect("application/proto", proto.Marshal, large), reason.Overloaded},
+		"a batch of commits":     {streamed(&apiv1.SinkCall{Id: 1, Commit: large}), ""},
+		"a batch of settlements": {streamed(&apiv1.SinkCall{Settle: &apiv1.SettleRequest{Result: large.Payload}}), ""},
+		"a batch of too many":    {streamed(make([]*apiv1.SinkCall, 2*limits.CallsPerBatch)...), reason.Overloaded},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, c.got, c.want)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func encodeBatch(t testing.TB, service string, calls ...*apiv1.SinkCall) []byte {
@@ -25,20 +26,8 @@ var (
 	emptyCommit = &apiv1.SinkCall{Commit: &apiv1.CommitRequest{}}
 )
 
-func TestUsualBatchesTakeTheFastPath(t *testing.T) {
-	for name, encoded := range map[string][]byte{
-		"service first": encodeBatch(t, "tickets", usualCommit, emptyCommit),
-		"service last":  slices.Concat(encodeBatch(t, "", usualCommit), encodeBatch(t, "tickets")),
-		"no service":    encodeBatch(t, "", usualCommit),
-	} {
-		if !decodeCommits(encoded, &apiv1.SinkBatch{}) {
-			t.Errorf("%s: left to the general decoder", name)
-		}
-	}
-}
-
-// FuzzDecodeCommits holds the fast path to the general decoder.
-func FuzzDecodeCommits(f *testing.F) {
+// FuzzDecodeBatch holds the generated decoder to the general one, wherever both accept a batch.
+func FuzzDecodeBatch(f *testing.F) {
 	usual := encodeBatch(f, "tickets", usualCommit, emptyCommit)
 	for i := range usual {
 		damaged := slices.Clone(usual)
@@ -52,10 +41,13 @@ func FuzzDecodeCommits(f *testing.F) {
 		&apiv1.SinkCall{}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var got, want apiv1.SinkBatch
-		if decodeCommits(encoded, &got) {
-			if err := proto.Unmarshal(encoded, &want); err != nil {
-				t.Fatalf("accepted a malformed batch: %v", err)
-			}
+		if got.UnmarshalVTUnsafe(encoded) != nil || proto.Unmarshal(encoded, &want) != nil {
+			return
+		}
+		// The two may spell an unknown field differently.
+		known := proto.UnmarshalOptions{DiscardUnknown: true}
+		for _, batch := range []*apiv1.SinkBatch{&got, &want} {
+			must.Do(t, known.Unmarshal(must.Get(proto.Marshal(batch)), batch))
 		}
 		if !proto.Equal(&got, &want) {
 			t.Fatalf("got %v, want %v", &got, &want)
