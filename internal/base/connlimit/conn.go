@@ -64,6 +64,9 @@ func FromContext(ctx context.Context) *Conn {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	c.AwaitTurn()
+	if c.evicted.Load() {
+		return 0, net.ErrClosed
+	}
 	n, err := c.Conn.Read(p)
 	c.heardAt.Store(c.pool.now())
 	if n > 0 && !c.started.Load() {
@@ -106,7 +109,6 @@ func (c *Conn) evict() {
 	if c == nil {
 		return
 	}
-	c.evicted.Store(true)
 	c.pool.starts.slow()
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		// Otherwise the kernel would keep what the caller has not read. It fails only on a closed socket.
@@ -114,6 +116,9 @@ func (c *Conn) evict() {
 	}
 	c.Conn.Close()
 }
+
+// Evicted reports that the connection was closed to make room, so that work for it should stop.
+func (c *Conn) Evicted() bool { return c != nil && c.evicted.Load() }
 
 // Anonymous reports whether it is worth finding out who the caller is.
 func (c *Conn) Anonymous() bool { return c != nil && !c.known.Load() }
@@ -152,8 +157,8 @@ func (h *Hold) Set(bytes int) { h.change(func() { h.bytes = int64(bytes) }) }
 // Release gives the bytes back. Later changes count nothing.
 func (h *Hold) Release() { h.change(func() { h.bytes, h.released = 0, true }) }
 
-// Evicted reports that the connection was closed to make room, so that work for it should stop.
-func (h *Hold) Evicted() bool { return h != nil && h.conn.evicted.Load() }
+// Evicted reports that its connection is.
+func (h *Hold) Evicted() bool { return h != nil && h.conn.Evicted() }
 
 func (h *Hold) change(apply func()) {
 	if h == nil {
@@ -181,5 +186,5 @@ func (h *Hold) change(apply func()) {
 	if p := c.slowedPace(); p != nil {
 		p.unpaid.Add(more)
 	}
-	c.pool.shed(class)
+	c.pool.shed(class, c)
 }

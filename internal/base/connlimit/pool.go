@@ -116,8 +116,7 @@ func (p *Pool) Add(socket net.Conn) *Conn {
 	p.mu.Lock()
 	if p.anonymous.count+p.known.count >= p.limits.Connections {
 		victim = p.anonymous.mostConnected().conns.Front().Value.(*Conn)
-		p.move(victim, nil, Caller{})
-		p.forConnections.record()
+		p.remove(victim, &p.forConnections)
 	}
 	p.move(c, &p.anonymous, Caller{Name: host})
 	if life := p.limits.AnonymousLife; life > 0 {
@@ -154,16 +153,23 @@ func (p *Pool) identify(c *Conn, caller Caller) {
 		p.move(c, &p.known, caller)
 		if p.known.count > p.knownLimit() {
 			victim = p.known.longestSilent()
-			p.move(victim, nil, Caller{})
-			p.forConnections.record()
+			p.remove(victim, &p.forConnections)
 		}
 	}
 	p.mu.Unlock()
 	victim.evict()
-	p.shed(&p.known)
+	p.shed(&p.known, c)
 }
 
 func (p *Pool) knownLimit() int { return p.limits.Connections - max(1, p.limits.Connections/8) }
+
+// remove takes a victim out of the pool. Its bytes are no longer counted or paced, so its reads must fail from now
+// on: closing its socket may come much later on a busy machine. It needs the lock.
+func (p *Pool) remove(victim *Conn, cause *evictions) {
+	victim.evicted.Store(true)
+	p.move(victim, nil, Caller{})
+	cause.record()
+}
 
 // move puts a connection and its bytes in another class, or with nil in none. It needs the lock.
 func (p *Pool) move(c *Conn, to *class, caller Caller) {
@@ -199,19 +205,25 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 	c.owner.pace.held.Add(c.bytes.Load())
 }
 
-// shed closes connections until the class is within its bytes.
-func (p *Pool) shed(from *class) {
+// shed closes connections until the class is within its bytes, after the given one has added some.
+func (p *Pool) shed(from *class, adder *Conn) {
 	for from.bytes.Load() > from.byteLimit {
-		for _, victim := range p.removeCostliest(from) {
+		// Thousands may find the class full at once. The heavy ones queue here, and not at the lock that newcomers
+		// need. A light one leaves the work to whoever is at it, who looks at the bytes again afterwards.
+		if adder.bytes.Load() > heavyBytes {
+			from.shedding.Lock()
+		} else if !from.shedding.TryLock() {
+			return
+		}
+		victims := p.removeCostliest(from)
+		from.shedding.Unlock()
+		for _, victim := range victims {
 			victim.evict()
 		}
 	}
 }
 
 func (p *Pool) removeCostliest(from *class) (victims []*Conn) {
-	// Thousands may find the class full at once. They queue here, and not at the lock that newcomers need.
-	from.shedding.Lock()
-	defer from.shedding.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if from.bytes.Load() <= from.byteLimit {
@@ -220,8 +232,7 @@ func (p *Pool) removeCostliest(from *class) (victims []*Conn) {
 	victims = from.costliest(p.now())
 	from.slow(victims[0].owner, p.now())
 	for _, victim := range victims {
-		p.move(victim, nil, Caller{})
-		p.forBytes.record()
+		p.remove(victim, &p.forBytes)
 	}
 	return victims
 }

@@ -168,3 +168,44 @@ func TestARootIsSlowedWhileItHoldsManyBytesThoughThePoolHasRoom(t *testing.T) {
 		}
 	})
 }
+
+// slowToClose is a socket whose Close waits, as a real one's does for its reader.
+type slowToClose struct {
+	socket
+	proceed chan struct{}
+}
+
+func (s *slowToClose) Close() error {
+	<-s.proceed
+	return nil
+}
+
+func TestAVictimReadsNothingMoreWhileItsSocketIsStillOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, proceed := New(Limits{Connections: 64, AnonymousBytes: 100 * freedAtOnce}), make(chan struct{})
+		defer close(proceed)
+		var victims []*Conn
+		for range 2 {
+			c := p.Add(&slowToClose{proceed: proceed})
+			c.Hold(50)
+			victims = append(victims, c)
+		}
+		time.Sleep(time.Second)
+		go p.Add(new(socket)).Hold(100*freedAtOnce - 50)
+		synctest.Wait()
+		for i, c := range victims {
+			if _, err := c.Read(nil); err == nil {
+				t.Errorf("victim %d was read from", i)
+			}
+		}
+	})
+}
+
+func TestALightConnectionDoesNotWaitForThoseThatMakeRoom(t *testing.T) {
+	p := newPool()
+	newcomer := add(p, 1, 1, Caller{})[0]
+	p.anonymous.shedding.Lock()
+	defer p.anonymous.shedding.Unlock()
+	newcomer.Hold(101)
+	wantOpen(t, "the newcomers", []*Conn{newcomer}, 1)
+}

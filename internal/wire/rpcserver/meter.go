@@ -78,6 +78,10 @@ func (m *meter) Read(p []byte) (int, error) {
 	if m.reader.Size() < readBuffer && m.reader.Buffered() == 0 && !m.limited.Anonymous() {
 		m.reader = bufio.NewReaderSize(m.Conn, readBuffer)
 	}
+	if m.limited.Evicted() {
+		// What was read ahead could still open hundreds of streams.
+		return 0, net.ErrClosed
+	}
 	n, err := m.reader.Read(p)
 	m.incoming.scan(p[:n], m.received)
 	return n, err
