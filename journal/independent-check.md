@@ -5,7 +5,7 @@
 The drill and the simulator were written with the product, and share its authors' idea of what can go wrong. The drill also
 never holds a permit itself, starts no second epoch and leaves the client to retry, which hides what each reason claims.
 `test/independent` was written from the manual's promises, and shares no logic with either, or with the verifier.
-Its 27 checks are in [checks.go](../test/independent/checks.go), and each run prints them.
+Its 37 checks are in [checks.go](../test/independent/checks.go), and each run prints them.
 
 ## The choices
 
@@ -81,14 +81,74 @@ On a 32-core VM with a load average above 50, most of it from other work. None h
 | 21, 23, 31 (18 processes) | `-rate 15000 -duration 55s` | 327 | 1,880,206 | about 70 s each |
 | 22, 24, 26, 28 (3 processes) | the same | 55 | 2,592,763 | about 70 s each |
 
+## The proxy, the gateway, River, keys and issuers
+
+The first 27 checks called only the sinks, and held while the adapters gave false acknowledgements. Ten more now run on clusters
+whose agents use three proxies, two MCP servers and River, with a real PostgreSQL.
+
+| choice | why |
+|---|---|
+| The guides' tables are one list, [behaviours.go](../test/independent/behaviours.go), which drives the upstream and the judge | It imports no classification from the product. Only River's worker uses `guard.KindOfStatus`, as a user's would |
+| A doubtful answer is followed by a real effect up to 1 s later, unless it is declared final | Then a permit that ends too soon is a late effect, and not only a wrong row |
+| Each call carries its own number to the upstream, and each answer has its own text | Every arrival belongs to one call, and a replay or an export shows whose answer it has |
+| Each agent asks for only some outcomes | Otherwise every carrier is indeterminate, and buckets prove nothing |
+| The person never touches the resolver's service, nor the declared one unless a disk was damaged | A revoke that would need a person there never ends, and fails check 27 |
+| A transaction's time is PostgreSQL's commit timestamp | A time read inside the transaction would hide a commit after the acknowledgement |
+| Two such clusters run at once | A rotation is seven rolling restarts, so each took 90 to 180 s, mostly in waiting |
+
+The digests and proofs had been ported to the second format by the certificate's author, and were redone from the manual. The rows' digest
+was right. The port accepted a proof of the wrong length, and ignored `treeHash`, the manifest's digest, the leaves' own counts,
+a row's service and its attempt's cluster and partition. The product passes all of those.
+
+The rule that a spawn which is `REVOKED` never gave a child was outdated: a revoked parent is now refused a child that runs on.
+No story had asked for one. Stories now do, and the judge allows `REVOKED` only for a child that may be rebound, and fails a token for one that is.
+
+### What it found
+
+**A spawn that made a child was answered `UNAVAILABLE`** (check 20, twice in RUNS runs of a colocated cluster). The child of a rebound parent is
+committed first, and then the shard asks whether the parent is still live. When that question got no answer, the call said that it had done nothing.
+SPAWNFIX
+
+**The proxy hid a whole 5xx when a resolver had voided the attempt first** (check 29, 5 of 238,770 requests). The agent now gets it. A 202 or an
+unfinished 2xx of a voided attempt is still `UNAVAILABLE`, and the guide says so.
+
+Three sentences of the guides were incomplete: a 409 for a request with no key, the answer after a lost session, and `REVOKED` for a stranger's rebind.
+
+My own wrong guesses: that the three `use` steps can share a restart, as the `add` steps do; and that River had run a finished job again. My worker
+had passed the job's context to its call, which a stopping worker cancels. With that changed it has not recurred.
+
+### Does it bite?
+
+62 more violations are planted in a true history. Real programs were also built with rules removed:
+
+| rules removed together | checks broken |
+|---|---|
+| a 5xx keeps its permit open; a root belongs to its issuer | 3, 13, 25, 28, 36 |
+MUTANT
+| a leaf names its unknown carriers | 27: no amendment was ever certified |
+
+The first did not break check 1, since each revoke was waiting for other permits too. Check 28 is the one that finds an early end.
+
+### Fault tests that their code's authors had changed
+
+Each was compared with its version at 378a15c. Three had lost something, which was put back.
+
+| test | what was lost |
+|---|---|
+| River's kill and pause tests | They ran only with `OnlyAct`. They now also run with the default, in which `Act` exchanges the worker's permit |
+| the gateway's call that outlasts its caller | No other call failed meanwhile |
+| `TestAManifestIsFullBeforeItsEvidenceCouldOutgrowAFrame` | Its lower bound, so a manifest could fill too soon. It now holds the documented 48 MiB, to within one spawn |
+
 ## What it does not cover
 
-- The proxy, the MCP gateway, the other guards, key rotation, vouching and adding a service.
-- Roles other than the operator's, narrowed tokens, the limits, `SignIndex`, and the lists of roots and carriers.
-- A real loss of power. The `faults` build drops unsynced writes, but not renames or deletions that were never synced.
+- The Python and TypeScript guards, vouching, adding a service, and replacing a node under adapters.
+- Narrowed tokens, the limits, large or streamed bodies, `SignIndex`, and the lists of roots and carriers.
+- MCP clients with sessions, and that a sibling or a new epoch sends the same `Idempotency-Key`. A retry is checked.
+- TLS on the client ports. The old CA is tried only after the last restart, not between `retire` and that.
+- A real loss of power. The `faults` build drops unsynced writes, but not renames or deletions that were never synced. PostgreSQL is never struck.
 - How long recovery takes, and progress during a fault. It allows three minutes; the drill's fault rows time both.
-- A certificate's `waitingOn`, `why`, `counts`, `cut`, `releases` and manifest digest. `rootfence verify` reads one final certificate in a hundred, and no bundle.
-- Spawns and rebinds of several carriers at once, revokes by issuer, damaged page tokens, and which reason refuses a stale view.
+- A certificate's `waitingOn`, `why`, `cut` and `releases`, its size in a store, bundles, and the survivors of a pending revoke.
+- Damaged page tokens, and which reason refuses a stale view.
 
 ## The full runs
 
