@@ -51,6 +51,6 @@ bench:
 	go run ./bench -repeats $(REPEATS) $(ROWS)
 
 # 200 faults and 100 million effects. It needs PostgreSQL.
-# For a short one: FLAGS='-duration 40s -rate 60000 -faults 0 -effects 0'
+# For a short one: FLAGS='-duration 30s -rate 60000 -faults 0 -effects 0'
 independent-check:
 	go run ./test/independent -seed $(SEED) $(FLAGS)

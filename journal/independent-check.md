@@ -105,9 +105,14 @@ No story had asked for one. Stories now do, and the judge allows `REVOKED` only 
 
 ### What it found
 
-**A spawn that made a child was answered `UNAVAILABLE`** (check 20, twice in RUNS runs of a colocated cluster). The child of a rebound parent is
+**A spawn that made a child was answered `UNAVAILABLE`** (check 20, twice in the first five colocated clusters). The child of a rebound parent is
 committed first, and then the shard asks whether the parent is still live. When that question got no answer, the call said that it had done nothing.
-SPAWNFIX
+It is now `OUTCOME_UNKNOWN`.
+
+**After a step of the wall clock, a dead holder stayed `alive`** (seed 21, check 27). Two permits were admitted while their leader's clock was an hour
+ahead, and their node's disk was then wiped. Later leaders took their age as 0, so nobody could have settled them as failed for that hour, and they
+were never overdue. My first guess was that the check's person read only one page of permits. Starting a copy of the kept cluster showed the real cause.
+A holder's silence must also be counted on the leader's own clock.
 
 **The proxy hid a whole 5xx when a resolver had voided the attempt first** (check 29, 5 of 238,770 requests). The agent now gets it. A 202 or an
 unfinished 2xx of a voided attempt is still `UNAVAILABLE`, and the guide says so.
@@ -124,8 +129,8 @@ had passed the job's context to its call, which a stopping worker cancels. With 
 | rules removed together | checks broken |
 |---|---|
 | a 5xx keeps its permit open; a root belongs to its issuer | 3, 13, 25, 28, 36 |
-MUTANT
-| a leaf names its unknown carriers | 27: no amendment was ever certified |
+| a row names its declaration; an export has no answer | 28, 32 |
+| those two, and a leaf names its unknown carriers | 27: no amendment was ever certified, so it was not audited |
 
 The first did not break check 1, since each revoke was waiting for other permits too. Check 28 is the one that finds an early end.
 
@@ -152,7 +157,7 @@ Each was compared with its version at 378a15c. Three had lost something, which w
 
 ## The full runs
 
-None had a violation.
+Before the adapters were added, none had a violation.
 
 | commit | seeds | faults | effects | time |
 |---|---|--:|--:|--:|
@@ -162,3 +167,11 @@ None had a violation.
 | 9414321 | 401 on, five clusters | 254 | 144,763,262 | 442 s |
 
 A run on d6fa8d4 was stopped after three clean clusters (148 faults, 62 million effects) because the sink had changed since.
+
+With adapters, at `-rate 60000 -faults 0 -effects 0`, on 32 cores that other work kept at a load average of 40 to 360. About four fifths of the faults struck the clusters with adapters.
+
+| commit | seed, duration | faults | requests through adapters | effects | time | result |
+|---|---|--:|--:|--:|--:|---|
+| feec201 | 11, 40 s | 594 | 305,127 | 4,150,013 | 297 s | no violation |
+| 0ad3a9e | 21, 30 s | 349 | | | 338 s | check 27: the holder that stayed alive |
+| 47486bd, with silence counted on the leader's clock | 21, 30 s | 394 | 268,042 | 2,862,395 | 178 s | no violation |
