@@ -72,6 +72,8 @@ type World struct {
 	LargestEntry int
 	// Entries counts the proposals so far.
 	Entries int
+	// WallStep is how far every wall clock is ahead.
+	WallStep time.Duration
 }
 
 // NewWorld can add atomic services like "pay".
@@ -241,7 +243,7 @@ func (g *Group) later(do func()) {
 func (g *Group) Now() replica.Instant { return g.w.Now }
 
 // WallTime implements replica.Leader.
-func (g *Group) WallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(g.w.Now) }
+func (g *Group) WallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(g.w.Now + g.w.WallStep) }
 
 // Map implements replica.Leader.
 func (g *Group) Map() *topology.Map { return g.w.Layout }

@@ -45,7 +45,8 @@ func (r *role) holderState(p *permit) string {
 	switch {
 	case p.stop != nil:
 		return ident.HolderStopped
-	case r.leader.Now()-max(p.heardAt, r.since) < aliveFor, p.heardAt == 0 && p.age(r.leader.WallTime()) < aliveFor:
+	case r.leader.Now()-max(p.heardAt, r.since) < aliveFor,
+		p.heardAt == 0 && r.silence(p, r.leader.WallTime()) < aliveFor:
 		return ident.HolderAlive
 	}
 	return ident.HolderSilent

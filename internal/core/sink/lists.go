@@ -123,7 +123,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 		}
 		all := !query.dueOnly || r.fenced(root)
 		for _, p := range open {
-			if query.selects(p) && (all || p.neglected(now)) {
+			if query.selects(p) && (all || r.neglected(p, now)) {
 				matches = append(matches, p)
 			}
 		}
@@ -147,8 +147,8 @@ func (q *listQuery) selects(p *permit) bool {
 }
 
 // neglected reports that resolvers should take the permit, even if no fence waits for it.
-func (p *permit) neglected(now time.Time) bool {
-	silence := p.silence(now)
+func (r *role) neglected(p *permit, now time.Time) bool {
+	silence := r.silence(p, now)
 	unanswered := p.stop != nil && len(p.stop.Payload)+len(p.stop.ExternalRef) == 0
 	return silence >= OverdueAfter || (p.contested || unanswered) && silence >= contestedAfter
 }
@@ -162,7 +162,7 @@ func (r *role) describe(p *permit, now time.Time) *apiv1.Permit {
 		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service,
 		Carrier: id.Carrier.String(), Key: string(id.Key), Root: p.root.Name(), Epoch: p.root.Epoch(),
 		Holder: string(p.admit.Holder), Operation: string(p.admit.Operation), PayloadDigest: p.admit.PayloadDigest,
-		AgeMs: uint64(p.age(now).Milliseconds()), Fenced: r.fenced(p.root), Overdue: p.silence(now) >= OverdueAfter,
+		AgeMs: uint64(p.age(now).Milliseconds()), Fenced: r.fenced(p.root), Overdue: r.silence(p, now) >= OverdueAfter,
 		Voidable: p.admit.Voidable, VoidScope: string(p.admit.VoidScope), HolderState: r.holderState(p),
 	}
 	if p.stop != nil {

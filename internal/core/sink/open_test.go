@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/coretest"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -76,4 +77,19 @@ func TestOpenPermitsKeepAnswersThroughARestartAndWithinEachRootsShare(t *testing
 	w.Check(bytes.Equal(w.Expect(first, sink.Recorded).Row.Result, answer), "the settlement lost the kept answer")
 	keep(greedy, "last")
 	replayed(greedy, "last")
+}
+
+func TestADeadHolderFallsSilentWhateverTheWallClockSaid(t *testing.T) {
+	w := coretest.NewWorld(t)
+	c := w.Carrier(w.Root("r", 0, "mail"), "c", "mail")
+	w.WallStep = time.Hour
+	w.Permit(c, "k", ident.Committed)
+	w.WallStep = 0
+	w.Restart()
+	var due []*apiv1.Permit
+	for range 2 {
+		w.Run(sink.OverdueAfter + time.Second)
+		due = w.Ask(w.Layout.Partition("mail", c.Home()), &pb.ListPermits{DueOnly: true}).(*pb.PermitPage).Permits
+	}
+	w.Check(len(due) == 1 && due[0].Overdue && due[0].HolderState == ident.HolderSilent, "the due permits are %v", due)
 }

@@ -36,6 +36,8 @@ type permit struct {
 	contested bool
 	// heardAt is the last check, and stoppedAt when this node first saw stop, by its own clock. 0 is never.
 	heardAt, stoppedAt replica.Instant
+	// seenAt is when this node first measured its silence.
+	seenAt replica.Instant
 }
 
 // row describes a permit whose holder has stopped.

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -20,8 +21,12 @@ func (p *permit) age(now time.Time) time.Duration {
 	return max(now.Sub(time.UnixMilli(p.timeMs)), 0)
 }
 
-func (p *permit) silence(now time.Time) time.Duration {
-	return now.Sub(time.UnixMilli(max(p.timeMs, p.checkedMs)))
+// silence goes by the wall clock, which spans leaders. That may have been ahead, so it is at least
+// what this node has itself seen.
+func (r *role) silence(p *permit, now time.Time) time.Duration {
+	p.seenAt = cmp.Or(p.seenAt, r.leader.Now())
+	seen := r.leader.Now() - max(p.heardAt, p.seenAt, r.since)
+	return max(now.Sub(time.UnixMilli(max(p.timeMs, p.checkedMs))), seen)
 }
 
 func (r *role) gauges() *pb.Gauges {
@@ -33,7 +38,7 @@ func (r *role) gauges() *pb.Gauges {
 	now := r.leader.WallTime()
 	for _, p := range r.permits.byEffect {
 		g.OldestPermitMs = max(g.OldestPermitMs, uint64(p.age(now).Milliseconds()))
-		if p.silence(now) >= OverdueAfter {
+		if r.silence(p, now) >= OverdueAfter {
 			g.OverduePermits++
 		}
 	}
