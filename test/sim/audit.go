@@ -94,7 +94,14 @@ func (w *world) replayAfterRevoke() {
 func (w *world) replay(e *history.Effect) {
 	answers := e.Answers
 	w.persist(e, func() bool {
-		w.attempt(e, e.Payload(), habits{})
+		refused := w.attempt(e, e.Payload(), habits{})
+		if refused && e.Receipt == nil && e.Answers == answers {
+			// KEY_REUSED counts only if another payload has the key, and no client may have that one's receipt yet.
+			for _, payload := range e.Payloads() {
+				w.attempt(e, payload, habits{})
+			}
+			answers = e.Answers
+		}
 		return e.Answers > answers
 	})
 }

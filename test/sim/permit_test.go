@@ -18,6 +18,7 @@ func TestPermitScripts(t *testing.T) {
 		{"person fails the attempt of a live holder", three, personFailsALiveHolder(false)},
 		{"person fails it just after a change of leader", three, personFailsALiveHolder(true)},
 		{"key is sent again until it is processed", three, keyIsSentAgain},
+		{"key goes to another payload, and no client learns of it", three, anotherPayloadWinsUnseen},
 		{"holder asks for its permit again after the fence", three, admissionIsRepeatedAfterTheFence},
 	})
 }
@@ -84,4 +85,12 @@ func keyIsSentAgain(w *world) {
 	for _, outcome := range []ident.Outcome{ident.NotProcessed, ident.Failed, ident.NotProcessed, ident.Refused, 0} {
 		w.attempt(e, "pay", habits{upstream: outcome, echoes: true})
 	}
+}
+
+// anotherPayloadWinsUnseen leaves a key to its second payload, by a declaration, so that no client has the receipt.
+func anotherPayloadWinsUnseen(w *world) {
+	_, carrier := w.agent()
+	e := w.history.Effect(carrier, mail, "contested")
+	w.attempt(e, "pay", habits{upstream: ident.Failed})
+	w.attempt(e, "other", habits{upstream: ident.Failed, dies: true, restarts: true})
 }

@@ -81,6 +81,9 @@ func (e *Effect) Payload() string {
 	return e.payloads[0]
 }
 
+// Payloads returns all that were sent with its key.
+func (e *Effect) Payloads() []string { return e.payloads }
+
 // wonBy reports that the key is known to belong to the payload for good.
 func (e *Effect) wonBy(payload string) bool {
 	return e.Receipt != nil && e.Receipt.PayloadDigest == sha256.Sum256([]byte(payload)) ||
