@@ -29,7 +29,7 @@ var (
 )
 
 // overload refuses, in the client, the calls that one group would refuse or serve too late.
-// A refusal by a node costs it nearly half of what serving would, so unchecked excess displaces useful work.
+// A node must decode, check and answer a call even to refuse it, so excess that is sent displaces useful work.
 type overload struct {
 	// behind is set while calls queue for a stream that is moving.
 	behind atomic.Bool
