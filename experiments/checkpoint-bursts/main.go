@@ -88,5 +88,6 @@ func describe(waits []time.Duration) string {
 	}
 	slices.Sort(waits)
 	at := func(percent int) float64 { return waits[(len(waits)-1)*percent/100].Seconds() * 1e3 }
-	return fmt.Sprintf("%d syncs, p50 %.2f ms, p90 %.2f, p99 %.2f, max %.1f", len(waits), at(50), at(90), at(99), at(100))
+	return fmt.Sprintf("%d syncs, p50 %.2f ms, p90 %.2f, p99 %.2f, max %.1f",
+		len(waits), at(50), at(90), at(99), at(100))
 }
