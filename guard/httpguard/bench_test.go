@@ -37,6 +37,7 @@ func BenchmarkProxy(b *testing.B) {
 	for _, load := range []measure.Load{
 		{Name: "one-caller", Callers: 1},
 		{Name: "10000-a-second", Callers: 256, Gap: 100 * time.Microsecond},
+		{Name: "1024-callers", Callers: 1024},
 		{Name: "60000-a-second", Callers: callers, Gap: time.Second / 60_000},
 		{Name: "3000-callers", Callers: callers},
 	} {
