@@ -25,6 +25,17 @@ We guessed that the third round trip and the hand-offs were most of the wait, an
 which is already the whole allowance. Under load each of the two also waits for the entry that is in flight.
 The nodes' profile, on a busy machine, has no peak: Go's scheduler 22%, system calls 19%, allocation 10%, the group's and the log's goroutines 10%.
 
+Four settings were then tried at 10,000 a second, twice each, but only on a machine at a load of 85 to 145. None lowered the median there,
+and none was kept. They deserve a quiet run.
+
+| | CPU µs | p50 ms |
+|---|--:|--:|
+| as it is | 451, 528 | 8.8, 6.8 |
+| no timer slack | 457, 543 | 13.7, 9.4 |
+| `GOGC=400` | 386, 439 | 14.0, 11.8 |
+| an entry waits 0.5 ms, not 6, for the one in flight | 405, 430 | 57, 94 |
+| `GOMAXPROCS=6`, for the agents too | 320, 338 | 19.3, 16.0 |
+
 Answering the agent before the settlement is durable would save a commit. It was not built, since the receipt would then promise a row that a crash can lose.
 
 ## Excess
@@ -48,6 +59,6 @@ The overload workloads, cut to 21 s with 7 s at the full rate. The effects' runs
 | effects, with them, behind a mutex | 563,000 | 361,000 | 88% | 4, 706 ms | 697 ms | 0.4 s |
 | spawns, with them | 428,000 | 295,000 | 91% | 294, 432 ms | 344 ms | |
 
-Refusals became quick and the silences short, but less was sent and confirmed. We suspected the mutex, as [once before](hot-path.md#carriers-used-once), and aab6f5d removed it.
+Refusals became quick and the silences short, but less was sent and confirmed. We suspected the mutex, as [once before](hot-path.md#carriers-used-once), and aab6f5d removed it. That has not been measured.
 None of these runs reached three times the capacity, the generator was seconds late in the first two, and none was back to normal in the 5 s that were left.
 **So they do not show that the goal is met**, and the 100 ms for a refusal and for an acknowledgement are missed.
