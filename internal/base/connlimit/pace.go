@@ -11,7 +11,8 @@ import (
 // lost a connection for them.
 const (
 	// fullSpeedBytes is what a root or an address may hold and not be slowed. A key may hold keyWeight times that.
-	fullSpeedBytes = 64 << 20
+	// It is two of the largest requests. A much larger burst makes the garbage collector stall an idle node.
+	fullSpeedBytes = 16 << 20
 	// heavyBytes is what a connection may hold and not be slowed.
 	heavyBytes = 64 << 10
 	// slowedBytesPerSecond is how fast they may then add bytes, and minPause spaces their reads.

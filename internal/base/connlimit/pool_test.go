@@ -132,14 +132,14 @@ func TestEveryByteIsGivenBackOnce(t *testing.T) {
 
 func TestOnlyTheHeavyConnectionsOfAnOwnerThatLostOneAreSlowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, hostile := New(Limits{Connections: 64, KnownBytes: 60 << 20}), Caller{Name: "hostile"}
-		add(p, 1, 1, hostile)[0].Hold(61 << 20)
+		p, hostile := New(Limits{Connections: 64, KnownBytes: 12 << 20}), Caller{Name: "hostile"}
+		add(p, 1, 1, hostile)[0].Hold(13 << 20)
 		heavy, light, other := add(p, 1, 1, hostile)[0], add(p, 1, 1, hostile)[0], add(p, 1, 1, Caller{Name: "a"})[0]
-		heavy.Hold(32 << 20)
+		heavy.Hold(8 << 20)
 		light.Hold(1 << 10)
-		other.Hold(16 << 20)
+		other.Hold(2 << 20)
 		got := []time.Duration{timeRead(light), timeRead(other), timeRead(heavy)}
-		if got[0]+got[1] != 0 || got[2] != time.Second/2 {
+		if got[0]+got[1] != 0 || got[2] != time.Second/8 {
 			t.Errorf("the light, the other root's and the heavy connection waited %v", got)
 		}
 		time.Sleep(shortFor)
@@ -158,8 +158,8 @@ func TestARootIsSlowedWhileItHoldsManyBytesThoughThePoolHasRoom(t *testing.T) {
 		if waited := timeRead(root[0]) + timeRead(key); waited != 0 {
 			t.Errorf("within their shares, a root and a key waited %v", waited)
 		}
-		root[1].Hold(slowedBytesPerSecond / 2)
-		if waited := timeRead(root[1]); waited != time.Second/2 {
+		root[1].Hold(slowedBytesPerSecond / 8)
+		if waited := timeRead(root[1]); waited != time.Second/8 {
 			t.Errorf("past its share, the root waited %v", waited)
 		}
 		root[0].Close()
