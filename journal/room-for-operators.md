@@ -29,7 +29,7 @@ connection for its bytes is now slowed to 64 MiB a second (a5009ef).
 | 200 connections of 64 unfinished messages of 31 MiB, with a revoked token | 424 ms, 3,572 MiB | 9 ms, 1,369 MiB |
 | 50 connections of 8 streams that take no reply | 522 ms, and 22 of 50 took over 1 s; 6,962 MiB | 9 ms, 685 MiB |
 
-## Figures
+## The first figures
 
 `experiments/heldports` starts three nodes that also host the agent's service, with 20,000 open files and so 5,000 places. Hostile clients run in another process, and redial
 after 1 s. From 4 s on, it times 50 revokes on each port, each with a new connection, up to the acknowledgement. One agent commits throughout, with no
@@ -47,14 +47,64 @@ retries. Each row is one run at 08316c8, on 32 cores that other work kept at a l
 | 5,500 connections of 64 unfinished messages | 126, 716 | 493, and 28 of 50 took over 1 s | 6 of 1,866 | 1,742 |
 
 Two earlier runs of the second row had a worst revoke of 29 and 28 ms, and one with no hostile client 26 ms. Three earlier runs of the fourth row had
-35, 6 and 5 failed attempts. In each run with failures, the first was the client giving up on a node that had been silent for 200 ms. I did not find why there were 983.
+35, 6 and 5 failed attempts. In each run with failures, the first was the client giving up on a node that had been silent for 200 ms.
+
+## Why a revoked agent hurt a live one
+
+Those runs began to time revokes 4 s into the attack, and printed only the first failure. With `-warm-up 0s` and every failure printed, all failures fell in
+the first 4 s. An owner was slowed only after it had lost a connection, so a revoked token could first put 1 GiB into a nearly empty heap at the speed of loopback.
+Nodes fell silent for up to a second, leaders changed, and sinks answered `STALE_VIEW`. That answer comes at once, so an agent with no pause can collect hundreds,
+which is the likely source of the 983; the most that I saw again was 12 failures. A later trace of such a start showed goroutines in the collector's mark assist
+for 150 to 625 ms. So an owner is now slowed as soon as it holds more than a set amount.
+
+| 200 connections with a revoked token, slowed from | worst revoke by `operatorUrl` in each run, ms | agent's failed attempts |
+|---|---|---|
+| its first closed connection (868d83d) | over 1,000 in the four runs that I read to the end | 12, 4, 7, 4 |
+| 64 MiB (0a21c8a, b378c52) | 524, 347, 329, 851, 809 | 0, 0, 0, 1, 1 |
+| 16 MiB (075e0e3) | 47, 301 | 0, 0 |
+| 8 MiB | 33, 41 | 0, 0 |
+
+I chose 16 MiB, so that one request of the largest size never slows its sender. A key gets 16 times that. The machine's load was 55 to 260, and a drill with
+hostile clients of its own ran beside the two runs at 16 MiB.
+
+## New connections
+
+New connections now start at a bounded rate, by address in turn, and newest first within one (95d2d9c). I did not build two alternatives. Pacing `accept` leaves the
+queue to the kernel, where a newcomer waits behind the whole flood. A limit on handshakes at once lets stalled ones hold every slot.
+
+I expected that to cure the last two rows. It did little for the first of them, and in the second one node reached **10,742 MiB**, twice the stated bound.
+The profile and the goroutines' stacks showed two faults, which b378c52 fixes:
+
+- A round of evictions took its victims out of the pool at once, and then closed their sockets one by one. On a busy machine the later ones were meanwhile read
+  at full speed, neither counted nor slowed. Now a victim's reads fail from the moment that it is chosen.
+- 5,300 goroutines queued for the lock under which room is made, 1,740 of them for a new connection's first bytes. Now only heavy connections queue there.
+
+| hostile clients at each node | build | by `operatorUrl`: median, worst ms | by `url` | agent's failed attempts | peak MiB | a node's CPU, s |
+|---|---|--:|--:|--:|--:|--:|
+| 5,500 connections of 64 unfinished messages | rate only | 63, and 1 of 50 failed | 446, and 30 failed | 7 | 3,257 | 118 |
+| | with both fixes | 48, 326 | 30, 645 | 0 | 513 | 21 |
+| 5,500 idle over TLS, with a revoked token | no rate | 78, 868 | 253, 839 | 0 | 351 | 21 |
+| | rate only | 73, 367 | 272, 749 | 0 | 388 | 27 |
+| | with both fixes | 20, 621 | 16, 153 | 0 | 410 | 23 |
+
+Each row is one run from the attack's first moment, at a load of 150 to 275, and the last at 75. So the rows over TLS prove little.
+
+## The drill delayed itself
+
+The drill's operator does use `operatorUrl`: each node's metrics showed one known connection there. But its hostile clients made 6,000 dials inside the process that
+measures. They now run in processes of their own. Three runs of `small/held-connections` at the same time had these acknowledgement p99s:
+
+| hostile clients in the drill's process | in their own (c4545ce) | and with the rate, the earlier slowing and the grown table (0a21c8a) |
+|--:|--:|--:|
+| 285 ms | 73 ms | 66 ms, and 22 ms when run by itself |
+
+An earlier guess was that Linux's doubling of the table of open files caused those stalls, and growing it in advance did not cure them. But each doubling did take
+25 to 36 ms when timed alone, during which a process can accept no operator. So a node now grows its table when it starts.
 
 ## What is still missed
 
-- In the last two rows, thousands of closed connections come back each second. Memory holds, and every revoke by `operatorUrl` succeeds, but not within 100 ms.
-  Nothing limits the rate of new connections, and the operator port has no processors of its own. Ranking connections in rounds and slowing them sooner
-  took the last row from 5 failed revokes to none.
-- The drill's `small/held-connections` fails no effect, but missed its acknowledgement p99 of 100 ms in all three runs: 592, 942 and 718 ms, at loads of 130 to 360.
-  Beside the last two, the same workload with no hostile clients had 63 and 51 ms. `small/unfinished-messages` had 121, 164 and 67 ms. I guessed that Linux's growing of the
-  table of open files stalled the processes, and grew it in advance for the third run. That did not cure it, so it was dropped. The drill's hostile clients
-  share its process, and its generator reports sending late, so some of the delay may be the drill's own.
+- On the shared machine, the worst revoke is still over 100 ms when thousands of hostile connections come back each second. The hostile clients there use
+  two or three times a node's CPU, on the same cores. Their sockets also took 2.8 GiB of the kernel's memory in the first second with 200 connections to each node.
+- The stated bound is for the node's process. The kernel's socket buffers are bounded only by `net.ipv4.tcp_mem`.
+- Frames that the node discards hold no bytes, and so are not slowed. No hostile client sends only those.
+- `small/unfinished-messages` had an acknowledgement p99 of 154 ms in its one run at 075e0e3, with the two attacks above beside it.
