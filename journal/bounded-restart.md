@@ -32,6 +32,13 @@ The tail lies in every table that a recent checkpoint wrote.
 Only the last was built. A start reads the directory in 0.3 to 0.6 s for 40,000 roots, and the service's state in one more scan. Filters in the store answer the look for a fence.
 **The silence fell to 1.7 s.** The directory is a copy: a root that it lacks is opened as before, so the first release's stores need no migration.
 
+On a quiet 32-core machine, which carried more before the kill, c6826ac ran alternately with the same commit without these changes. The kill came 14 s into 21.
+
+| | silent for, s | failed effects |
+|---|--:|--:|
+| without | the remaining 7, in all three runs | 120,000; 120,014; 116,689 |
+| with | 2.68, 2.77, 2.94 | 22,291; 23,514; 10,580 |
+
 ## 3. The filters of a long history
 
 A short run hides this one. `go run ./experiments/duplicateindex -effects 64000000 -key 16` reopens one partition's store, with the page cache emptied, and applies 200,000 effects, which is about one replay.

@@ -54,6 +54,7 @@ All of them together, at c6826ac against the same commit without them, alternate
 | with | 1,248,000; 1,242,000; 1,250,000 | 14.0, 13.9, 14.0 | 96, 82, 77 |
 
 The first run on that machine is always slow, so the gain is **5% more effects for 7% less CPU**. The goal needed a third less.
+The storm was not compared on a quiet machine.
 
 ## Pacing
 
