@@ -18,7 +18,11 @@ type evidence struct{ *pb.Evidence }
 
 // evidenceOf returns a copy of the committed evidence that may be added to.
 func (m *machine) evidenceOf(root ident.Root) evidence {
-	stored := m.evidence.Get(string(root))
+	var stored *pb.Evidence
+	// Looking for a key that the store lacks is a large part of a cut's cost.
+	if record := m.root(root); record.HasEvidence || record.Version == 0 {
+		stored = m.evidence.Get(string(root))
+	}
 	return evidence{
 		&pb.Evidence{Leaves: slices.Clone(stored.GetLeaves()), Releases: slices.Clone(stored.GetReleases())},
 	}
@@ -138,6 +142,10 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 			m.finish(root, record, e)
 		}
 		m.evidence.Put(string(root), e.Evidence)
+		if record.Version != 0 && !record.HasEvidence {
+			record.HasEvidence = true
+			m.save(root, record)
+		}
 	}
 	for _, key := range p.Drained {
 		m.acknowledge(ident.Root(key), gathered[ident.Root(key)])

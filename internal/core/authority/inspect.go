@@ -96,7 +96,11 @@ func (r *role) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
 		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)
 	}
 	if request.Evidence {
-		d.Evidence, d.Revisions = r.evidence.Get(string(root)), r.revisions.Get(string(root)).GetRevisions()
+		d.Evidence = r.evidence.Get(string(root))
+		// A new certificate is in memory as unsigned, which spares a read of the store.
+		if r.unsigned.Get(string(root)) == nil {
+			d.Revisions = r.revisions.Get(string(root)).GetRevisions()
+		}
 	}
 	return d
 }

@@ -32,6 +32,9 @@ type role struct {
 
 	// revokes has every root that is cut and not final.
 	revokes map[ident.Root]*revoke
+	// unanswered counts those that are not acknowledged. Until massUntil, many of those are making progress.
+	unanswered int
+	massUntil  replica.Instant
 	// changed has the revokes with news that Step has yet to act on.
 	changed []*revoke
 	// complete has the revokes whose evidence waits for room. evidenceBytes is how much is on its way into the log.

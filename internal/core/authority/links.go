@@ -20,7 +20,7 @@ const (
 	fewLeaves      = 8
 	leavesPerFetch = 64
 	maxFetches     = 2
-	// While fences pile up, leaves are fetched only this often.
+	// While fences or acknowledgements pile up, leaves are fetched only this often.
 	yieldingFetchEvery = 250 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
@@ -35,7 +35,9 @@ type link struct {
 	// wanted has the leaves to ask for, and open those to ask for again at recheckAt.
 	wanted, open []wantedLeaf
 	recheckAt    replica.Instant
-	watchers     []watcher
+	// needed is how many of the first wanted leaves an acknowledgement waits for.
+	needed   int
+	watchers []watcher
 
 	// deliveries and fetches count the calls under way, with items and without.
 	deliveries, fetches    int
@@ -99,10 +101,10 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 		for r.deliveryDue(l) <= now {
 			r.sendItems(l, now)
 		}
-		for l.fetchDue() <= now {
+		for r.fetchDue(l) <= now {
 			r.fetchLeaves(l, now)
 		}
-		wake = min(wake, r.deliveryDue(l), l.fetchDue())
+		wake = min(wake, r.deliveryDue(l), r.fetchDue(l))
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -122,14 +124,16 @@ func (r *role) deliveryDue(l *link) replica.Instant {
 	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.stormUntil))
 }
 
-func (l *link) fetchDue() replica.Instant {
+func (r *role) fetchDue(l *link) replica.Instant {
 	switch {
 	case len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches:
 		return replica.Never
+	case l.needed > 0:
+		return l.retryAt
 	case l.feed.urgent > l.applied+itemsPerDelivery/4:
 		return max(l.retryAt, l.fetchedAt+yieldingFetchEvery)
 	}
-	return l.retryAt
+	return max(l.retryAt, min(l.fetchedAt+yieldingFetchEvery, r.massUntil))
 }
 
 // takeWanted removes the next leaves whose fences are in the feed up to that length, and returns those still missing.
@@ -138,7 +142,7 @@ func (r *role) takeWanted(l *link, length uint64) (taken []wantedLeaf) {
 		if r.lacksLeaf(l.wanted[0].revoke, l.partition) {
 			taken = append(taken, l.wanted[0])
 		}
-		l.wanted[0], l.wanted = wantedLeaf{}, l.wanted[1:]
+		l.wanted[0], l.wanted, l.needed = wantedLeaf{}, l.wanted[1:], max(l.needed-1, 0)
 	}
 	return taken
 }
@@ -165,6 +169,7 @@ func (r *role) sendItems(l *link, now replica.Instant) {
 			}
 		}
 		if l.applied >= end {
+			r.needUnconfirmed(l, items)
 			return
 		}
 		// Either this call failed, or one before it, in which case the items go again at once.
@@ -173,6 +178,20 @@ func (r *role) sendItems(l *link, now replica.Instant) {
 			l.retryAt = now + retryDelay
 		}
 	})
+}
+
+// needUnconfirmed puts first the leaves of applied fences that are not confirmed, as when a reply was lost.
+func (r *role) needUnconfirmed(l *link, items []*pb.FeedItem) {
+	if len(l.wanted) <= leavesPerFetch {
+		return
+	}
+	var needed []wantedLeaf
+	for _, item := range items {
+		if v := r.revokes[ident.Root(item.Fence.GetRoot())]; v != nil && !v.fenced(l.partition) {
+			needed = append(needed, wantedLeaf{v, l.applied})
+		}
+	}
+	l.wanted, l.needed = slices.Insert(l.wanted, 0, needed...), l.needed+len(needed)
 }
 
 func (r *role) fetchLeaves(l *link, now replica.Instant) {
@@ -199,7 +218,8 @@ func (r *role) call(
 	for _, w := range wanted {
 		request.Wanted = append(request.Wanted, []byte(w.revoke.root))
 	}
-	options.Timeout = callTimeout
+	// Giving up on a large delivery would lose its confirmations.
+	options.Timeout = callTimeout + time.Duration(len(request.Items))*time.Millisecond
 	replica.Call(r.leader, topology.GroupID(l.partition), request, options, func(delivered *pb.Delivered, _ error) {
 		// A deposed leader of the partition may answer with less than is known, and a
 		// partition may have had more from this shard's successor.

@@ -26,6 +26,8 @@ const (
 	// slowAfter is when a revoke gives up the early way, so that no later leader is in doubt about it.
 	slowAfter = time.Second
 	trimEvery = time.Second
+	// With more than massRevokes waiting for their acknowledgements, evidence gives way to them.
+	massRevokes = 256
 )
 
 // revoke is what the leader has gathered for one root, committed or not.
@@ -118,6 +120,13 @@ func (r *role) beginAll(roots []ident.Root) {
 	for _, root := range roots {
 		r.begin(root)
 		r.stormUntil = r.leader.Now() + stormMemory
+		r.noteMassProgress()
+	}
+}
+
+func (r *role) noteMassProgress() {
+	if r.unanswered > massRevokes {
+		r.massUntil = r.leader.Now() + yieldingFetchEvery
 	}
 }
 
@@ -133,6 +142,9 @@ func (r *role) begin(root ident.Root) *revoke {
 	}
 	if v.early {
 		r.unmarked = append(r.unmarked, v)
+	}
+	if !v.acknowledged {
+		r.unanswered++
 	}
 	r.revokes[root] = v
 	for _, partition := range v.partitions {
@@ -221,6 +233,10 @@ func (r *role) advance(now replica.Instant) {
 
 // announce tells those who wait that the revoke is acknowledged.
 func (r *role) announce(v *revoke) {
+	if !v.acknowledged && r.revokes[v.root] == v {
+		r.unanswered--
+		r.noteMassProgress()
+	}
 	v.acknowledged, v.inDoubt = true, false
 	r.wake(v.root)
 }
@@ -242,6 +258,9 @@ func (r *role) markSlow(progress *progress, now replica.Instant) {
 func (r *role) end(v *revoke) {
 	if r.revokes[v.root] != v {
 		return
+	}
+	if !v.acknowledged {
+		r.unanswered--
 	}
 	delete(r.revokes, v.root)
 	r.wake(v.root)

@@ -848,7 +848,9 @@ type RootRecord struct {
 	// It was acknowledged before it became final.
 	Acknowledged bool `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// See Progress.slow.
-	Slow          bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Some evidence is stored. It is set only for an epoch that began after version 1.
+	HasEvidence   bool `protobuf:"varint,18,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +993,13 @@ func (x *RootRecord) GetAcknowledged() bool {
 func (x *RootRecord) GetSlow() bool {
 	if x != nil {
 		return x.Slow
+	}
+	return false
+}
+
+func (x *RootRecord) GetHasEvidence() bool {
+	if x != nil {
+		return x.HasEvidence
 	}
 	return false
 }
@@ -1651,7 +1660,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04slow\x18\x11 \x03(\fR\x04slow\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x05\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1673,7 +1682,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06forced\x18\v \x01(\bR\x06forced\x12>\n" +
 	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\bR\facknowledged\x12\x12\n" +
-	"\x04slow\x18\x11 \x01(\bR\x04slow\x1a9\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slow\x12!\n" +
+	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
