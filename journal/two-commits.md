@@ -67,6 +67,29 @@ Each revoke is still twelve calls and twelve replies, and each rebind two or thr
 For a mass revoke, `RebindBatch` replaces 216,000 calls, and the drill now uses it for rebinds that fall due within a millisecond. Its operators also got timers of
 their own, where they had queued behind the agents' tasks. Both changes favour the later figures below.
 
+## The goals, which are not shown to be met
+
+No run here had a quiet machine. The load average is given with each, on 32 cores, and all are single runs.
+
+| | 3b58218 or before | after |
+|---|---|---|
+| storm of 1,000 roots of 100 carriers, 150,000 effects/s: CPU of the authority's nodes | 17.9 s | 10.1 s, with other changes to replication in between |
+| 60 roots of 3,000 carriers, 10,000 effects/s, load 55: acknowledged and certified at p50 | 17 and 33 ms | 10 and 20 ms |
+| the same, the slowest | 55 and 77 ms | 49 and 78 ms |
+| 12,000 of 14,000 roots at once, 30,000 effects/s, load 65: the last acknowledged and certified | not run | 1.6 and 4.3 s |
+| 10,000 of 400,000 small roots, an authority node killed 0.1 s later, 50,000 effects/s, load 200 | not run | all acknowledged within 4.6 s; stopped during its audit |
+| 36,000 roots at once on six 8-core machines, at fccc029 | about 20 s | 9.0 and 18.6 s, and 0.4% of live effects failed |
+
+The last row misses its goals of 1 and 5 s by far. Of the authority's 91 CPU seconds in its profile, applying took 19, the collector 13, checkpoints 12 and certificates 9.
+Nearly all the acknowledgements came together, at the end. Reading the code gave two causes, and neither was confirmed by a trace. Evidence competed with the acknowledgements
+for the shard's goroutine. And a delivery that timed out lost its confirmations, after which its roots waited for leaves at the back of the queue.
+
+So leaves now give way while over 256 revokes wait, except those that an acknowledgement needs, and a large delivery has longer. The shard also stopped looking in its store
+for evidence that it knows it lacks. With 12,000 roots at a load of 140 to 150, the last acknowledgement went from 2.7 to 2.0 s and the last certificate from 7.4 to 6.0. That
+is within this machine's noise, and it was not run on six machines.
+
+What is likely to remain is the rebinds. Each costs two commands on six replicas and a grant on 36, and the grants are ahead of the fences in the feeds.
+
 ## Wrong guesses
 
 - **That batching the entries would be enough for a mass revoke.** On an overloaded machine, the profile of 12,000 roots at once had hardly a cut in it. Adoptions were sent without a bound
