@@ -60,7 +60,7 @@ for 150 to 625 ms. So an owner is now slowed as soon as it holds more than a set
 | 200 connections with a revoked token, slowed from | worst revoke by `operatorUrl` in each run, ms | agent's failed attempts |
 |---|---|---|
 | its first closed connection (868d83d) | over 1,000 in the four runs that I read to the end | 12, 4, 7, 4 |
-| 64 MiB (0a21c8a, b378c52) | 524, 347, 329, 851, 809 | 0, 0, 0, 1, 1 |
+| 64 MiB (95d2d9c to b378c52) | over 1,000, 606, 524, 347, 329, 851, 809 | 0, 0, 0, 0, 0, 1, 1 |
 | 16 MiB (075e0e3) | 47, 301 | 0, 0 |
 | 8 MiB | 33, 41 | 0, 0 |
 
@@ -107,4 +107,5 @@ An earlier guess was that Linux's doubling of the table of open files caused tho
   two or three times a node's CPU, on the same cores. Their sockets also took 2.8 GiB of the kernel's memory in the first second with 200 connections to each node.
 - The stated bound is for the node's process. The kernel's socket buffers are bounded only by `net.ipv4.tcp_mem`.
 - Frames that the node discards hold no bytes, and so are not slowed. No hostile client sends only those.
-- `small/unfinished-messages` had an acknowledgement p99 of 154 ms in its one run at 075e0e3, with the two attacks above beside it.
+- `small/unfinished-messages` had an acknowledgement p99 of 154 ms at 075e0e3 with the two attacks above beside it, and of 19 ms in one run without them.
+- The full-size `held-connections` and `unfinished-messages` have not been run, and no figure here is from a quiet machine.
