@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -87,10 +89,19 @@ func TestAConnectionThatItsServerClosedIsNotUsed(t *testing.T) {
 			if secured, ok := c.(*tls.Conn); ok {
 				c = secured.NetConn()
 			}
-			// On loopback the end has arrived when this returns.
 			must.Do(t, c.(*net.TCPConn).CloseWrite())
+			// Even on loopback, a busy kernel delivers the end a little later.
+			for hasUnendedConnection(upstream) {
+				runtime.Gosched()
+			}
 		}
 	}
+}
+
+func hasUnendedConnection(u *Upstream) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.ContainsFunc(u.idle, func(c *conn) bool { return hasNothingToRead(c.socket) })
 }
 
 func TestAQuietConnectionIsUsedAgain(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rootfence/rootfence/internal/base/filelock"
 	"github.com/rootfence/rootfence/internal/server/config"
 )
 
@@ -54,8 +55,10 @@ func (c *Cluster) lock() error {
 	if err != nil {
 		return err
 	}
-	c.held = append(c.held, file)
-	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	lock, err := filelock.Take(file)
+	if err == nil {
+		c.held = append(c.held, lock)
+	}
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("the cluster in %s is already running; stop it first, or use another directory", c.spec.Dir)
 	}

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rootfence/rootfence/internal/base/filelock"
 )
 
 const (
@@ -41,12 +43,12 @@ func (d Dir) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		f.Close()
+	lock, err := filelock.Take(f)
+	if err != nil {
 		return nil, fmt.Errorf("the data directory %s is in use; stop the node that uses it, or choose another: %w",
 			d, err)
 	}
-	return f, nil
+	return lock, nil
 }
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }

@@ -10,10 +10,10 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/filelock"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -21,16 +21,18 @@ import (
 
 // EditPlan reads a plan, and keeps other editors out until done is called. Two at once could lose a key.
 func EditPlan(dir string) (plan *Plan, done func() error, err error) {
-	lock, err := os.Open(filepath.Join(dir, SecretsDir))
+	secrets, err := os.Open(filepath.Join(dir, SecretsDir))
 	if err != nil {
 		return nil, nil, err
 	}
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		err = fmt.Errorf("another command is changing %s (%w); wait for it to finish", dir, err)
-	} else if plan, err = ReadPlan(dir); err == nil {
-		return plan, lock.Close, nil
+	lock, err := filelock.Take(secrets)
+	if err != nil {
+		return nil, nil, fmt.Errorf("another command is changing %s (%w); wait for it to finish", dir, err)
 	}
-	return nil, nil, errors.Join(err, lock.Close())
+	if plan, err = ReadPlan(dir); err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return plan, lock.Close, nil
 }
 
 // Newcomer is a node that is planned, and that the cluster has yet to give an id.
