@@ -77,7 +77,7 @@ No run here had a quiet machine. The load average is given with each, on 32 core
 | 60 roots of 3,000 carriers, 10,000 effects/s, load 55: acknowledged and certified at p50 | 17 and 33 ms | 10 and 20 ms |
 | the same, the slowest | 55 and 77 ms | 49 and 78 ms |
 | 12,000 of 14,000 roots at once, 30,000 effects/s, load 65: the last acknowledged and certified | not run | 1.6 and 4.3 s |
-| 10,000 of 400,000 small roots, an authority node killed 0.1 s later, 50,000 effects/s, load 200 | not run | all acknowledged within 4.6 s; stopped during its audit |
+| 10,000 of 400,000 small roots, an authority node killed 0.1 s later, 150,000 effects/s, load 200 | not run | 4.2 and 8.5 s, and 5.4% of live effects failed. The generator itself ran 0.7 s late |
 | 36,000 roots at once on six 8-core machines, at fccc029 | about 20 s | 9.0 and 18.6 s, and 0.4% of live effects failed |
 
 The last row misses its goals of 1 and 5 s by far. Of the authority's 91 CPU seconds in its profile, applying took 19, the collector 13, checkpoints 12 and certificates 9.
