@@ -44,6 +44,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [External effects in batches, and the client's linger](external-effects-in-batches.md)
 - [The proxy's speed, and refusing excess in the client](proxy-speed-and-excess.md)
+- [The scheduler, against its rivals](scheduler.md)
+- [Six machines with default settings](six-machines.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
 - [Rows stay in Pebble, and segment files lost](ledger-storage.md)
 - [A start takes seconds, whatever the rate was](bounded-restart.md)
