@@ -137,21 +137,24 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 		}
 		switch reply := reply.(type) {
 		case *pb.Delivered:
-			final, leaves = true, reply.Leaves
+			// A partition leaves out a leaf that would wait for the disk, and must be asked again.
+			final, leaves = len(reply.Leaves) > 0, reply.Leaves
 		case *pb.Revocations:
 			final = reply.Revocations[0].Acknowledged
 		}
 	}
 	acknowledged = time.Now()
 	r.acknowledged.Store(true)
-	if x.design == sinkSide {
+	// An acknowledgement may come before the evidence is final.
+	for final := x.design != sinkSide; !final; {
 		reply, err := x.call(ctx, shard, &pb.Inspect{
 			Root: &apiv1.RootEpoch{Root: r.key.Name(), Epoch: r.key.Epoch()}, Evidence: true,
 		})
 		if err != nil {
 			return acknowledged, err
 		}
-		leaves = reply.(*pb.RootDetail).GetEvidence().GetLeaves()
+		evidence := reply.(*pb.RootDetail).GetEvidence()
+		final, leaves = evidence.GetFinal(), evidence.GetLeaves()
 	}
 	r.account = make([]uint32, len(r.confirmed))
 	for _, signed := range leaves {
