@@ -77,6 +77,9 @@ So a stream that carries only one root's commits is now read slower once it has 
 its own client, which refuses it there. A stream that roots share is never slowed, because the innocent would wait with it. So **a flood that mixes two roots on one
 stream, or opens many streams, still gets the middle row.** The rows were taken at different commits, and other work landed between them.
 
+The parts had a fault of their own. A reply counted as a part if it had a field `more`, which pages of the audit log and of unsigned certificates have too. Such a
+call was answered twice, and the second answer blocked a group for good if its caller had gone. The tests on two cores met it as a node that never stopped. The field now has a name of its own.
+
 ## The overload was not the scheduler's
 
 Under *overload* no rival differed much. Each confirmed 52 to 83% of its best rate, and the median refusal took 280 to 830 ms, whether the limit on waiting was 20 ms or 250.

@@ -53,13 +53,13 @@ type Role interface {
 
 // Reply answers a request with a message, or with an error that has a reason.
 //
-// A message whose GetMore returns true is only a part of the answer, and may come before it any
+// A message whose GetPartialReply returns true is only a part of the answer, and may come before it any
 // number of times. Parts may be lost, repeated or late, so they go only to a caller that asked for them.
 type Reply func(proto.Message, error)
 
 func isPart(message proto.Message) bool {
-	part, ok := message.(interface{ GetMore() bool })
-	return ok && part.GetMore()
+	part, ok := message.(interface{ GetPartialReply() bool })
+	return ok && part.GetPartialReply()
 }
 
 // Instant is a time on a node's own clock, which never goes back and runs

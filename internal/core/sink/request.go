@@ -39,7 +39,7 @@ func (q *opsRequest) flush() {
 	if q.finished || more && (!q.inParts || q.unsent == 0) {
 		return
 	}
-	part := &pb.Results{Data: make([]byte, 0, q.unsentBytes), More: more}
+	part := &pb.Results{Data: make([]byte, 0, q.unsentBytes), PartialReply: more}
 	for position, result := range q.results {
 		if result == nil {
 			continue

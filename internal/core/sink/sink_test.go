@@ -133,7 +133,7 @@ func TestResultsComeInPartsWhenARootHasABacklog(t *testing.T) {
 	w.Run(coretest.Tick)
 	var positions []uint32
 	for i, part := range parts {
-		w.Check(part.More == (i < len(parts)-1), "part %d of %d says more: %v", i+1, len(parts), part.More)
+		w.Check(part.PartialReply == (i < len(parts)-1), "part %d of %d is marked wrongly", i+1, len(parts))
 		positions = append(positions, part.Positions...)
 	}
 	w.Check(len(parts) > 1 && slices.Contains(parts[0].Positions, backlog), "the calm root is not in the first part")

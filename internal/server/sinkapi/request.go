@@ -77,7 +77,7 @@ func (r *request) send(out *outbox) {
 	replica.Call(r.server.config.Caller, r.partition.ID, ops, options, func(results *pb.Results, err error) {
 		part := relay.Part[*apiv1.SinkAnswer]{Via: r.partition.ID}
 		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return r.unpack(all, results, err) }
-		if !results.GetMore() {
+		if !results.GetPartialReply() {
 			part.Weight = weight
 		}
 		out.Post(part)
@@ -111,7 +111,7 @@ func (r *request) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure err
 			answer(int(positions[i]), nil)
 		}
 	}
-	r.ended = !reply.GetMore()
+	r.ended = !reply.GetPartialReply()
 	if r.ended {
 		result = sink.Result{}
 		for position := range r.ops {

@@ -82,8 +82,8 @@ type Results struct {
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The place of each one's operation in the request. Empty if these are all of them, in order.
 	Positions []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	// Another reply follows.
-	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Another reply follows. Package replica goes by this field's name, so no other message may have it.
+	PartialReply  bool `protobuf:"varint,3,opt,name=partial_reply,json=partialReply,proto3" json:"partial_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,9 +132,9 @@ func (x *Results) GetPositions() []uint32 {
 	return nil
 }
 
-func (x *Results) GetMore() bool {
+func (x *Results) GetPartialReply() bool {
 	if x != nil {
-		return x.More
+		return x.PartialReply
 	}
 	return false
 }
@@ -602,11 +602,11 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\"4\n" +
 	"\x03Ops\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
-	"\bin_parts\x18\x02 \x01(\bR\ainParts\"O\n" +
+	"\bin_parts\x18\x02 \x01(\bR\ainParts\"`\n" +
 	"\aResults\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"O\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\x12#\n" +
+	"\rpartial_reply\x18\x03 \x01(\bR\fpartialReply\"O\n" +
 	"\x0fListAcceptances\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
