@@ -130,7 +130,7 @@ var mutants = []mutant{
 		{sink + "holders.go", "	r.check(&op, view)\n", "	r.result.Proceed = true\n"},
 	}},
 	{"person-fails-live-holder", []edit{
-		{sink + "holders.go", "open.checkedMs, open.heardAt =", "open.checkedMs, _ ="},
+		{sink + "holders.go", "open.checkedMs, open.heardAt =", "_, _ ="},
 	}},
 	{"person-fails-after-election", []edit{
 		{sink + "holders.go", "r.leader.Now()-max(p.heardAt, r.since)", "p.heardAt != 0 && r.leader.Now()-p.heardAt"},
