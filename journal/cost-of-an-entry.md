@@ -53,6 +53,9 @@ All but the last three are switches in `experiments/one-goroutine-follower/switc
 The single goroutine made 15% fewer context switches, and saved about 5% of the CPU. It did not improve the tail, which comes first, and it
 would put a sync in the way of every frame on that connection. So it lost.
 
+Huge pages on every node were tried again once the other work had landed (696354d), alternately and on a 22 s cut. They gave 73.9, 72.5 and 73.4 µs against
+89.6 (the machine's first run), 76.7 and 75.9, the same tails, and 1 GiB more memory. On a draw with 69% one-shot carriers they gave 125 µs against 124. They stay off.
+
 ## A commit on any majority
 
 With asynchronous writes the library applies only what is stable locally. A leader now tells it so at once, and holds back only its own

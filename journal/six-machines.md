@@ -73,6 +73,12 @@ At 696354d, for 60 s. The files' rates are meant for one machine of 32 cores, an
 The cluster bends and does not break: every rebound carrier ran on, and no leader changed. But **the acknowledgement misses its goal by six to eleven times**, and we have not found
 which step takes the time. [The scheduler's entry](scheduler.md#the-overload-was-not-the-schedulers) has the attempts. Shorter runs of 14 s kept more of their best rate than these.
 
+On one machine of 32 cores these files mostly measure the generator. In a cut of the overload of effects it sent live effects up to 10 s late, and took 11 s after the overload to
+catch up. The live p99 then needed over 4 s more, probably while the client's throttle let go of the busiest roots.
+
+A cut of draw 41 on that machine failed no effect, at 25 of the 32 cores and a certificate p99 of 86 and 146 ms. A spawn cost the authority's three nodes about 65 µs: a half in the shards'
+goroutines, nearly all of it waiting for memory, and a tenth in the tokens' MACs. Six shards in place of four, with huge pages, gave 84 ms.
+
 ## Faults, disks and mass revokes
 
 | run | commit | result | goal |

@@ -7,7 +7,7 @@ An acknowledgement waits for the slowest of twelve partitions, so a stall of any
 
 The runs here are cuts of the storm, 20 to 30 s long, on a 32-core EPYC of family 26. It is much faster than the family 25 of the earlier
 entries: **f5d728a, before any of this, already met every limit of the storm on it.** They are single runs unless two figures are given, and the host's speed
-drifted by up to a half, so only neighbours compare. [The performance page](../docs/performance.md) has whole runs on both machines.
+drifted by up to a half, so only neighbours compare. [The runs of version 1](../bench/results/version-1.md) have whole runs on both machines.
 
 ## Stalls
 

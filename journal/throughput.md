@@ -2,8 +2,8 @@
 
 ## The problem
 
-The goal is twice PostgreSQL's rate at half its CPU. We had 1.4 times the rate of `COPY` at 1.15 times its CPU. [The performance page](../docs/performance.md)
-has where that ended: the rate is about reached on one kind of machine, and **half the CPU is missed on both**.
+The goal is twice PostgreSQL's rate at half its CPU. We had 1.4 times the rate of `COPY` at 1.15 times its CPU. [The runs of version 1](../bench/results/version-1.md)
+have where that ended: the rate is about reached on one kind of machine, and **half the CPU is missed on both**.
 
 ## The profile
 

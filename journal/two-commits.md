@@ -90,6 +90,23 @@ is within this machine's noise, and it was not run on six machines.
 
 What is likely to remain is the rebinds. Each costs two commands on six replicas and a grant on 36, and the grants are ahead of the fences in the feeds.
 
+### On a quiet machine
+
+All 36,000 roots at once were then run on one quiet machine. The last acknowledgement came after 2.6 to 5.0 s, against 5.7 at 378a15c, and the last certificate after
+13 to 16 s, against 10.4. **So the certificates of a mass revoke are slower than they were**, though the two programs were not run alternately, and the drill differs.
+
+A trace of one shard's queues showed two phases. Every revoke was final after 7 to 9 s, and for the last half of that the shard waited for one partition's leaves.
+The operator then fetched about 3,300 certificates a second, or 300 MB, with the machine not full. These were single runs, and none was kept:
+
+| attempt | last certificate, p99 |
+|---|--:|
+| none | 13.3 s |
+| A partition sums stored rows at once, and does not wait for the background | 16.6 s |
+| A millisecond of leaves in each step in place of twelve, and 256 fetches at once in place of 64 | 13.8 s |
+
+We guessed that the wait for background sums held the slow partition back, and the second row refutes that. What bounds the fetching is not known.
+One candidate is the generator, which keeps 3 GB of certificates in memory that it touches for the first time.
+
 ## Wrong guesses
 
 - **That batching the entries would be enough for a mass revoke.** On an overloaded machine, the profile of 12,000 roots at once had hardly a cut in it. Adoptions were sent without a bound
