@@ -109,3 +109,8 @@ An earlier guess was that Linux's doubling of the table of open files caused tho
 - Frames that the node discards hold no bytes, and so are not slowed. No hostile client sends only those.
 - `small/unfinished-messages` had an acknowledgement p99 of 154 ms at 075e0e3 with the two attacks above beside it, and of 19 ms in one run without them.
 - The full-size `held-connections` and `unfinished-messages` have not been run, and no figure here is from a quiet machine.
+
+## At the full load
+
+Both workloads were then run once at 4b9d26f, under 150,000 effects a second, on a machine that ran nothing else. No effect failed in either. With idle connections the acknowledgement's p99
+was 27 ms. **With unfinished messages it was 614 ms, and the live p99 949**, so that goal is missed. That run was not profiled.

@@ -59,3 +59,8 @@ Checkpointing the group that holds the log, once the log is large, would remove 
 
 About 2.4 µs more of 8.7. Applying on only the leader and shipping the results would save some of two thirds of the first row, and give up replicas that check each other by
 running the same code. Keeping rows only in the log, with Pebble for the index alone, would cut into the second, and make the shared log permanent. Neither was built.
+
+## After the ledger's second design
+
+One pair of runs at 4b9d26f, one after the other, gave 994,000 effects a second at 17.6 µs, against 604,000 at 20.4 for `COPY`. Both were far slower than in the runs above,
+which we put down to the host. The ratios, 1.65 and 0.86, did not improve. [The ledger's entry](ledger-storage.md) has the attempts.
