@@ -46,6 +46,24 @@ Cuts of 32 s from the seeds that we worked on:
 
 With a slow upstream the net figure stays high even so. It leaves out calls that began before the revoke was due, and a busy root begins more before its fence arrives.
 
+### On one machine
+
+Eight more seeds that nobody had run, 7301 to 7308, were run once each at 6bc0745 on one machine of 32 cores. Only one met the certificate's 30 ms, and none the live 25.
+
+| draw | roots | one-shots | external services | surge | certificate, net p99 | live p99 | failed |
+|---|--:|--:|--:|---|--:|--:|--:|
+| 7306 | 40,000 | 0 | 6 | | 29 | 45 | 0 |
+| 7302 | 40,000 | 0 | 9 | | 60 | 116 | 0 |
+| 7304 | 400,000 | 0 | 3 | | 129 | 153 | 0 |
+| 7305 | 4,000 | 28% | 6 | | 217 | ∞ | 7.3% |
+| 7307 | 40,000 | 61% | 0 | yes | 280 | ∞ | 1.2% |
+| 7308 | 40,000 | 19% | 9 | | 405 | 69 | 0 |
+| 7301, the machine's first, on a contended host | 400,000 | 0.4% | 0 | yes | 410 | ∞ | 16% |
+| 7303 | 40,000 | 19% | 6 | yes | 707 | 1,240 | 0.02% |
+
+Every draw with a surge failed some effects, and the three with no one-shots had the shortest tails. None of these was profiled. The one goroutine of the busiest partition's leader,
+and the cost of a spawn, are the places that draw 41 points to.
+
 ## Floods
 
 At 696354d, with the files as shipped. No other root's effect failed in any. The goal for their p99 is 1.5 times calm, and for the flooders' own acknowledgement 100 ms.
