@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -22,7 +23,9 @@ const (
 // plan is all that a seed settles before its run begins. Most seeds leave most
 // faults out, since a few at a time reach states that all together would mask.
 type plan struct {
-	nodes int
+	// version is the cluster's at the start. Zero means the highest.
+	version topology.Version
+	nodes   int
 	// control, shards and partitions list the members of each group.
 	control    []uint64
 	shards     [][]uint64
@@ -110,6 +113,7 @@ func nodeName(id topology.NodeID) string { return fmt.Sprintf("n%d", id) }
 func (p *plan) clusterMap() *apiv1.ClusterMap {
 	m := &apiv1.ClusterMap{
 		ClusterId: clusterID, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()), ManifestLimit: p.manifestLimit,
+		ClusterVersion: uint32(cmp.Or(p.version, topology.HighestVersion)),
 	}
 	for i := range p.nodes {
 		m.Nodes = append(m.Nodes, &apiv1.Node{Id: uint64(i + 1), Name: nodeName(topology.NodeID(i + 1))})

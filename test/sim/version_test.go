@@ -26,13 +26,16 @@ func (w *world) raiseVersion() {
 	w.changingMap = false
 }
 
-// Each run is a random storm, early in which every group ends its Role and starts another at the next version.
+// Each run is a random storm that starts at the lowest version. Early in it, every group ends its Role
+// and starts another at the next version.
 func TestVersionScripts(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
-			report := play(drawPlan(random), random, nil, func(w *world) {
+			plan := drawPlan(random)
+			plan.version = topology.LowestVersion
+			report := play(plan, random, nil, func(w *world) {
 				w.launch(func() {
 					w.sleep(w.between(100*ms, 3000*ms))
 					w.raiseVersion()

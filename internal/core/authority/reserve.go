@@ -68,7 +68,7 @@ func (m *machine) reserveRoot(root ident.Root, record *pb.RootRecord, sign int) 
 // bornBytes is the evidence of the carriers that were born under the root, if each acts at all of its services.
 func bornBytes(root ident.Root, record *pb.RootRecord, f *manifest) int {
 	tally := tallyBytes
-	if record.Version < uint32(topology.LowestVersion) {
+	if record.Version < uint32(topology.SecondVersion) {
 		tally += len(root) + tallyOverhead // Each carrier's rows of version 1 have a digest of their own.
 	}
 	return f.tallies*tally + bits.OnesCount64(uint64(f.reach))*(leafBytes+2*len(root))

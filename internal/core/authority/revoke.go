@@ -136,7 +136,7 @@ func (r *role) begin(root ident.Root) *revoke {
 		root: root, began: r.leader.Now(), evidence: r.evidenceOf(root), partitions: record.Partitions,
 		shared: r.sharedCarriers(root, record), acknowledged: record.Acknowledged, acknowledging: record.Acknowledged,
 	}
-	if record.Version >= uint32(topology.LowestVersion) {
+	if record.Version >= uint32(topology.SecondVersion) {
 		v.confirmed = make([]bool, len(v.partitions))
 		v.early = len(v.shared) == 0 && !record.Slow && !record.Acknowledged
 	}

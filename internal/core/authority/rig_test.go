@@ -39,6 +39,7 @@ func newRig(t *testing.T) *rig {
 	p := &apiv1.ClusterMap{
 		ClusterId: "00000000000000aa", LeaseMs: 3000, ManifestLimit: manifestLimit,
 		Nodes: []*apiv1.Node{{Id: 1}}, Services: []*apiv1.Service{{Name: "mail", External: true}},
+		ClusterVersion: uint32(topology.HighestVersion),
 	}
 	add := func(kind, service string, i, of int) {
 		first, last := topology.Range(i, of)

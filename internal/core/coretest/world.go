@@ -81,6 +81,7 @@ func NewWorld(t *testing.T, moreServices ...string) *World {
 	p := &apiv1.ClusterMap{
 		ClusterId: Cluster, LeaseMs: uint32(Lease.Milliseconds()), ManifestLimit: ManifestLimit,
 		Nodes: []*apiv1.Node{{Id: 1}}, Services: []*apiv1.Service{{Name: "pay"}, {Name: "mail", External: true}},
+		ClusterVersion: uint32(topology.HighestVersion),
 	}
 	for _, name := range moreServices {
 		p.Services = append(p.Services, &apiv1.Service{Name: name})

@@ -30,7 +30,7 @@ var Open = map[string]replica.Open{topology.KindAuthority: open, topology.KindCo
 
 // Map has the nodes 1 to nodes, and one group.
 func Map(version uint64, nodes int, members ...uint64) *topology.Map {
-	p := &apiv1.ClusterMap{Version: version, Groups: []*apiv1.Group{
+	p := &apiv1.ClusterMap{Version: version, ClusterVersion: uint32(topology.HighestVersion), Groups: []*apiv1.Group{
 		{
 			Id:       uint32(Group),
 			Name:     "list",

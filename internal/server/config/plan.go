@@ -67,11 +67,12 @@ func Generate(d Description) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{Version: Version, Description: d, Map: &apiv1.ClusterMap{
-		ClusterId:     hex.EncodeToString(random(8)),
-		Generation:    1,
-		Version:       1,
-		LeaseMs:       uint32(d.LeaseMs),
-		ManifestLimit: uint32(d.ManifestLimit),
+		ClusterId:      hex.EncodeToString(random(8)),
+		Generation:     1,
+		Version:        1,
+		LeaseMs:        uint32(d.LeaseMs),
+		ManifestLimit:  uint32(d.ManifestLimit),
+		ClusterVersion: uint32(topology.HighestVersion),
 	}}
 	var err error
 	if plan.Secrets, err = newSecrets(plan.Map.ClusterId); err != nil {

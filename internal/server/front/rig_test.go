@@ -74,7 +74,8 @@ func (*rig) Rights(string) *pb.Rights                         { return nil }
 func rigMap(t testing.TB) *topology.Map {
 	m := &apiv1.ClusterMap{
 		ClusterId: "0000000000000000", Nodes: []*apiv1.Node{{Id: rigNode}, {Id: otherNode}},
-		Services: []*apiv1.Service{{Name: "tickets"}, {Name: "mail", External: true}},
+		ClusterVersion: uint32(topology.HighestVersion),
+		Services:       []*apiv1.Service{{Name: "tickets"}, {Name: "mail", External: true}},
 	}
 	for _, owner := range []string{topology.KindAuthority, "tickets", "mail"} {
 		for i := range 2 {

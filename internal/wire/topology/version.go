@@ -4,13 +4,19 @@ package topology
 // understand, and what applying them does. It is not the map's own version, which counts changes.
 type Version uint32
 
+// The versions. A rule names the one that brought it, so that old entries replay as they were applied.
 const (
 	// FirstVersion is a group's version until its log says otherwise. Its entries are still replayed.
-	FirstVersion Version = 1
+	FirstVersion Version = iota + 1
+	SecondVersion
+	ThirdVersion
+)
+
+const (
 	// LowestVersion is the oldest that this program serves at, or talks to as a peer.
-	LowestVersion Version = 2
+	LowestVersion = SecondVersion
 	// HighestVersion is the newest that this program knows.
-	HighestVersion Version = 2
+	HighestVersion = ThirdVersion
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
