@@ -183,17 +183,24 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 	return rpc.AdmitResponse(a), nil
 }
 
-// CheckPermit says whether the permit's holder should still act.
+// CheckPermit says whether the permit's holder should still act or, given a token, whether its carrier is fenced.
 func (s *Sink) CheckPermit(ctx context.Context, request *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
-	permit, err := permitid.Parse(request.GetPermit(), s.client.Map().ClusterId)
+	var subject permitid.ID
+	var err error
+	own := &apiv1.CheckPermitRequest{Permit: request.GetPermit()}
+	if request.GetToken() != "" {
+		subject.Carrier, own.Token, err = narrow(request.Token, s.service)
+	} else {
+		subject, err = permitid.Parse(own.Permit, s.client.Map().ClusterId)
+	}
 	if err != nil {
 		return nil, err
 	}
-	a, err := s.call(ctx, permit.Carrier, rpc.FieldCheck, request)
+	a, err := s.call(ctx, subject.Carrier, rpc.FieldCheck, own)
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.CheckPermitResponse{Proceed: a.Proceed}, nil
+	return &apiv1.CheckPermitResponse{Proceed: a.Proceed, Fenced: a.Fenced}, nil
 }
 
 // Settle ends a permit, and returns its first settlement, whoever made that. The receipt has no payload digest.

@@ -128,7 +128,8 @@ func (s *fakeSink) attempt(permit string) *fakeAttempt {
 func (s *fakeSink) CheckPermit(_ context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
 	response := &apiv1.CheckPermitResponse{}
 	return response, s.run("check", func() error {
-		response.Proceed = !s.fenced && s.attempt(r.Permit).receipt == nil
+		response.Fenced = s.fenced
+		response.Proceed = !s.fenced && r.Token == "" && s.attempt(r.Permit).receipt == nil
 		return nil
 	})
 }

@@ -38,6 +38,7 @@ type Guard struct {
 	log       *slog.Logger
 	leftovers *leftovers
 	heartbeat *heartbeat
+	watches   watches
 	// lock and stopSweeping are set by NewUnderLock.
 	lock         *Lock
 	stopSweeping func()
@@ -247,8 +248,10 @@ func (g *Guard) actAndSettle(
 }
 
 func (g *Guard) act(ctx context.Context, t *task, admitted *apiv1.AdmitResponse) (Result, error) {
-	defer g.heartbeat.remove(g.heartbeat.add(admitted.Permit))
-	return t.upstream.Act(ctx, t.attempt(admitted), t.effect.Payload)
+	attempt := t.attempt(admitted)
+	attempt.running = g.heartbeat.add(admitted.Permit)
+	defer g.heartbeat.remove(attempt.running)
+	return t.upstream.Act(ctx, attempt, t.effect.Payload)
 }
 
 // release fails a permit that was not used. checkErr is why the check got no answer, if it got none.

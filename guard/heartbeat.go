@@ -30,6 +30,21 @@ type slowAct struct {
 	position int
 	// seen is set by the first beat that finds the act, so the second is the first to check it.
 	seen, checking bool
+	// fenced is made when the act first asks for it.
+	fenced     context.Context
+	noteFenced context.CancelFunc
+	heartbeat  *heartbeat
+}
+
+// whenFenced returns a context that ends once a check has found the permit's root fenced.
+func (a *slowAct) whenFenced() context.Context {
+	a.heartbeat.mu.Lock()
+	defer a.heartbeat.mu.Unlock()
+	if a.fenced == nil {
+		a.seen = true
+		a.fenced, a.noteFenced = context.WithCancel(context.Background())
+	}
+	return a.fenced
 }
 
 func newHeartbeat(sink Sink) *heartbeat {
@@ -38,7 +53,7 @@ func newHeartbeat(sink Sink) *heartbeat {
 }
 
 func (p *heartbeat) add(permit string) *slowAct {
-	a := &slowAct{permit: permit}
+	a := &slowAct{permit: permit, heartbeat: p}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a.position, p.acts = len(p.acts), append(p.acts, a)
@@ -76,10 +91,13 @@ func (p *heartbeat) beat() {
 }
 
 func (p *heartbeat) check(a *slowAct) {
-	// The act has begun, so no answer can change anything.
-	_, _ = p.sink.CheckPermit(p.life, &apiv1.CheckPermitRequest{Permit: a.permit})
+	// The act has begun, so no answer stops it.
+	answer, _ := p.sink.CheckPermit(p.life, &apiv1.CheckPermitRequest{Permit: a.permit})
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if answer.GetFenced() && a.fenced != nil {
+		a.noteFenced()
+	}
 	a.checking = false
 }
 

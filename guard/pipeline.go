@@ -75,11 +75,10 @@ type job struct {
 	batch *batch
 	index int
 
-	admitted  *apiv1.AdmitResponse
-	act       Act
-	heartbeat *slowAct
-	result    Result
-	actErr    error
+	admitted *apiv1.AdmitResponse
+	act      Act
+	result   Result
+	actErr   error
 }
 
 // Start admits the effects, and returns before they have ended. Each is reported exactly once,
@@ -119,7 +118,7 @@ func (p *Pipeline) takeAdmission(j *job, request *apiv1.AdmitRequest, a *apiv1.S
 	switch {
 	case err == nil && mayActAtOnce(ctx, j.admitted):
 		j.act = Act{Attempt: j.attempt(j.admitted), Payload: j.effect.Payload, job: j}
-		j.heartbeat = g.heartbeat.add(a.Permit)
+		j.act.running = g.heartbeat.add(a.Permit)
 		return true
 	case err != nil && reason.Of(err) != reason.OutcomeUnknown:
 		finished.add(j, nil, err)
@@ -145,7 +144,7 @@ func (p *Pipeline) startActs(ctx context.Context, acts []*Act) {
 // actEnded starts a goroutine for the first act of a burst. The rest join it while it is being scheduled.
 func (p *Pipeline) actEnded(j *job, result Result, err error) {
 	j.result, j.actErr = result, err
-	p.guard.heartbeat.remove(j.heartbeat)
+	p.guard.heartbeat.remove(j.act.running)
 	p.mu.Lock()
 	p.ended = append(p.ended, j)
 	first := len(p.ended) == 1

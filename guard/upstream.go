@@ -44,6 +44,18 @@ type Attempt struct {
 	HolderState string
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
 	ExternalRef string
+
+	running *slowAct
+}
+
+// Fenced returns a context that ends within about 300 ms of a fence on this attempt's root, while Act runs.
+// A revoke then waits for the attempt, so Act must stop waiting for the agent and go on at the upstream's pace.
+// For a Resolver it never ends.
+func (a Attempt) Fenced() context.Context {
+	if a.running == nil {
+		return context.Background()
+	}
+	return a.running.whenFenced()
 }
 
 // UpstreamKey returns an idempotency key for the upstream, in the form of a UUID. It depends only on the

@@ -336,8 +336,10 @@ func (x *AdmitResponse) GetProceed() bool {
 }
 
 type CheckPermitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Permit        string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Permit string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	// In place of a permit: asks only whether this token's carrier is fenced. One that has ended gets REVOKED.
+	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,10 +381,19 @@ func (x *CheckPermitRequest) GetPermit() string {
 	return ""
 }
 
+func (x *CheckPermitRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type CheckPermitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The permit is open, its root is not fenced, and the view is current.
-	Proceed       bool `protobuf:"varint,1,opt,name=proceed,proto3" json:"proceed,omitempty"`
+	Proceed bool `protobuf:"varint,1,opt,name=proceed,proto3" json:"proceed,omitempty"`
+	// The permit's root is fenced, or every root of the carrier is. False proves nothing.
+	Fenced        bool `protobuf:"varint,30,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +431,13 @@ func (*CheckPermitResponse) Descriptor() ([]byte, []int) {
 func (x *CheckPermitResponse) GetProceed() bool {
 	if x != nil {
 		return x.Proceed
+	}
+	return false
+}
+
+func (x *CheckPermitResponse) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
 	}
 	return false
 }
@@ -698,6 +716,7 @@ type SinkAnswer struct {
 	AttemptId     string                 `protobuf:"bytes,6,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	Proceed       bool                   `protobuf:"varint,7,opt,name=proceed,proto3" json:"proceed,omitempty"`
 	Declarations  *commonv1.Declarations `protobuf:"bytes,8,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Fenced        bool                   `protobuf:"varint,30,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +807,13 @@ func (x *SinkAnswer) GetDeclarations() *commonv1.Declarations {
 	return nil
 }
 
+func (x *SinkAnswer) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 type SinkAnswers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*SinkAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -871,11 +897,13 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\areceipt\x18\x03 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
 	"\breplayed\x18\x04 \x01(\bR\breplayed\x12>\n" +
 	"\fdeclarations\x18\x05 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x18\n" +
-	"\aproceed\x18\x06 \x01(\bR\aproceed\",\n" +
+	"\aproceed\x18\x06 \x01(\bR\aproceed\"B\n" +
 	"\x12CheckPermitRequest\x12\x16\n" +
-	"\x06permit\x18\x01 \x01(\tR\x06permit\"/\n" +
+	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x14\n" +
+	"\x05token\x18\x1e \x01(\tR\x05token\"G\n" +
 	"\x13CheckPermitResponse\x12\x18\n" +
-	"\aproceed\x18\x01 \x01(\bR\aproceed\"\xcb\x01\n" +
+	"\aproceed\x18\x01 \x01(\bR\aproceed\x12\x16\n" +
+	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\xcb\x01\n" +
 	"\rSettleRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12!\n" +
@@ -893,7 +921,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06settle\x18\x05 \x01(\v2\x1b.rootfence.v1.SettleRequestR\x06settle\"S\n" +
 	"\tSinkBatch\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
-	"\x05calls\x18\x02 \x03(\v2\x16.rootfence.v1.SinkCallR\x05calls\"\xa5\x02\n" +
+	"\x05calls\x18\x02 \x03(\v2\x16.rootfence.v1.SinkCallR\x05calls\"\xbd\x02\n" +
 	"\n" +
 	"SinkAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
@@ -904,7 +932,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x06 \x01(\tR\tattemptId\x12\x18\n" +
 	"\aproceed\x18\a \x01(\bR\aproceed\x12>\n" +
-	"\fdeclarations\x18\b \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xbf\x01\n" +
+	"\fdeclarations\x18\b \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x16\n" +
+	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\xbf\x01\n" +
 	"\vSinkAnswers\x122\n" +
 	"\aanswers\x18\x01 \x03(\v2\x18.rootfence.v1.SinkAnswerR\aanswers\x12@\n" +
 	"\aleaders\x18\x02 \x03(\v2&.rootfence.v1.SinkAnswers.LeadersEntryR\aleaders\x1a:\n" +

@@ -30,7 +30,8 @@ func admissionIsRepeatedAfterTheFence(w *world) {
 	permit := w.admit(holder, habits{}).Permit
 	w.cut(root, 100)
 	checked, _ := w.operate(holder.Effect, sink.Op{Kind: sink.Check, Attempt: permit})
-	if again := w.admit(holder, habits{}); checked.Status == sink.Stop && again.Proceed {
+	stopped := checked.Status == sink.Stop || checked.Status == sink.Fenced
+	if again := w.admit(holder, habits{}); stopped && again.Proceed {
 		history.Violate(history.Truthful, "%s may proceed behind a fence", holder.Effect)
 	}
 	w.settle(holder, sink.Op{Attempt: permit, Outcome: ident.Failed})

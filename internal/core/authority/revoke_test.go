@@ -90,7 +90,7 @@ func TestARevokeWaitsForItsOwnPermitsOnly(t *testing.T) {
 
 	status := w.Revoke(r)
 	w.Check(status.State == "fenced" && status.WaitingOn[0].Carrier == c.String(), "got %v", status)
-	w.Expect(check, sink.Stop)
+	w.Expect(check, sink.Fenced)
 	w.Want(w.Do(coretest.Admit(c, "k", "another")).Err(), reason.InProgress)
 	w.Acknowledge(other)
 	w.Certified(r, c, certificate.Indeterminate, 0)

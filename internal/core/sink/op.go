@@ -18,7 +18,8 @@ const (
 	Admit OpKind = 2
 	// GiveUp takes Admit's fields. It fails the holder's attempt, or bars it from opening one.
 	GiveUp OpKind = 3
-	// Check asks whether the holder of Attempt should still act.
+	// Check asks whether the holder of Attempt should still act. With no Attempt it asks whether
+	// every root of the carrier is fenced.
 	Check OpKind = 4
 	// Settle ends Attempt with Outcome, ExternalRef, Declaration and, in Payload, the result. With ident.Open it
 	// only records those, and that the holder has stopped sending. A person's has SettledBy and Note.

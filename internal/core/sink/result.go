@@ -37,6 +37,9 @@ const (
 	holderAlive
 	notUnknown
 	jobMovedOn
+
+	// Fenced is no refusal. It answers Check as Stop does, and says that a fence is the cause.
+	Fenced
 )
 
 // Result answers one operation.
@@ -122,7 +125,7 @@ func (r *Result) Err() error {
 	switch {
 	case r.Status == 0:
 		return reason.OutcomeUnknown.Errorf("the partition's answer was cut short; try again with the same key")
-	case r.Status <= Stop:
+	case r.Status <= Stop, r.Status == Fenced:
 		return nil
 	}
 	return refusals[r.Status]

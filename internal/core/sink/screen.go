@@ -26,7 +26,7 @@ type conditions struct {
 // is absent after its carrier has ended.
 func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 	if op.Kind == Check {
-		return "", r.check(op, at.view)
+		return "", r.explainCheck(op, r.check(op, at.view))
 	}
 	if refusal := r.checkFreesKey(op); refusal != 0 {
 		return "", refusal

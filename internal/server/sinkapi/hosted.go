@@ -48,6 +48,8 @@ func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*t
 		err = h.prepareCommit(call.Commit, op)
 	case call.Admit != nil:
 		err = h.prepareAdmit(call.Admit, op)
+	case call.Check.GetToken() != "":
+		err = h.prepareTokenCheck(call.Check, op)
 	case call.Check != nil:
 		err = h.preparePermit(sink.Check, call.Check.Permit, op)
 	default:
@@ -114,6 +116,13 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 		limits.Text("holder", r.Holder, limits.Holder),
 		limits.OptionalText("operation", r.Operation, limits.Operation),
 		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope))
+}
+
+func (h *hosted) prepareTokenCheck(r *apiv1.CheckPermitRequest, op *sink.Op) error {
+	if r.Permit != "" {
+		return reason.Invalid.Errorf("the check has both a permit and a token; send one of them")
+	}
+	return h.identify(sink.Check, r.Token, "token", op)
 }
 
 func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error {
@@ -209,7 +218,7 @@ func (h *hosted) CheckPermit(_ context.Context, r *apiv1.CheckPermitRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.CheckPermitResponse{Proceed: answer.Proceed}, nil
+	return &apiv1.CheckPermitResponse{Proceed: answer.Proceed, Fenced: answer.Fenced}, nil
 }
 
 func (h *hosted) Settle(_ context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {

@@ -133,6 +133,8 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		answer.Error = r.refusals.Detail(err)
 	case result.Status == sink.Recorded || result.Status == sink.Replayed:
 		answer.Receipt, answer.Replayed = r.receipt(position, result), result.Status == sink.Replayed
+	case result.Status == sink.Fenced:
+		answer.Fenced = true
 	case result.Status == sink.Permitted && op.kind == sink.Check:
 		answer.Proceed = true
 	case result.Status == sink.Permitted && op.kind == sink.Admit:

@@ -142,14 +142,14 @@ func count(conditions ...bool) (n int) {
 
 // inferService never guesses between two services: an effect at the wrong one could not be taken back.
 func (s *Server) inferService(call *apiv1.SinkCall) (*hosted, error) {
-	if call.Commit == nil && call.Admit == nil {
+	if call.Commit == nil && call.Admit == nil && call.Check.GetToken() == "" {
 		permit, err := permitid.Parse(cmp.Or(call.Check.GetPermit(), call.Settle.GetPermit()), s.cluster)
 		if err != nil {
 			return nil, err
 		}
 		return s.hostedService(permit.Service)
 	}
-	t, err := token.Parse(cmp.Or(call.Commit.GetToken(), call.Admit.GetToken()))
+	t, err := token.Parse(cmp.Or(call.Commit.GetToken(), call.Admit.GetToken(), call.Check.GetToken()))
 	if err != nil {
 		return nil, err
 	}
