@@ -81,9 +81,12 @@ func spawnReplica(n *Node, id topology.GroupID, recovered []record) *replica {
 	r.sender.replica, r.receiver.replica = r, r
 	r.restart = newRestartRule(r, 0)
 	r.publish()
-	r.mailbox = n.shell.Spawn(fmt.Sprintf("group %d", id), r.step)
+	r.mailbox = n.shell.Spawn(ActorName(id), r.step)
 	return r
 }
+
+// ActorName returns the name with which a group's replica is spawned.
+func ActorName(id topology.GroupID) string { return fmt.Sprintf("group %d", id) }
 
 // group returns nil while the node's map is older than its disk.
 func (r *replica) group() *topology.Group { return r.node.Map().Group(r.id) }

@@ -42,9 +42,10 @@ type Config struct {
 // Host is a running node. It is a replica.Caller, and is safe for concurrent use.
 type Host struct {
 	*replica.Node
-	shell *shell
-	data  *dataDir
-	close func() error
+	shell  *shell
+	data   *dataDir
+	meters meters
+	close  func() error
 }
 
 // Bootstrap makes a stopped node a founding member of groups. It refuses a group that the directory already has.
@@ -80,7 +81,7 @@ func Start(config Config) (*Host, error) {
 	h := &Host{shell: newShell(config.Network), data: data}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
-		Open: config.Open, Log: config.Log, Tuning: replica.DefaultTuning(),
+		Open: h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
 	injectIntoNode(&node)

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
@@ -39,6 +40,8 @@ const maxSleep = time.Hour
 // mailbox is one actor's queues.
 type mailbox struct {
 	signal chan struct{}
+	// busy is the nanoseconds that the actor has spent awake.
+	busy atomic.Int64
 
 	mu     sync.Mutex
 	posted [queueCount][]func()
@@ -128,12 +131,15 @@ func (m *mailbox) run(ctx context.Context, now, step func() replica.Instant) {
 	defer timer.Stop()
 	defer context.AfterFunc(ctx, m.wake)()
 	for ctx.Err() == nil {
+		began := now()
 		m.round(now)
 		wake := step()
+		ended := now()
+		m.busy.Add(int64(ended - began))
 		if !m.idle() {
 			continue
 		}
-		if sleep := wake - now(); sleep > 0 {
+		if sleep := wake - ended; sleep > 0 {
 			timer.Reset(min(sleep, maxSleep))
 			<-m.signal
 		}

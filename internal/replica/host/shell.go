@@ -15,6 +15,8 @@ type shell struct {
 	replica.Network
 	clock
 	failed chan error
+	// mailboxes has each actor's *mailbox, by its name.
+	mailboxes sync.Map
 
 	// starting orders new goroutines against stop.
 	starting sync.Mutex
@@ -36,6 +38,7 @@ func (*shell) Random() uint64 { return rand.Uint64() }
 
 func (s *shell) Spawn(name string, step func() replica.Instant) replica.Mailbox {
 	m := newMailbox()
+	s.mailboxes.Store(name, m)
 	s.Background(func() {
 		pprof.Do(s.stopped, pprof.Labels("actor", name), func(ctx context.Context) { m.run(ctx, s.Now, step) })
 	})

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,6 +18,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(out chan<- prometheus.Metric) {
+	c.collectActors(out)
 	led := c.collectReplicas(out)
 	for _, r := range c.readGauges(context.Background(), led) {
 		if r.err == nil {
@@ -53,12 +55,27 @@ func (s series) seconds(name, help string, milliseconds uint64) {
 	s.send(prometheus.GaugeValue, name, help, float64(milliseconds)/1000)
 }
 
+func (s series) spent(name, help string, total time.Duration) {
+	s.send(prometheus.CounterValue, name, help, total.Seconds())
+}
+
 func (s series) flag(name, help string, set bool) {
 	var value uint64
 	if set {
 		value = 1
 	}
 	s.gauge(name, help, value)
+}
+
+var processStart = time.Now()
+
+// collectActors goes first, with the replicas, so that the uptime is of the same moment as their totals.
+func (c collector) collectActors(out chan<- prometheus.Metric) {
+	series{out: out}.spent("uptime_seconds_total", "How long the process has run.", time.Since(processStart))
+	for _, actor := range []string{"calls", "log"} {
+		series{out, prometheus.Labels{"actor": actor}}.spent("actor_busy_seconds_total",
+			"Time in which the goroutine for the node's calls, or for its log, was working.", c.host.Busy(actor))
+	}
 }
 
 // collectReplicas returns the groups that this node leads.
@@ -80,6 +97,10 @@ func (c collector) collectReplicas(out chan<- prometheus.Metric) (led []*topolog
 		s.gauge("replica_applied_index", "The last entry applied.", status.Applied)
 		s.flag("replica_low_on_disk",
 			"Whether this replica's node is so short of space that its group refuses new work.", status.LowOnDisk)
+		work := c.host.Work(status.Group)
+		s.spent("replica_busy_seconds_total", "Time in which the replica's goroutine was working.", work.Busy)
+		s.counter("replica_store_reads_total", "Reads of the store that the replica's goroutine waited for.", work.Reads)
+		s.spent("replica_store_read_seconds_total", "Time that it waited for those.", work.Reading)
 		if leads {
 			led = append(led, g)
 		}
