@@ -4,6 +4,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 func newRevocationCommand() *cobra.Command {
@@ -29,7 +31,7 @@ Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced; 1 o
 		err = output.print(command, report, func(w io.Writer) error {
 			rows := newTable(w, "ROOT", "EPOCH", "STATE", "CARRIERS", "REVOKED", "BY", "REASON")
 			for _, r := range set {
-				rows.row(r.Root, r.Epoch, r.State, r.Carriers, r.RevokedAt, r.RevokedBy, r.Reason)
+				rows.row(r.Root, r.Epoch, revocation.State(r), r.Carriers, r.RevokedAt, r.RevokedBy, r.Reason)
 			}
 			if err := rows.flush(); err != nil {
 				return err

@@ -161,10 +161,8 @@ func (r *revokeCommand) drive(ctx context.Context, c *client.Client, set inciden
 		progress.report(set)
 		over := time.Now().After(deadline)
 		if r.folder.Dir != "" {
-			due := set
-			if !over {
-				due = set.Where(incident.IsFinal)
-			}
+			// An epoch that may be acknowledged already has no provisional certificate.
+			due := set.Where(func(r *apiv1.Revocation) bool { return incident.IsFinal(r) || over && !r.Unconfirmed })
 			err = cmp.Or(err, r.folder.Save(ctx, c, due))
 		}
 		switch {

@@ -34,7 +34,7 @@ func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
 	carriers, shared, services := 0, 0, map[string]bool{}
 	for i, r := range set {
 		if i < rows {
-			epochs.row(r.Root, r.Epoch, r.State, r.Carriers, r.Services)
+			epochs.row(r.Root, r.Epoch, revocation.State(r), r.Carriers, r.Services)
 		}
 		carriers, shared = carriers+int(r.Carriers), shared+int(r.Shared)
 		for _, service := range r.Services {
@@ -266,8 +266,8 @@ func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
 			"add --afresh to revoke them", plan.LeftOut.Some())
 	case r.Pending > 0:
 		return ExitError{exitNotAcknowledged, fmt.Errorf(
-			"%s cut and not yet acknowledged; the revoke goes on in the cluster, so %s", count(r.Pending,
-				"root"), again)}
+			"%s cut and %s; the revoke goes on in the cluster, so %s",
+			count(r.Pending, "root"), revocation.NotAcknowledged(r.set), again)}
 	case r.Forced > 0:
 		return ExitError{exitNotAcknowledged, fmt.Errorf(
 			"%s forced, and so not acknowledged; see the indeterminate carriers", count(r.Forced, "root"))}

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
 // ExitError sets a command's exit status. With a nil Err, nothing is printed.
@@ -54,7 +55,7 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if errors.As(err, &exit) && exit.Err == nil {
 		return exit.Code
 	}
-	for line := range strings.SplitSeq("rootfence: "+err.Error(), "\n") {
+	for line := range strings.SplitSeq("rootfence: "+incident.Redact(err.Error()), "\n") {
 		root.PrintErrln(certificate.Printable(strings.ReplaceAll(line, "\t", "  ")))
 	}
 	return exit.Code

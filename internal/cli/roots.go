@@ -101,8 +101,8 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			}
 			return printList(command, output, roots, func(rows *table, r *apiv1.Root) {
 				state := r.Revocation
-				rows.row(r.Root, r.Epoch, state.GetState(), state.GetCarriers(), r.Services, r.Issuer, r.CreatedAt,
-					labelsText(r.Labels), revocation.Remainder(state))
+				rows.row(r.Root, r.Epoch, revocation.State(state), state.GetCarriers(), r.Services, r.Issuer,
+					r.CreatedAt, labelsText(r.Labels), revocation.Remainder(state))
 			}, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES", "ISSUER", "CREATED", "LABELS", "NOT STOPPED")
 		},
 	}
@@ -142,7 +142,7 @@ func writeRootSheet(w io.Writer, roots []*apiv1.Root) error {
 		"rebound", "indeterminate", "openPermits")
 	for _, r := range roots {
 		state := r.Revocation
-		sheet.Row(r.Root, number(r.Epoch), state.GetState(), number(state.GetCarriers()),
+		sheet.Row(r.Root, number(r.Epoch), revocation.State(state), number(state.GetCarriers()),
 			strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, labelsText(r.Labels),
 			number(state.GetRebound()), number(state.GetIndeterminate()), number(state.GetOpenPermits()))
 	}

@@ -122,7 +122,7 @@ func writeListNotes(command *cobra.Command, list *incident.List) {
 		return
 	}
 	for _, note := range list.Notes {
-		say(command.ErrOrStderr(), "%s", note)
+		say(command.ErrOrStderr(), "%s", incident.Redact(note))
 	}
 }
 

@@ -113,7 +113,7 @@ func (p *Plan) adopt(ctx context.Context, c *client.Client, earlier record) (err
 	}
 	p.LeftOut = p.Epochs.Where(func(r *apiv1.Revocation) bool { return IsLive(r) && !inSet[Ref{r.Root, r.Epoch}] })
 	p.record, p.ConfirmedAt = earlier, earlier.ConfirmedAt
-	p.Epochs, err = listOf(p.path, earlier.Epochs).Resolve(ctx, c.GetRevocation)
+	p.Epochs, err = listOf(p.path, earlier.Epochs).Resolve(ctx, previewOf(c))
 	return err
 }
 

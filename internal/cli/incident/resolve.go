@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // Lookup gives the state of an epoch, or NOT_FOUND. It is a client's GetRevocation.
@@ -99,7 +100,9 @@ func (l *List) passOver(entries []entry, set Epochs) (problems []problem) {
 	}
 	if len(entries) > 0 {
 		l.Notes = append(l.Notes, l.source+": passed over as a title or a comment: "+
-			phrase.SomeOf(entries, func(e entry) string { return fmt.Sprintf("line %d (%.40q)", e.line, e.text) })+".")
+			phrase.SomeOf(entries, func(e entry) string {
+				return fmt.Sprintf("line %d (%.40q)", e.line, Redact(e.text))
+			})+".")
 	}
 	return problems
 }
@@ -152,6 +155,13 @@ func (d directory) meanings(e entry) []Ref {
 
 // refs returns the readings that could name a root.
 func (e entry) refs() []Ref {
+	if secret := secrets.FindString(e.text); secret != "" {
+		leaked, err := token.Parse(secret)
+		if err != nil || e.remark {
+			return nil
+		}
+		return []Ref{{leaked.Carrier.Birth.Name(), leaked.Carrier.Birth.Epoch()}}
+	}
 	refs := []Ref{{e.text, e.epoch}}
 	if !e.exact {
 		refs = nil
@@ -181,6 +191,9 @@ func splitEpoch(text string) (Ref, bool) {
 func checkID(id string) error { return limits.Text("the id", id, limits.RootName) }
 
 func (e entry) whyUnknown() string {
+	if secret := secrets.FindString(e.text); secret != "" {
+		return whySecretIsUnknown(secret)
+	}
 	id := e.text
 	if !e.exact {
 		id = cleanest(id)

@@ -22,7 +22,8 @@ type Selection struct {
 // ToRevoke returns the listed epochs, or the matching ones that are not yet acknowledged. It changes nothing.
 func (s Selection) ToRevoke(ctx context.Context, c *client.Client) (Epochs, error) {
 	if s.List != nil {
-		return s.List.Resolve(ctx, c.GetRevocation)
+		s.List.checkTokens(c.Map().ClusterId)
+		return s.List.Resolve(ctx, previewOf(c))
 	}
 	preview, err := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{Labels: s.Labels, Issuer: s.Issuer, DryRun: true})
 	if errors.Is(err, reason.NotFound) {
@@ -31,10 +32,23 @@ func (s Selection) ToRevoke(ctx context.Context, c *client.Client) (Epochs, erro
 	return Epochs(preview.GetRevocations()).distinct(), err
 }
 
+// previewOf looks an epoch up by a dry run. Unlike GetRevocation, that answers for one whose acknowledgement
+// a new leader cannot confirm.
+func previewOf(c *client.Client) Lookup {
+	return func(ctx context.Context, epoch *apiv1.RootEpoch) (*apiv1.Revocation, error) {
+		preview, err := c.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, DryRun: true})
+		if err != nil {
+			return nil, err
+		}
+		return preview.Revocations[0], nil
+	}
+}
+
 // Find returns the listed epochs in whatever state, or the matching ones in one of the states, or in any if none is
 // given.
 func (s Selection) Find(ctx context.Context, c *client.Client, states ...string) (set Epochs, err error) {
 	if s.List != nil {
+		s.List.checkTokens(c.Map().ClusterId)
 		return s.List.Resolve(ctx, c.GetRevocation)
 	}
 	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer, States: states},

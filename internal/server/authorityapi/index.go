@@ -56,6 +56,13 @@ func (a *Server) checkFinal(ctx context.Context, roots []ident.Root) error {
 	if at := slices.IndexFunc(states, func(s *apiv1.Revocation) bool { return s.State == stateLive }); at >= 0 {
 		return reason.Invalid.Errorf("%s is live and has no certificate; revoke it, or leave it out", roots[at])
 	}
+	for i, state := range states {
+		if state.Unconfirmed {
+			if states[i], err = a.confirmedState(ctx, state); err != nil {
+				return err
+			}
+		}
+	}
 	if slices.ContainsFunc(states, func(s *apiv1.Revocation) bool { return !isFinal(s) }) {
 		_, err = concludeRevoke(states, false)
 	}

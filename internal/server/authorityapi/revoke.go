@@ -177,9 +177,9 @@ func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeR
 	switch {
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf(
-			"%d of %d epochs are cut and not yet acknowledged: %s; "+
+			"%d of %d epochs are cut and %s: %s; "+
 				"the revoke goes on, so repeat this call, or follow it with GetRevocation",
-			len(pending), len(states), phrase.SomeOf(pending, spellWaits))
+			len(pending), len(states), revocation.NotAcknowledged(pending), phrase.SomeOf(pending, spellWaits))
 		if waitCapped {
 			failure.Message += fmt.Sprintf(" (waitMs was lowered to its limit, %d)", maxWait.Milliseconds())
 		}

@@ -18,6 +18,14 @@ func Describe(r *apiv1.Revocation) string {
 	return stage(r)
 }
 
+// State is the epoch's state in one word. It calls no epoch "cut" that may have been acknowledged.
+func State(r *apiv1.Revocation) string {
+	if r.GetUnconfirmed() {
+		return "unconfirmed"
+	}
+	return r.GetState()
+}
+
 // Remainder counts the calls and carriers that a revoke has not stopped. It is empty if there are none.
 func Remainder(r *apiv1.Revocation) string {
 	var left []string
@@ -51,4 +59,12 @@ func stage(r *apiv1.Revocation) string {
 		return "cut, but effects may still land at " + some(unfenced)
 	}
 	return "fenced at " + some(r.FencedServices) + ", but effects may still land at " + some(unfenced)
+}
+
+// NotAcknowledged says of the pending epochs among the states only what is known.
+func NotAcknowledged(states []*apiv1.Revocation) string {
+	if slices.ContainsFunc(states, (*apiv1.Revocation).GetUnconfirmed) {
+		return "not known to be acknowledged"
+	}
+	return "not yet acknowledged"
 }
