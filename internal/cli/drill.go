@@ -145,7 +145,7 @@ func (f *drillFlags) workload(
 		if _, err := fmt.Sscanf(f.share+"\n", "%d/%d\n", &i, &n); err != nil || i < 1 || i > n {
 			return nil, fmt.Errorf("--share %q is not of the form I/N with I from 1 to N; write, say, 2/4", f.share)
 		}
-		w, options.Generators = w.Share(i-1, n), n
+		w, options.Share, options.Generators = w.Share(i-1, n), i, n
 	}
 	return w, w.Validate()
 }

@@ -42,6 +42,8 @@ type Options struct {
 	StartAt time.Time `json:"start_at,omitzero"`
 	// Generators is how many drills load the cluster together, if more than one.
 	Generators int `json:"generators,omitempty"`
+	// Share is which of them this is, from 1. Only the first watches how busy the groups are.
+	Share int `json:"share,omitempty"`
 	// Profiles is a directory for CPU profiles of timed traffic.
 	Profiles string       `json:"-"`
 	Log      *slog.Logger `json:"-"`
@@ -57,7 +59,8 @@ type run struct {
 	upstreams upstreams
 	meter     *meter
 	// peaks has the figures that the record does not hold.
-	peaks map[string]measure.Value
+	peaks  map[string]measure.Value
+	groups []measure.Group
 	// permitsStuck spares the audit a second wait for permits that have already outlasted one.
 	permitsStuck bool
 }
@@ -176,9 +179,12 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	r.Log.Info("timed traffic begins", "for", r.w.Duration.Duration())
 	var measuring sync.WaitGroup
 	var productCPU, ownCPU, leaderChanges measure.Value
-	slowestList := measure.Unmeasured()
+	slowestList, callsBusy := measure.Unmeasured(), measure.Unmeasured()
 	measuring.Go(func() { productCPU, ownCPU = r.meter.cpuBetween(ctx, r.rec) })
 	measuring.Go(func() { leaderChanges = r.leaderChanges(ctx) })
+	if r.Share <= 1 {
+		measuring.Go(func() { r.groups, callsBusy = r.watchGroups(ctx) })
+	}
 	if r.w.DeadRoots > 0 {
 		measuring.Go(func() { slowestList = r.slowestList(ctx) })
 	}
@@ -194,6 +200,9 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	measuring.Wait()
 	r.peaks[measure.CPUSeconds], r.peaks[measure.GeneratorCPUSeconds] = productCPU, ownCPU
 	r.peaks[measure.LeaderChanges], r.peaks[measure.SlowestList] = leaderChanges, slowestList
+	if r.Share <= 1 {
+		r.peaks[measure.CallsBusy] = callsBusy
+	}
 	return err
 }
 

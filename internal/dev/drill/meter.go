@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +13,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -114,21 +111,8 @@ func (m *meter) read(ctx context.Context, node client.ClusterNode) (cpuSeconds, 
 		stat, err := process.Stat()
 		return stat.CPUTime(), float64(stat.ResidentMemory()), err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	err = m.get(ctx, node, "/metrics", func(body io.Reader) error {
-		wanted := map[string]*float64{
-			"process_cpu_seconds_total": &cpuSeconds, "process_resident_memory_bytes": &residentBytes,
-		}
-		lines := bufio.NewScanner(body)
-		for lines.Scan() {
-			if name, value, _ := strings.Cut(lines.Text(), " "); wanted[name] != nil {
-				*wanted[name], _ = strconv.ParseFloat(value, 64)
-			}
-		}
-		return lines.Err()
-	})
-	return cpuSeconds, residentBytes, err
+	s, err := m.scrape(ctx, node, time.Second)
+	return s.value("process_cpu_seconds_total"), s.value("process_resident_memory_bytes"), err
 }
 
 func (t *target) get(ctx context.Context, node client.ClusterNode, path string, read func(io.Reader) error) error {

@@ -4,13 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 
-	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/base/textfile"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
@@ -37,6 +34,9 @@ type Report struct {
 	Counts     map[string]int64         `json:"counts"`
 	Runs       []RunInfo                `json:"runs"`
 	Faults     []FaultInfo              `json:"faults"`
+	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
+	Groups   []measure.Group   `json:"groups"`
+	Refusals []measure.Refusal `json:"refusals"`
 	// Notes are about parts of the workload that were not carried out, and Caveats about the measures.
 	Notes   []string        `json:"notes"`
 	Caveats []string        `json:"caveats"`
@@ -97,6 +97,7 @@ func (r *Report) conclude(samples *measure.Samples) {
 	r.Version, r.Measures, r.Counts, r.Series = reportVersion, samples.Measures(), samples.Counts, samples.Series()
 	r.Violations, r.Faults, r.Notes, r.Missed = nonNil(r.Violations), nonNil(r.Faults), nonNil(r.Notes), []string{}
 	r.Caveats, r.Outages = nonNil(samples.Caveats()), nonNil(samples.Outages())
+	r.Groups, r.Refusals = nonNil(samples.Groups), nonNil(samples.Refusals())
 	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
 		// Written this way round, a measure that could not be taken misses its limit.
 		if met := float64(r.Measures[name]) <= r.Limits[name]; !met {
@@ -148,73 +149,4 @@ func Merge(parts []*Report) (*Report, error) {
 	merged.Notes = slices.Compact(slices.Sorted(slices.Values(merged.Notes)))
 	merged.conclude(measure.Merge(samples...))
 	return merged, nil
-}
-
-// WriteSummary writes the main figures, each limit and each violation, for people.
-func (r *Report) WriteSummary(w io.Writer) error {
-	var b strings.Builder
-	line := func(format string, args ...any) {
-		fmt.Fprintln(&b, certificate.Printable(fmt.Sprintf(format, args...)))
-	}
-	m, n := r.Measures, r.Counts
-	line("effects       %v/s; %v µs of CPU and %v bytes of disk each; %v GiB of memory",
-		m["effects_per_second"], m["cpu_us_per_effect"], m["disk_bytes_per_effect"], m["memory_gib"])
-	line("live          p50 %v ms, p99 %v ms in the worst window; %d of %d failed",
-		m["live_p50_ms"], m["live_p99_ms"], n["live_failed"], n["live_offered"])
-	if n["revokes"] > 0 {
-		line("acknowledged  p50 %v ms, p99 %v ms, max %v ms, over %d revokes",
-			m["ack_p50_ms"], m["ack_p99_ms"], m["ack_max_ms"], n["revokes"])
-		line("certified     p50 %v ms, p99 %v ms, max %v ms",
-			m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_max_ms"])
-	}
-	if m["overload_sent_per_second"] > 0 {
-		line("overload      %v/s sent and %v/s confirmed, against %v/s at best; normal after %v ms",
-			m["overload_sent_per_second"], m["overload_confirmed_per_second"], m["best_confirmed_per_second"],
-			m["back_to_normal_ms"])
-	}
-	if m["live_flood_p99_ms"] > 0 {
-		line("flood         live p99 %v ms, against %v ms in calm; the flooders were acknowledged in %v ms",
-			m["live_flood_p99_ms"], m["live_calm_p99_ms"], m["flooder_ack_max_ms"])
-	}
-	if m["refusal_p99_ms"] > 0 {
-		line("refused       p50 %v ms, p99 %v ms", m["refusal_p50_ms"], m["refusal_p99_ms"])
-	}
-	if m[measure.LeaderChanges] > 0 {
-		line("leaders       changed %v times", m[measure.LeaderChanges])
-	}
-	if len(r.Faults) > 0 {
-		line("faults        %d; longest outage %v ms, slowest recovery %v ms",
-			len(r.Faults), m["live_outage_ms"], m["recovery_ms"])
-	}
-	if len(r.Outages) > 0 {
-		line("outages       %d listed; a partition was silent for up to %v ms",
-			len(r.Outages), m["partition_outage_ms"])
-	}
-	line("audited       %d ledger rows and %d certificates in %v s, after %v s of set-up",
-		n[measure.LedgerRows], n[measure.Certificates], m["audit_s"], m["setup_s"])
-	for _, note := range slices.Concat(r.Notes, r.Caveats) {
-		line("note          %s", note)
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
-		verdict := "met"
-		if slices.Contains(r.Missed, name) {
-			verdict = "MISSED"
-		}
-		line("%-13s %s is %v, and the limit %v", verdict, name, m[name], r.Limits[name])
-	}
-	for _, v := range r.Violations {
-		what := v.What
-		if v.Promise != record.Progress {
-			what = fmt.Sprintf("promise %d: %s", v.Promise, what)
-		}
-		line("VIOLATION     %s (%d times)", what, v.Count)
-		line("              %.600s", strings.Join(v.Examples[:min(len(v.Examples), 1)], ""))
-	}
-	if r.Passed {
-		line("%s passed", r.Workload)
-	} else {
-		line("%s FAILED: %d violations, %d limits missed", r.Workload, len(r.Violations), len(r.Missed))
-	}
-	_, err := io.WriteString(w, b.String())
-	return err
 }

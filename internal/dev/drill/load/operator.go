@@ -15,9 +15,10 @@ const (
 	// An operator wants early word of a revoke that is held up, and then asks less often.
 	firstWait, laterWait = 250 * time.Millisecond, time.Second
 	// answerTimeout is how much longer than its wait a call may take before it is made again.
-	answerTimeout     = 3 * time.Second
-	operatorPause     = 20 * time.Millisecond
-	concurrentFetches = 64
+	answerTimeout = 3 * time.Second
+	operatorPause = 20 * time.Millisecond
+	// A fetch waits until its root is final, so a few at a time would all wait for the slowest roots.
+	concurrentFetches = 2048
 )
 
 // job is one operator's revoke of one root.

@@ -12,18 +12,22 @@ type ranks struct {
 	weights Zipf
 	skew    float64
 
-	mu sync.Mutex
-	// occupied is a table of only the taken ranks. It is made when drawing from
-	// all ranks keeps missing, and dropped when a rank changes hands.
+	// filled counts the times that a rank was given to a root.
+	filled atomic.Int64
+	// occupied is a table of only the taken ranks. It is made when drawing from all ranks keeps missing.
 	occupied atomic.Pointer[occupiedRanks]
+	// listing has one sender make the table for all. No operator ever waits for it.
+	listing sync.Mutex
 }
 
+// occupiedRanks has every taken rank for as long as no more are filled. Some may have become vacant.
 type occupiedRanks struct {
-	roots   []*root
+	ranks   []int
 	weights Zipf
+	filled  int64
 }
 
-// drawsPerTry bounds the cost of missing before the exact table is used.
+// drawsPerTry bounds the cost of missing before a better table is used.
 const drawsPerTry = 16
 
 func (r *ranks) init(holders int, skew float64) {
@@ -32,37 +36,46 @@ func (r *ranks) init(holders int, skew float64) {
 
 // swap gives a rank from one holder to another, either of which may be nil.
 func (r *ranks) swap(rank int, from, to *root) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.occupied.Store(nil)
-	return r.holders[rank].CompareAndSwap(from, to)
+	swapped := r.holders[rank].CompareAndSwap(from, to)
+	if to != nil {
+		r.filled.Add(1)
+	}
+	return swapped
 }
 
 // draw returns a live root by its weight, or nil if there is none.
 func (r *ranks) draw(rng *rand.Rand) *root {
 	table := r.occupied.Load()
-	if table == nil {
+	if table == nil || table.filled != r.filled.Load() {
 		for range drawsPerTry {
 			if root := r.holders[r.weights.Draw(rng, len(r.holders))].Load(); root != nil {
 				return root
 			}
 		}
-		table = r.listOccupied()
+		table = r.listOccupied(table)
 	}
-	if len(table.roots) == 0 {
-		return nil
+	for ; len(table.ranks) > 0; table = r.listOccupied(table) {
+		for range drawsPerTry {
+			if root := r.holders[table.ranks[table.weights.Draw(rng, len(table.ranks))]].Load(); root != nil {
+				return root
+			}
+		}
 	}
-	return table.roots[table.weights.Draw(rng, len(table.roots))]
+	return nil
 }
 
-func (r *ranks) listOccupied() *occupiedRanks {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	table, total := new(occupiedRanks), 0.0
+// listOccupied returns a newer table than old.
+func (r *ranks) listOccupied(old *occupiedRanks) *occupiedRanks {
+	r.listing.Lock()
+	defer r.listing.Unlock()
+	if table := r.occupied.Load(); table != old {
+		return table
+	}
+	table, total := &occupiedRanks{filled: r.filled.Load()}, 0.0
 	for rank := range r.holders {
-		if root := r.holders[rank].Load(); root != nil {
+		if r.holders[rank].Load() != nil {
 			total += weight(rank, r.skew)
-			table.roots, table.weights = append(table.roots, root), append(table.weights, total)
+			table.ranks, table.weights = append(table.ranks, rank), append(table.weights, total)
 		}
 	}
 	r.occupied.Store(table)

@@ -165,12 +165,23 @@ func (d *delivery) answered(response *apiv1.CommitResponse, err error) {
 	if callersMistake(err) {
 		d.g.unexpected("effect", err)
 	}
+	if e := d.g.rec.Effects.At(d.id); d.reply == &e.Reply {
+		d.g.noteRefusal(e, false, err)
+	}
 	pause, end := d.failed(d.g, d.reply.Sent, err)
 	if end == record.Unsent {
 		d.g.later(d.g.rec.Now()+pause, d.attempt)
 		return
 	}
 	d.end(end)
+}
+
+// noteRefusal keeps why an attempt of a live effect, or of its spawn, did not succeed. That its root
+// is being revoked is no failure.
+func (g *Generator) noteRefusal(e *record.Effect, spawn bool, err error) {
+	if e.Class() == record.Live && !errors.Is(err, reason.Revoked) {
+		e.Cause = g.rec.Refusals.Add(e.Service(), spawn, err)
+	}
 }
 
 func (d *delivery) confirmed(receipt *apiv1.Receipt, outcome ident.Outcome) {
@@ -201,6 +212,8 @@ type spawnCall struct {
 	sent     record.Time
 	then     func(error)
 	request  apiv1.SpawnRequest
+	// oneShot is the effect that waits for the carrier, if there is one.
+	oneShot *record.Effect
 }
 
 // spawn asks for carriers that have been described. Then runs when that has ended.
@@ -209,7 +222,17 @@ func (g *Generator) spawn(r *root, siblings []record.CarrierID, attempts int, th
 }
 
 func (g *Generator) spawnVia(via *client.Client, r *root, siblings []record.CarrierID, attempts int, then func(error)) {
-	b := &spawnCall{retries: retries{limit: attempts}, g: g, via: via, siblings: siblings, then: then}
+	(&spawnCall{retries: retries{limit: attempts}, g: g, via: via, siblings: siblings, then: then}).start(r)
+}
+
+// spawnFor asks for the carrier of a one-shot effect.
+func (g *Generator) spawnFor(e *record.Effect, r *root, then func(error)) {
+	siblings := []record.CarrierID{e.Carrier}
+	(&spawnCall{retries: retries{limit: liveAttempts}, g: g, via: g.Client, siblings: siblings, then: then, oneShot: e}).start(r)
+}
+
+func (b *spawnCall) start(r *root) {
+	g, siblings := b.g, b.siblings
 	b.request.Token = r.token
 	if parent := g.rec.Carriers.At(siblings[0]).Parent; parent != record.NoCarrier {
 		b.request.Token = g.tokens.token(parent)
@@ -241,6 +264,9 @@ func (b *spawnCall) answered(response *apiv1.SpawnResponse, err error) {
 		// A carrier that races a revoke may find the manifest full.
 		if callersMistake(err) && !errors.Is(err, reason.TooLarge) {
 			b.g.unexpected("spawn", err)
+		}
+		if b.oneShot != nil {
+			b.g.noteRefusal(b.oneShot, true, err)
 		}
 		var pause time.Duration
 		pause, end = b.failed(b.g, b.sent, err)

@@ -225,7 +225,7 @@ func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Ti
 			then()
 		}
 	}
-	g.spawn(r, []record.CarrierID{carrier}, liveAttempts, func(err error) {
+	g.spawnFor(e, r, func(err error) {
 		if err != nil {
 			e.Done = g.rec.Now()
 			end()

@@ -2,6 +2,7 @@ package measure
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -120,6 +121,14 @@ func TestMeasures(t *testing.T) {
 			"live_p99_ms": 5, "ack_p99_ms": 403, "ack_net_p99_ms": 3, "certificate_net_p99_ms": 6,
 			"obstacle_fraction": 0.5,
 		}},
+		{"of a call that began after the due time, only its length is taken off", func(r run) {
+			r.call(r.effect(1, slow, 12*sec+19*ms, 505*ms, record.Confirmed), 500*ms, false)
+			r.revoke(1, 12*sec, 523*ms, 526*ms)
+		}, map[string]Value{"ack_p99_ms": 523, "ack_net_p99_ms": 23, "certificate_net_p99_ms": 26}},
+		{"a call that began after the acknowledgement is no obstacle", func(r run) {
+			r.call(r.effect(1, slow, 12*sec+90*ms, 505*ms, record.Uncertain), 500*ms, false)
+			r.revoke(1, 12*sec, 80*ms, 300*ms)
+		}, map[string]Value{"ack_net_p99_ms": 80, "certificate_net_p99_ms": 300, "obstacle_fraction": 0}},
 		{"a sink's fault obstructs only the roots that it held", func(r run) {
 			r.fault(11*sec, 14*sec).Sinks = []record.SlotRange{{Service: quick, Last: ident.LastSlot}}
 			r.effect(1, quick, 11*sec-ms, sec, record.Confirmed)
@@ -180,7 +189,9 @@ func TestMergedSamplesEqualOneRun(t *testing.T) {
 		return back
 	}
 	merged, whole := Merge(travelled(first), travelled(second)), travelled(first, second)
-	if !reflect.DeepEqual(merged.Measures(), whole.Measures()) || !reflect.DeepEqual(merged.Series(), whole.Series()) {
+	// As text, a measure that was not taken equals itself.
+	if fmt.Sprintf("%#v", merged.Measures()) != fmt.Sprintf("%#v", whole.Measures()) ||
+		!reflect.DeepEqual(merged.Series(), whole.Series()) {
 		t.Errorf("merged:\n%v\nas one run:\n%v", merged.Measures(), whole.Measures())
 	}
 }

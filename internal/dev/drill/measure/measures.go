@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// window is the length, in seconds, of the stretches of which live_p99_ms is the worst.
-	window = 5
 	// calmFloor is the least that calm counts as, in milliseconds.
 	calmFloor = 10
 	// lateEnoughToMatter is the generator's own p99, in milliseconds, above which the report points it out.
@@ -56,11 +54,12 @@ func (s *Samples) Measures() map[string]Value {
 		"generator_lateness_p99_ms":   whole.Late.Percentile(99),
 	}
 	for _, name := range []string{
-		stormDrain, recovery, certificateBytes, flooderAck, LeaderChanges, SlowestList,
+		stormDrain, recovery, certificateBytes, flooderAck, LeaderChanges, SlowestList, CallsBusy,
 		MemoryGiB, SetupSeconds, AuditSeconds,
 	} {
 		m[name] = s.Peaks[name]
 	}
+	s.addGroups(m)
 	s.addExcess(m, max(calmP99, calmFloor))
 	return m
 }
@@ -90,7 +89,7 @@ func (s *Samples) Caveats() (notes []string) {
 
 // undisturbedWindows returns the windows that touch no fault.
 func (s *Samples) undisturbedWindows() [][]Second {
-	return slices.DeleteFunc(slices.Collect(slices.Chunk(s.Seconds, window)), func(seconds []Second) bool {
+	return slices.DeleteFunc(slices.Collect(slices.Chunk(s.Seconds, Window)), func(seconds []Second) bool {
 		return slices.ContainsFunc(seconds, func(second Second) bool { return second.Disturbed })
 	})
 }

@@ -19,6 +19,10 @@ type Samples struct {
 	Peaks  map[string]Value `json:"peaks"`
 	// Confirmations has the activity of each partition that was offered live effects, by service and number.
 	Confirmations map[string]map[int]activity `json:"confirmations"`
+	// Refused has the reasons why live effects were refused, by their text.
+	Refused map[string]Refusal `json:"refused"`
+	// Groups is for the caller of Take to fill in. Of several generators, one has it.
+	Groups []Group `json:"groups,omitempty"`
 }
 
 // Second is the requests that were due in one second.
@@ -99,6 +103,7 @@ const (
 
 	LeaderChanges       = "leader_changes"
 	SlowestList         = "list_max_ms"
+	CallsBusy           = "calls_busy_share"
 	MemoryGiB           = "memory_gib"
 	CPUSeconds          = "cpu_s"
 	GeneratorCPUSeconds = "generator_cpu_s"
@@ -111,7 +116,7 @@ const (
 func newSamples(seconds int) *Samples {
 	s := &Samples{
 		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
-		Confirmations: map[string]map[int]activity{},
+		Confirmations: map[string]map[int]activity{}, Refused: map[string]Refusal{},
 	}
 	for _, name := range []string{ackNet, certificateNet, firstReport, calm, stormy, flooded, refusal} {
 		s.Waits[name] = Histogram{}
@@ -138,6 +143,10 @@ func Merge(parts ...*Samples) *Samples {
 		}
 		for name := range s.Waits {
 			s.Waits[name].Merge(part.Waits[name])
+		}
+		s.Groups = append(s.Groups, part.Groups...)
+		for _, refusal := range part.Refused {
+			s.addRefusal(refusal)
 		}
 		for name, n := range part.Counts {
 			s.Counts[name] += n

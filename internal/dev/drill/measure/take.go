@@ -48,6 +48,7 @@ func Take(r *record.Record, w *workload.Workload) *Samples {
 	s := t.blank()
 	t.takeRevokes(s)
 	t.takeCounts(s)
+	t.takeRefusedAttempts(s)
 
 	var mu sync.Mutex
 	parts := []*Samples{s}
@@ -118,6 +119,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 		confirmations[n] = make([]activity, len(service.Splits)+1)
 	}
 	var timed, offered, confirmed, overtaken, lost, failed int64
+	failures := map[record.Cause]int64{}
 	for id := from; id < to; id++ {
 		e := t.Effects.At(id)
 		t.takeRequest(s, e.Request, e.Answer, e.Class() == record.Excess)
@@ -143,6 +145,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 			continue
 		default:
 			failed++
+			failures[e.Cause]++
 		}
 		t.second(s, e.Due).Live.Add(wait)
 		if e.Due >= t.Start+warmUp && e.Due < calmEnd {
@@ -159,6 +162,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 		timedEffects: timed, liveOffered: offered, liveConfirmed: confirmed, liveOvertaken: overtaken, liveLost: lost,
 		liveFailed: failed,
 	}
+	t.takeFailures(s, failures)
 	for service, partitions := range confirmations {
 		for partition, p := range partitions {
 			if p != nil {
@@ -278,8 +282,10 @@ func (t *taker) obstacles() []record.Time {
 	for i := range t.Calls.Len() {
 		call := t.Calls.At(i)
 		e := t.Effects.At(call.Effect)
-		if v := revokeOf(e.Root); v != nil && t.Services[e.Service()].Slow && call.Began < v.Due {
-			ends[e.Root] = max(ends[e.Root], call.Ended)
+		// Of a call that began after the due time, only its own length counts: the wait until it began is the
+		// product's. One that began after the acknowledgement held nothing up.
+		if v := revokeOf(e.Root); v != nil && t.Services[e.Service()].Slow && call.Began < record.OrNever(v.Acked) {
+			ends[e.Root] = max(ends[e.Root], call.Ended-max(call.Began-v.Due, 0))
 		}
 	}
 	for i := range t.Faults {

@@ -74,6 +74,7 @@ type Record struct {
 	Isolations []Isolation
 	// Complaints are answers that no correct product gives to the drill's requests.
 	Complaints Complaints
+	Refusals   Refusals
 
 	partitions partitionNames
 }
@@ -173,6 +174,8 @@ type Reply struct {
 	Root    RootID
 	Answer  Answer
 	Outcome ident.Outcome
+	// Cause is why the last refused attempt of a live effect was.
+	Cause Cause
 }
 
 // Effect is one identity, and its first delivery.
