@@ -40,8 +40,15 @@ func (w *world) amendSome(ledger []*apiv1.Receipt) {
 	var roots []*history.Root
 	for i, row := range unknown[:min(len(unknown), amendmentsPerRun)] {
 		root := w.history.RootOf(row)
-		w.amend(row, []ident.Outcome{ident.Committed, ident.Failed}[i%2])
-		each(w, []int64{1, 2}, func(timeMs int64) { w.revise(root, timeMs) })
+		amend := func() {
+			w.amend(row, []ident.Outcome{ident.Committed, ident.Failed}[i%2])
+			each(w, []int64{1, 2}, func(timeMs int64) { w.revise(root, timeMs) })
+		}
+		if w.aroundAmendment != nil {
+			w.aroundAmendment(root, amend)
+		} else {
+			amend()
+		}
 		w.replayAmended(row)
 		roots = append(roots, root)
 	}

@@ -43,7 +43,9 @@ func (s script) plan() plan {
 	}
 }
 
-func runScripts(t *testing.T, scripts []script) {
+func runScripts(t *testing.T, scripts []script) { runScriptsOn(t, script.plan, scripts) }
+
+func runScriptsOn(t *testing.T, plan func(script) plan, scripts []script) {
 	for _, s := range scripts {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +54,7 @@ func runScripts(t *testing.T, scripts []script) {
 				if os.Getenv("SIM_LOG") != "" {
 					log = t.Output()
 				}
-				if failure := play(s.plan(), rand.New(rand.NewPCG(timing, 0)), log, s.story).Failure; failure != nil {
+				if failure := play(plan(s), rand.New(rand.NewPCG(timing, 0)), log, s.story).Failure; failure != nil {
 					t.Fatalf("%v\nreplay it with: SIM_LOG=1 go test ./test/sim -run '%s'", failure, t.Name())
 				}
 			}

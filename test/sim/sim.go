@@ -79,6 +79,8 @@ type world struct {
 	// unreplaced is a node that is gone for good, until every other knows that.
 	unreplaced  *node
 	changingMap bool
+	// aroundAmendment lets a script set the scene for each of the audit's amendments.
+	aroundAmendment func(root *history.Root, amend func())
 
 	trace  trace
 	counts map[string]int

@@ -55,7 +55,14 @@ var mutants = []mutant{
 	}},
 	{"unconfirmed-read", []edit{
 		{shard + "inspect.go", "record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0",
+			"record != nil && record.Cut == nil"},
+	}},
+	{"unconfirmed-read-after-cut", []edit{
+		{shard + "inspect.go", "record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0",
 			"record != nil && record.Cut != nil"},
+	}},
+	{"unconfirmed-read-of-amendable", []edit{
+		{shard + "inspect.go", " && record.Survivors != nil && record.Survivors.Indeterminate == 0", ""},
 	}},
 
 	// The rules of model/fence.pml, under the names that it gives their removal.

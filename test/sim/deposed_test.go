@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+// In these scripts the first shard is on nodes 1 to 3, so that its leader can be deposed.
+func TestDeposedLeaderScripts(t *testing.T) {
+	t.Parallel()
+	replicatedShard := func(s script) plan {
+		p := s.plan()
+		p.shards[0] = three
+		return p
+	}
+	sinks := []uint64{4, 5, 6}
+	runScriptsOn(t, replicatedShard, []script{
+		{"deposed leader is asked about a root that it thinks live", sinks, deposedLeaderHasALiveRoot},
+		{"deposed leader is asked about a revoke that it thinks pending", sinks, deposedLeaderHasAPendingRevoke},
+		{"deposed leader is asked for a certificate that has been amended", sinks, deposedLeaderLacksAnAmendment},
+	})
+}
+
+// behindItsBack pauses the first shard's leader while change runs through its successor. The old leader
+// then wakes, hears from nobody, and is the first to be asked.
+func (w *world) behindItsBack(change, ask func()) {
+	const pause = 8 * time.Second
+	facts := w.groups[w.layout.Shards[0].ID]
+	old, wakes := facts.leader, w.now+pause
+	old.pause(pause)
+	w.network.cut(pause+time.Second, false, func(from, to topology.NodeID) bool {
+		return from == old.node.id || to == old.node.id
+	})
+	w.entrance = w.node(7)
+	w.await(10*ms, pause/2, func() bool { return facts.leader != old })
+	change()
+	w.sleep(max(wakes-w.now-100*ms, 0))
+	w.entrance = old.node
+	ask()
+	w.entrance = nil
+	if facts.staleRequestAt < wakes {
+		history.Violate(history.Progress, "the script's request did not reach the deposed leader")
+	}
+}
+
+func (w *world) revokeToTheEnd(root *history.Root) {
+	w.persist(root, func() bool { return w.cut(root, 500) && root.Ended() })
+}
+
+func deposedLeaderHasALiveRoot(w *world) {
+	root, _ := w.agent()
+	w.behindItsBack(func() { w.revokeToTheEnd(root) }, func() { w.certify(root) })
+}
+
+func deposedLeaderHasAPendingRevoke(w *world) {
+	root, carrier := w.agent()
+	w.send(7, carrier, mail, habits{dawdle: time.Second})
+	w.sleep(50 * ms)
+	w.cut(root, 100)
+	w.behindItsBack(func() { w.revokeToTheEnd(root) }, func() { w.certify(root) })
+}
+
+func deposedLeaderLacksAnAmendment(w *world) {
+	_, carrier := w.agent()
+	w.send(7, carrier, mail, habits{upstream: ident.Unknown})
+	w.aroundAmendment = func(root *history.Root, amend func()) {
+		w.behindItsBack(amend, func() { w.checkRevisions(root) })
+	}
+}
