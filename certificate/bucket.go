@@ -132,7 +132,7 @@ func (ev *evidence) waits(unfenced []string) []Wait {
 // reach decides which partitions a carrier reaches. Most carriers of a manifest have the same one.
 type reach struct {
 	scope int
-	home  ident.Slot
+	birth ident.Root
 }
 
 // unfencedServices finds the services whose partition for a carrier has given no leaf.
@@ -143,11 +143,11 @@ type unfencedServices struct {
 }
 
 func (u *unfencedServices) of(f *facts) []string {
-	r := reach{f.scope, f.Carrier.Home()}
+	r := reach{f.scope, f.Carrier.Birth}
 	services, known := u.byReach[r]
 	if !known {
 		for _, service := range f.Services {
-			if u.ev.leafOf(service, r.home) == nil {
+			if u.ev.leafOf(service, f.Carrier) == nil {
 				services, u.all[service] = append(services, service), true
 			}
 		}

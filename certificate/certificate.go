@@ -80,6 +80,8 @@ type Certificate struct {
 
 	// Services is the root's own list. A root that was cut under version 1 has none, and an older manifest digest.
 	Services []string `json:"services,omitzero"`
+	// Layouts is left out unless a carrier may act at a partition that was added to its service.
+	Layouts Layouts `json:"layouts,omitzero"`
 	// Scopes holds each distinct list of services once, in order of first use.
 	Scopes [][]string `json:"scopes"`
 	// Carriers is the manifest, in its order, with the finding for each.

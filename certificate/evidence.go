@@ -14,10 +14,11 @@ type evidence struct {
 	root           ident.Root
 	manifestDigest [32]byte
 	scopes         [][]string
+	layouts        Layouts
 	carriers       []facts
 	// displaced has the carriers that are not at the position of their ordinal, such as adopted ones.
 	displaced map[ident.Carrier]*facts
-	// leaves is ascending by service, then by slot.
+	// leaves is ascending by service, then by layout, then by slot.
 	leaves []*leaf
 	// rows is the sum of all tallies.
 	rows uint64
@@ -45,7 +46,7 @@ func gather(in *Input, carriers []facts) (*evidence, error) {
 	if in.Cluster == "" || !wellFormed(in.Root) {
 		return nil, errors.New("the cluster or the root is not named")
 	}
-	ev := &evidence{cluster: in.Cluster, root: in.Root, carriers: carriers}
+	ev := &evidence{cluster: in.Cluster, root: in.Root, layouts: in.Layouts, carriers: carriers}
 	if err := ev.addManifest(in.Manifest); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,7 @@ type Input struct {
 	Manifest []Entry
 	// Services is the root's own list, for a manifest whose digest is a PackedManifest's. Otherwise it is nil.
 	Services []string
+	Layouts  Layouts
 	Leaves   []*leafv1.SignedLeaf
 	Releases []Release
 	// Final needs a closed leaf from every partition that the manifest reaches, and every release.
@@ -155,6 +156,9 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 		Scopes: ev.scopes, Releases: ev.releaseRecords(), Leaves: make([]LeafRecord, len(ev.leaves)),
 		Carriers: room.carriers, evidence: ev,
 	}}
+	if len(in.Layouts) > 0 {
+		s.Predicate.Layouts = in.Layouts
+	}
 	if in.FirstFormat {
 		s.PredicateType = firstPredicateType
 	}

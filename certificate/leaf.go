@@ -43,7 +43,7 @@ func (ev *evidence) addLeaves(all []*leafv1.SignedLeaf, firstFormat bool) error 
 		ev.leaves = append(ev.leaves, l)
 	}
 	slices.SortFunc(ev.leaves, func(a, b *leaf) int {
-		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.FirstSlot, b.FirstSlot))
+		return cmp.Or(a.compareLayout(b.Service, b.Layout), cmp.Compare(a.FirstSlot, b.FirstSlot))
 	})
 	most := 0
 	for _, l := range ev.leaves {
@@ -68,7 +68,7 @@ func (ev *evidence) addLeaves(all []*leafv1.SignedLeaf, firstFormat bool) error 
 }
 
 func (l *leaf) needsSecondFormat() bool {
-	return l.signed.Batch != nil || len(l.Counts)+len(l.RowsDigest)+len(l.Grounds) > 0
+	return l.signed.Batch != nil || l.Layout != 0 || len(l.Counts)+len(l.RowsDigest)+len(l.Grounds) > 0
 }
 
 func (ev *evidence) checkLeaf(i int) error {
@@ -83,7 +83,7 @@ func (ev *evidence) checkLeaf(i int) error {
 		return errors.New("it names no service, no partition or no fence")
 	case l.FirstSlot > l.LastSlot || l.LastSlot > uint32(ident.LastSlot):
 		return fmt.Errorf("%d to %d is no range of slots", l.FirstSlot, l.LastSlot)
-	case i > 0 && ev.leaves[i-1].Service == l.Service && ev.leaves[i-1].LastSlot >= l.FirstSlot:
+	case i > 0 && ev.leaves[i-1].compareLayout(l.Service, l.Layout) == 0 && ev.leaves[i-1].LastSlot >= l.FirstSlot:
 		return fmt.Errorf("its slots overlap those of partition %.160q", ev.leaves[i-1].Partition)
 	}
 	return nil
@@ -196,7 +196,7 @@ func (ev *evidence) reaching(l *leaf, carrier ident.Carrier) (*facts, error) {
 	if f == nil {
 		return nil, fmt.Errorf("it names carrier %.160q, which is not in the manifest", carrier)
 	}
-	if !l.inScope[f.scope] || !l.owns(carrier.Home()) {
+	if !l.inScope[f.scope] || !l.owns(carrier.Home()) || l.Layout != ev.layouts.of(carrier, l.Service) {
 		return nil, fmt.Errorf("it names carrier %q, which does not reach that partition", f.id)
 	}
 	return f, nil
@@ -214,13 +214,18 @@ func (l *leaf) owns(slot ident.Slot) bool {
 	return l.FirstSlot <= uint32(slot) && uint32(slot) <= l.LastSlot
 }
 
-// leafOf returns the leaf of the service's partition that owns the slot, or nil.
-func (ev *evidence) leafOf(service string, slot ident.Slot) *leaf {
+func (l *leaf) compareLayout(service string, layout uint32) int {
+	return cmp.Or(cmp.Compare(l.Service, service), cmp.Compare(l.Layout, layout))
+}
+
+// leafOf returns the leaf of the partition at which the carrier acts for the service, or nil.
+func (ev *evidence) leafOf(service string, carrier ident.Carrier) *leaf {
+	layout, slot := ev.layouts.of(carrier, service), carrier.Home()
 	at := sort.Search(len(ev.leaves), func(i int) bool {
 		l := ev.leaves[i]
-		return l.Service > service || l.Service == service && l.LastSlot >= uint32(slot)
+		return cmp.Or(l.compareLayout(service, layout), cmp.Compare(l.LastSlot, uint32(slot))) >= 0
 	})
-	if at == len(ev.leaves) || ev.leaves[at].Service != service || !ev.leaves[at].owns(slot) {
+	if at == len(ev.leaves) || ev.leaves[at].compareLayout(service, layout) != 0 || !ev.leaves[at].owns(slot) {
 		return nil
 	}
 	return ev.leaves[at]

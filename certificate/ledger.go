@@ -170,7 +170,7 @@ func (c *LedgerCheck) Add(row *Row) error {
 		return fmt.Errorf("row %.160q is by carrier %.160q at %.160q, which the manifest of %q does not allow",
 			row.ID, row.Carrier, row.Service, ev.root)
 	}
-	l := ev.leafOf(row.Service, carrier.Home())
+	l := ev.leafOf(row.Service, carrier)
 	if l == nil {
 		c.report.Unsettled++
 		return nil

@@ -29,6 +29,9 @@ func (e *Entry) sharedUnder(root ident.Root) bool { return e.Shared || e.Carrier
 // digestManifest returns the digest that every leaf names, so that the
 // authority alone cannot drop or alter a carrier afterwards.
 func digestManifest(in *Input) ([32]byte, error) {
+	if in.Services == nil && len(in.Layouts) > 0 {
+		return [32]byte{}, errors.New("it has layouts, and lists no services of its root")
+	}
 	if in.Services == nil {
 		return ManifestDigest(in.Root, pointersTo(in.Manifest)), nil
 	}
@@ -39,7 +42,7 @@ func digestManifest(in *Input) ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, err
 	}
-	return packed.Digest(), nil
+	return in.Layouts.Bind(packed.Digest()), in.Layouts.check()
 }
 
 func pointersTo(entries []Entry) iter.Seq[*Entry] {

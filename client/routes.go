@@ -10,9 +10,11 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 const (
@@ -33,9 +35,22 @@ type routes struct {
 
 func (r *routes) shard(slot ident.Slot) *group { return r.groups[r.Shard(slot).ID] }
 
-// partition returns nil for an unknown service.
-func (r *routes) partition(service string, slot ident.Slot) *group {
-	if p := r.Partition(service, slot); p != nil {
+// seat is what decides a carrier's partition at one service.
+type seat struct {
+	home   ident.Slot
+	layout ident.Layout
+}
+
+func seatOfToken(t token.Token, service string) seat {
+	return seat{t.Carrier.Home(), t.Layout(service)}
+}
+
+func seatOfPermit(p permitid.ID) seat { return seat{p.Carrier.Home(), p.Layout} }
+
+// partition returns nil for an unknown service. Until the map has a carrier's
+// layout, its calls go to the nodes of layout 0, which pass them on.
+func (r *routes) partition(service string, at seat) *group {
+	if p := cmp.Or(r.PartitionIn(at.layout, service, at.home), r.Partition(service, at.home)); p != nil {
 		return r.groups[p.ID]
 	}
 	return nil
@@ -115,7 +130,7 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 			n.url, messageOf(rpc.FromGRPC(err)))
 	}
 	now := c.now()
-	r, err := c.adopt(answer.Map)
+	r, err := c.adopt(topology.Whole(answer))
 	if err != nil {
 		return reason.Unavailable.Errorf("%s answered with a map that cannot be used (%v); check the URL", n.url, err)
 	}
@@ -172,15 +187,15 @@ func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
 }
 
 // findPartition is routes.partition for a service that may be newer than the client's map.
-func (c *Client) findPartition(ctx context.Context, service string, slot ident.Slot) (*group, error) {
+func (c *Client) findPartition(ctx context.Context, service string, at seat) (*group, error) {
 	r := c.routes.Load()
-	if g := r.partition(service, slot); g != nil {
+	if g := r.partition(service, at); g != nil {
 		return g, nil
 	}
 	if err := c.fetchMap(ctx, slices.Concat(r.members(r.Shards...), c.seeds)); err != nil {
 		return nil, err
 	}
-	if g := c.routes.Load().partition(service, slot); g != nil {
+	if g := c.routes.Load().partition(service, at); g != nil {
 		return g, nil
 	}
 	return nil, reason.Invalid.Errorf("this cluster has no service %.60q; check its spelling, or add it", service)

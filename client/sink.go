@@ -29,18 +29,18 @@ const guardTimeout = 5 * time.Second
 func (c *Client) Commit(
 	ctx context.Context, service string, request *apiv1.CommitRequest,
 ) (*apiv1.CommitResponse, error) {
-	carrier, commit, err := commitCall(ctx, service, request)
+	t, commit, err := commitCall(ctx, service, request)
 	if err != nil {
 		return nil, err
 	}
-	g, err := c.findPartition(ctx, service, carrier.Home())
+	g, err := c.findPartition(ctx, service, seatOfToken(t, service))
 	if err != nil {
 		return nil, err
 	}
 	response, err := committed(g.await(commit))
 	if err == nil {
 		digest := sha256.Sum256(request.Payload)
-		complete(response.Receipt, service, carrier, request.Key, digest[:])
+		complete(response.Receipt, service, t.Carrier, request.Key, digest[:])
 	}
 	return response, err
 }
@@ -55,10 +55,10 @@ func (c *Client) CommitFunc(
 	ctx context.Context, service string, request *apiv1.CommitRequest, options Options,
 	done func(*apiv1.CommitResponse, error),
 ) {
-	carrier, commit, err := commitCall(ctx, service, request)
+	t, commit, err := commitCall(ctx, service, request)
 	if err == nil {
 		commit.options, commit.done = options, func(answer any, err error) { done(committed(answer, err)) }
-		err = c.submitTo(service, carrier.Home(), commit)
+		err = c.submitTo(service, seatOfToken(t, service), commit)
 	}
 	if err != nil {
 		done(nil, err)
@@ -66,12 +66,12 @@ func (c *Client) CommitFunc(
 }
 
 // submitTo does not block even if it has to ask for a newer map.
-func (c *Client) submitTo(service string, slot ident.Slot, streamed *call) error {
-	if g := c.routes.Load().partition(service, slot); g != nil {
+func (c *Client) submitTo(service string, at seat, streamed *call) error {
+	if g := c.routes.Load().partition(service, at); g != nil {
 		return g.submit(streamed)
 	}
 	started := c.start(func() {
-		g, err := c.findPartition(streamed.ctx, service, slot)
+		g, err := c.findPartition(streamed.ctx, service, at)
 		if err == nil {
 			err = g.submit(streamed)
 		}
@@ -85,21 +85,21 @@ func (c *Client) submitTo(service string, slot ident.Slot, streamed *call) error
 	return nil
 }
 
-func commitCall(ctx context.Context, service string, request *apiv1.CommitRequest) (ident.Carrier, *call, error) {
-	carrier, narrowed, err := narrow(request.GetToken(), service)
+func commitCall(ctx context.Context, service string, request *apiv1.CommitRequest) (token.Token, *call, error) {
+	t, narrowed, err := narrow(request.GetToken(), service)
 	if err != nil {
-		return carrier, nil, err
+		return t, nil, err
 	}
 	if err := limits.Count("bytes of payload", len(request.Payload), limits.Payload); err != nil {
-		return carrier, nil, err
+		return t, nil, err
 	}
 	// The codec does not check this.
 	if !utf8.ValidString(request.Key) || !utf8.ValidString(narrowed) {
-		return carrier, nil, errNotText("its key or token is not UTF-8")
+		return t, nil, errNotText("its key or token is not UTF-8")
 	}
 	body, err := (&apiv1.CommitRequest{Token: narrowed, Key: request.Key, Payload: request.Payload}).MarshalVT()
-	commit := &call{ctx: ctx, root: carrier.Birth, field: rpc.FieldCommit, body: body}
-	return carrier, commit, cmp.Or(err, limits.Count("bytes of request", len(body), maxStreamed))
+	commit := &call{ctx: ctx, root: t.Carrier.Birth, field: rpc.FieldCommit, body: body}
+	return t, commit, cmp.Or(err, limits.Count("bytes of request", len(body), maxStreamed))
 }
 
 func committed(answer any, err error) (*apiv1.CommitResponse, error) {
@@ -121,17 +121,17 @@ func Narrow(carrierToken string, services ...string) (string, error) {
 	return narrowed, err
 }
 
-func narrow(text string, services ...string) (ident.Carrier, string, error) {
+func narrow(text string, services ...string) (token.Token, string, error) {
 	if slices.Contains(services, token.Authority) {
-		return ident.Carrier{}, "", reason.Invalid.Errorf("%q is not a service; name one of the cluster's",
+		return token.Token{}, "", reason.Invalid.Errorf("%q is not a service; name one of the cluster's",
 			token.Authority)
 	}
 	parsed, err := token.Parse(text)
 	if err != nil {
-		return ident.Carrier{}, "", err
+		return token.Token{}, "", err
 	}
 	narrowed, err := parsed.Narrow(services...)
-	return parsed.Carrier, narrowed, err
+	return parsed, narrowed, err
 }
 
 // complete adds what a stream leaves out of a receipt.
@@ -167,11 +167,11 @@ func (c *Client) Guard(service string) *guard.Guard { return guard.New(c.GuardSi
 // Admit opens a permit, or returns the key's receipt. After OUTCOME_UNKNOWN the
 // holder may have a permit: ask again with the same holder, or give up.
 func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
-	carrier, narrowed, err := narrow(request.GetToken(), s.service)
+	t, narrowed, err := narrow(request.GetToken(), s.service)
 	if err != nil {
 		return nil, err
 	}
-	a, err := s.call(ctx, carrier, rpc.FieldAdmit, &apiv1.AdmitRequest{
+	a, err := s.call(ctx, seatOfToken(t, s.service), rpc.FieldAdmit, &apiv1.AdmitRequest{
 		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
 		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
 		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope,
@@ -179,24 +179,28 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 	if err != nil {
 		return nil, err
 	}
-	complete(a.Receipt, s.service, carrier, request.Key, request.PayloadDigest)
+	complete(a.Receipt, s.service, t.Carrier, request.Key, request.PayloadDigest)
 	return rpc.AdmitResponse(a), nil
 }
 
 // CheckPermit says whether the permit's holder should still act or, given a token, whether its carrier is fenced.
 func (s *Sink) CheckPermit(ctx context.Context, request *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
-	var subject permitid.ID
-	var err error
+	var at seat
 	own := &apiv1.CheckPermitRequest{Permit: request.GetPermit()}
 	if request.GetToken() != "" {
-		subject.Carrier, own.Token, err = narrow(request.Token, s.service)
+		t, narrowed, err := narrow(request.Token, s.service)
+		if err != nil {
+			return nil, err
+		}
+		at, own.Token = seatOfToken(t, s.service), narrowed
 	} else {
-		subject, err = permitid.Parse(own.Permit, s.client.Map().ClusterId)
+		permit, err := permitid.Parse(own.Permit, s.client.Map().ClusterId)
+		if err != nil {
+			return nil, err
+		}
+		at = seatOfPermit(permit)
 	}
-	if err != nil {
-		return nil, err
-	}
-	a, err := s.call(ctx, subject.Carrier, rpc.FieldCheck, own)
+	a, err := s.call(ctx, at, rpc.FieldCheck, own)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +213,7 @@ func (s *Sink) Settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	a, err := s.call(ctx, permit.Carrier, rpc.FieldSettle, request)
+	a, err := s.call(ctx, seatOfPermit(permit), rpc.FieldSettle, request)
 	if err != nil {
 		return nil, err
 	}
@@ -219,7 +223,7 @@ func (s *Sink) Settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1
 
 // ListPermits returns one page of the service's open permits.
 func (s *Sink) ListPermits(ctx context.Context, request *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
-	g, err := s.client.findPartition(ctx, s.service, 0)
+	g, err := s.client.findPartition(ctx, s.service, seat{})
 	if err != nil {
 		return nil, err
 	}
@@ -230,13 +234,13 @@ func (s *Sink) ListPermits(ctx context.Context, request *apiv1.ListPermitsReques
 }
 
 func (s *Sink) call(
-	ctx context.Context, carrier ident.Carrier, field protowire.Number, request proto.Message,
+	ctx context.Context, at seat, field protowire.Number, request proto.Message,
 ) (*apiv1.SinkAnswer, error) {
 	body, err := encode(request, maxStreamed)
 	if err != nil {
 		return nil, err
 	}
-	g, err := s.client.findPartition(ctx, s.service, carrier.Home())
+	g, err := s.client.findPartition(ctx, s.service, at)
 	if err != nil {
 		return nil, err
 	}

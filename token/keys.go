@@ -3,7 +3,9 @@ package token
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"hash"
+	"strconv"
 	"sync"
 
 	"github.com/rootfence/rootfence/ident"
@@ -59,8 +61,8 @@ func (k *Keyring) signer(c Claims) *signer {
 	return s
 }
 
-// appendMAC appends the MAC as text, or nothing if the keyring lacks the key.
-func (k *Keyring) appendMAC(b []byte, s *signer, audience string, id uint16) []byte {
+// appendMAC appends the MAC and its layout as text, or nothing if the keyring lacks the key.
+func (k *Keyring) appendMAC(b []byte, s *signer, audience string, layout ident.Layout, id uint16) []byte {
 	h := s.hashes[keyName{audience, id}]
 	if h == nil {
 		key := k.Derived[audience][id]
@@ -75,25 +77,38 @@ func (k *Keyring) appendMAC(b []byte, s *signer, audience string, id uint16) []b
 	}
 	h.Reset()
 	h.Write(s.claims)
-	return encoding.AppendEncode(b, h.Sum(s.sum[:0])[:macBytes])
+	if layout != 0 {
+		h.Write(binary.BigEndian.AppendUint32(s.sum[:0], uint32(layout)))
+	}
+	b = encoding.AppendEncode(b, h.Sum(s.sum[:0])[:macBytes])
+	if layout != 0 {
+		b = strconv.AppendUint(append(b, '~'), uint64(layout), 10)
+	}
+	return b
 }
 
-// Mint returns a token that spawns and that covers the services. A root's own token has none.
+// Mint is MintIn for a carrier whose every layout is 0.
 func (k *Keyring) Mint(carrier ident.Carrier, services []string) string {
+	return k.MintIn(nil, carrier, services)
+}
+
+// MintIn returns a token that spawns and that covers the services, in the layouts of the carrier's birth root.
+// A root's own token has no services.
+func (k *Keyring) MintIn(layouts ident.Layouts, carrier ident.Carrier, services []string) string {
 	if k.Masters[k.Active] == nil {
 		panic("token: minting without the active master key")
 	}
 	s := k.signer(Claims{Cluster: k.Cluster, Generation: k.Generation, KeyID: k.Active, Carrier: carrier})
 	defer k.signers.Put(s)
 	size := len(Prefix) + encoding.EncodedLen(len(s.claims)) + len(Authority) + (1+len(services))*(2+macChars) +
-		trailerLen
+		len(layouts)*layoutChars + trailerLen
 	for _, service := range services {
 		size += len(service)
 	}
 	out := encoding.AppendEncode(append(make([]byte, 0, size), Prefix...), s.claims)
-	out = k.appendMAC(appendAudience(out, Authority), s, Authority, k.Active)
+	out = k.appendMAC(appendAudience(out, Authority), s, Authority, 0, k.Active)
 	for _, service := range services {
-		out = k.appendMAC(appendAudience(out, service), s, service, k.Active)
+		out = k.appendMAC(appendAudience(out, service), s, service, layouts.Of(service), k.Active)
 	}
 	return withChecksum(out)
 }
@@ -119,8 +134,9 @@ func (k *Keyring) Verify(t Token, audiences ...string) error {
 		if err != nil {
 			return err
 		}
-		var buf [macChars]byte
-		if want := k.appendMAC(buf[:0], s, audience, t.KeyID); len(want) == 0 || !hmac.Equal(want, codec.BytesOf(got)) {
+		var buf [macChars + layoutChars]byte
+		want := k.appendMAC(buf[:0], s, audience, layoutIn(got), t.KeyID)
+		if len(want) == 0 || !hmac.Equal(want, codec.BytesOf(got)) {
 			return reason.Unauthenticated.Errorf(
 				"the token's MAC for %q is wrong, or its key %d is unknown here; use a token that this cluster issued",
 				audience, t.KeyID)

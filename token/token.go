@@ -9,6 +9,10 @@
 // MACs narrows a token and nothing widens it. CLAIMS and MAC are unpadded
 // base64url. CHECKSUM is the CRC-32 (IEEE) of everything before its dot, in eight
 // lower-case hexadecimal digits: it catches damage, and proves nothing.
+//
+// Where the carrier's layout at a service is not 0, "~LAYOUT" follows that MAC, in
+// decimal, and the MAC also covers it, as four big-endian bytes after the claims.
+// A program that knows nothing of layouts takes it for a part of the MAC, and passes it on.
 package token
 
 import (
@@ -18,6 +22,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
@@ -35,6 +40,7 @@ const (
 
 	macBytes    = 16
 	macChars    = 22
+	layoutChars = 1 + 10
 	trailerLen  = 1 + 8
 	headerBytes = 8 + 2 + 2
 	claimsBytes = headerBytes + 7 + ident.MaxRootName + 4
@@ -109,6 +115,22 @@ func (t Token) Audiences() iter.Seq2[string, string] {
 			}
 		}
 	}
+}
+
+// Layout returns the layout that the token names for a service.
+func (t Token) Layout(service string) ident.Layout {
+	rest := t.macs
+	mac, _ := t.mac(service, &rest) // A token that lacks the service names no layout.
+	return layoutIn(mac)
+}
+
+// layoutIn reads the layout after a MAC. Verify refuses every spelling but Mint's.
+func layoutIn(mac string) ident.Layout {
+	if len(mac) <= macChars+1 {
+		return 0
+	}
+	layout, _ := strconv.ParseUint(mac[macChars+1:], 10, 32)
+	return ident.Layout(layout)
 }
 
 // Narrow returns the token with only the MACs of the given audiences. It is

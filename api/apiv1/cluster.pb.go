@@ -60,14 +60,16 @@ func (*GetMapRequest) Descriptor() ([]byte, []int) {
 
 type GetMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without peer addresses.
+	// Without peer addresses, and without the added partitions.
 	Map *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// Group id to node id, as far as the answering node knows.
 	Leaders map[uint32]uint64 `protobuf:"bytes,2,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The answering node.
-	Node          uint64 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node uint64 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The rest of the map's groups. They stand apart because older clients refuse groups whose slots overlap.
+	AddedPartitions []*Group `protobuf:"bytes,70,rep,name=added_partitions,json=addedPartitions,proto3" json:"added_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetMapResponse) Reset() {
@@ -119,6 +121,13 @@ func (x *GetMapResponse) GetNode() uint64 {
 		return x.Node
 	}
 	return 0
+}
+
+func (x *GetMapResponse) GetAddedPartitions() []*Group {
+	if x != nil {
+		return x.AddedPartitions
+	}
+	return nil
 }
 
 // Which groups exist, and which nodes should hold them.
@@ -470,6 +479,8 @@ type Group struct {
 	Members []uint64 `protobuf:"varint,7,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// Nodes that were moved out. They may still be handing the group over.
 	FormerMembers []uint64 `protobuf:"varint,20,rep,packed,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
+	// It is a partition that was added to a running service. It has every slot, for the tokens that name its id.
+	Added         bool `protobuf:"varint,70,opt,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +569,13 @@ func (x *Group) GetFormerMembers() []uint64 {
 		return x.FormerMembers
 	}
 	return nil
+}
+
+func (x *Group) GetAdded() bool {
+	if x != nil {
+		return x.Added
+	}
+	return false
 }
 
 // One thing that a key's holder did.
@@ -2521,11 +2539,12 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"\x0f\n" +
-	"\rGetMapRequest\"\xd1\x01\n" +
+	"\rGetMapRequest\"\x91\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
 	"\aleaders\x18\x02 \x03(\v2).rootfence.v1.GetMapResponse.LeadersEntryR\aleaders\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\x04R\x04node\x1a:\n" +
+	"\x04node\x18\x03 \x01(\x04R\x04node\x12>\n" +
+	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
@@ -2558,7 +2577,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
-	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xd6\x01\n" +
+	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xec\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2568,7 +2587,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"first_slot\x18\x05 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x06 \x01(\rR\blastSlot\x12\x18\n" +
 	"\amembers\x18\a \x03(\x04R\amembers\x12%\n" +
-	"\x0eformer_members\x18\x14 \x03(\x04R\rformerMembers\"\x83\x01\n" +
+	"\x0eformer_members\x18\x14 \x03(\x04R\rformerMembers\x12\x14\n" +
+	"\x05added\x18F \x01(\bR\x05added\"\x83\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
@@ -2803,65 +2823,66 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
 	36, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
-	4,  // 2: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
-	5,  // 3: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
-	6,  // 4: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
-	3,  // 5: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	37, // 6: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	7,  // 7: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	12, // 8: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	15, // 9: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	16, // 10: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	4,  // 11: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	11, // 12: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	12, // 13: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	4,  // 14: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	4,  // 15: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	3,  // 16: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	5,  // 17: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	37, // 18: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 19: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	30, // 20: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	30, // 21: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 22: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	10, // 23: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	13, // 24: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	17, // 25: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	33, // 26: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	8,  // 27: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	19, // 28: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	21, // 29: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	22, // 30: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	23, // 31: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	26, // 32: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	24, // 33: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	25, // 34: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	27, // 35: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	28, // 36: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	31, // 37: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	35, // 38: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	1,  // 39: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 40: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 41: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	18, // 42: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	34, // 43: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 44: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	20, // 45: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	29, // 46: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	29, // 47: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	29, // 48: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	29, // 49: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	29, // 50: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	29, // 51: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	29, // 52: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	29, // 53: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	32, // 54: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	32, // 55: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	39, // [39:56] is the sub-list for method output_type
-	22, // [22:39] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
+	4,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
+	5,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
+	6,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
+	3,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
+	37, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	7,  // 8: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	12, // 9: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	15, // 10: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	16, // 11: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	4,  // 12: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	11, // 13: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	12, // 14: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	4,  // 15: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	4,  // 16: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	3,  // 17: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	5,  // 18: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	37, // 19: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 20: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	30, // 21: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	30, // 22: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	0,  // 23: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	10, // 24: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	13, // 25: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	17, // 26: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	33, // 27: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	8,  // 28: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	19, // 29: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	21, // 30: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	22, // 31: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	23, // 32: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	26, // 33: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	24, // 34: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	25, // 35: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	27, // 36: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	28, // 37: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	31, // 38: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	35, // 39: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	1,  // 40: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 41: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 42: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	18, // 43: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	34, // 44: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 45: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	20, // 46: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	29, // 47: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	29, // 48: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	29, // 49: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	29, // 50: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	29, // 51: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	29, // 52: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	29, // 53: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	29, // 54: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	32, // 55: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	32, // 56: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	40, // [40:57] is the sub-list for method output_type
+	23, // [23:40] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }

@@ -44,8 +44,10 @@ type Leaf struct {
 	// The rows that later versions recorded.
 	Counts []*Counts `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
 	// SHA-256 over those rows, in the ledger's order. Empty if there are none.
-	RowsDigest    []byte    `protobuf:"bytes,14,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
-	Grounds       []*Ground `protobuf:"bytes,15,rep,name=grounds,proto3" json:"grounds,omitempty"`
+	RowsDigest []byte    `protobuf:"bytes,14,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
+	Grounds    []*Ground `protobuf:"bytes,15,rep,name=grounds,proto3" json:"grounds,omitempty"`
+	// Set by a partition that was added to its service. It has only the carriers whose birth root has this layout.
+	Layout        uint32 `protobuf:"varint,70,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *Leaf) GetGrounds() []*Ground {
 		return x.Grounds
 	}
 	return nil
+}
+
+func (x *Leaf) GetLayout() uint32 {
+	if x != nil {
+		return x.Layout
+	}
+	return 0
 }
 
 // The rows of some carriers that were born under one epoch, by outcome.
@@ -837,7 +846,7 @@ var File_rootfence_leaf_v1_leaf_proto protoreflect.FileDescriptor
 
 const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\x9c\x04\n" +
+	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xb4\x04\n" +
 	"\x04Leaf\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -859,7 +868,8 @@ const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\x06counts\x18\r \x03(\v2\x19.rootfence.leaf.v1.CountsR\x06counts\x12\x1f\n" +
 	"\vrows_digest\x18\x0e \x01(\fR\n" +
 	"rowsDigest\x123\n" +
-	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\"\xb2\x02\n" +
+	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\x12\x16\n" +
+	"\x06layout\x18F \x01(\rR\x06layout\"\xb2\x02\n" +
 	"\x06Counts\x12\x1d\n" +
 	"\n" +
 	"birth_root\x18\x01 \x01(\tR\tbirthRoot\x12\x1f\n" +

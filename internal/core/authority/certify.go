@@ -128,6 +128,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
 		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
 		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
+		Layouts:  manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
 		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
 	}
 	if d.Cut.Packed {

@@ -89,7 +89,7 @@ func (r *role) lacksEvidence(v *revoke) error {
 
 func (r *role) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
 	record := r.root(root)
-	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name}
+	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name, Layouts: record.Layouts}
 	_, d.Partitions = r.extent(root, record)
 	if request.Manifest {
 		d.Manifest = r.manifests.data(root, record)

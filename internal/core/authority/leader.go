@@ -51,6 +51,8 @@ type role struct {
 	rebinding int
 	// lowUntil has the partitions that have said that they are low on disk.
 	lowUntil map[uint32]replica.Instant
+	// servingUntil has, for each partition, the end of the lease that it last asked this leader for.
+	servingUntil map[uint32]replica.Instant
 	// trimAt is when the feeds are next cut down to what is undelivered.
 	trimAt    replica.Instant
 	watchlist watchlist
@@ -59,7 +61,7 @@ type role struct {
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r := &role{
 		machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
-		links: map[uint32]*link{}, lowUntil: map[uint32]replica.Instant{},
+		links: map[uint32]*link{}, lowUntil: map[uint32]replica.Instant{}, servingUntil: map[uint32]replica.Instant{},
 	}
 	m.version = leader.Version()
 	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
@@ -206,11 +208,14 @@ func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.Roo
 		reply(nil, errLowOnDisk)
 		return
 	}
-	services := a.Services
+	a = proto.CloneOf(a) // The caller may still hold it.
+	a.Layouts = r.chooseLayouts(a.Root, a.Services)
+	services, layouts := a.Services, a.Layouts
 	if a.AfterEpoch > 0 {
-		services = r.root(ident.NewRoot(a.Root, a.AfterEpoch)).GetServices()
+		previous := r.root(ident.NewRoot(a.Root, a.AfterEpoch))
+		services, layouts = previous.GetServices(), previous.GetLayouts()
 	}
-	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root)); err != nil {
+	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root), layouts); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -222,7 +227,9 @@ func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.Roo
 		route := &pb.Route{Service: service}
 		for _, g := range r.leader.Map().Partitions(service) {
 			partition := &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)}
-			route.Partitions = append(route.Partitions, partition)
+			if g.Layout == 0 {
+				route.Partitions = append(route.Partitions, partition)
+			}
 		}
 		if route.Partitions == nil {
 			reply(nil, reason.Unavailable.Errorf(

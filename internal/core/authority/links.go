@@ -81,6 +81,7 @@ func (r *role) groupOf(id uint32) *topology.Group {
 // deposed leader could renew a view that lacks the fences of its successor.
 func (r *role) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
 	partition := request.Partition
+	r.servingUntil[partition] = r.leader.Now() + r.leader.Map().Lease()
 	delete(r.lowUntil, partition)
 	if request.LowOnDisk {
 		r.lowUntil[partition] = r.leader.Now() + lowMemory

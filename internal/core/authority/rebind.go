@@ -172,14 +172,24 @@ func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption
 		return nil, err
 	}
 	e := r.manifests.get(carrier.Birth, birth).at(carrier.Ordinal)
+	spec := e.spec(birth.Services)
 	return &pb.Adoption{
 		Carrier: carrier.Key(),
 		Parent:  e.parent(carrier.Birth).Key(),
-		Spec:    e.spec(birth.Services),
+		Spec:    spec,
+		Layouts: ident.Layouts(birth.Layouts).Only(spec.Services),
 	}, nil
 }
 
 func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
+	for _, a := range request.Adopts {
+		for _, adoption := range a.Carriers {
+			if err := r.checkLayoutsKnown(adoption.Layouts); err != nil {
+				reply(nil, err)
+				return
+			}
+		}
+	}
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
 		done := func(errs []error) { gather(i, errs) }

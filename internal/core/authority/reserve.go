@@ -59,7 +59,7 @@ func (m *machine) reserveRoot(root ident.Root, record *pb.RootRecord, sign int) 
 		size += len(name) + len(value)
 	}
 	m.reserve.EvidenceBytes += int64(sign * size)
-	m.reserveFences(root, m.partitions(record.Services, root.Slot()), sign)
+	m.reserveFences(root, m.partitions(record.Services, root.Slot(), record.Layouts), sign)
 	for _, a := range record.Adopted {
 		m.reserveAdoption(root, a, sign)
 	}
@@ -89,10 +89,10 @@ func (m *machine) reserveFences(root ident.Root, partitions []uint32, sign int) 
 }
 
 // checkPartitionDisks refuses a new root whose fence a partition has no room for.
-func (r *role) checkPartitionDisks(services []string, slot ident.Slot) error {
+func (r *role) checkPartitionDisks(services []string, slot ident.Slot, layouts ident.Layouts) error {
 	// A service without a route has had no root, and is refused from its second on.
 	routed := slices.DeleteFunc(slices.Clone(services), func(s string) bool { return r.routes.Get(s) == nil })
-	for i, partition := range r.partitions(routed, slot) {
+	for i, partition := range r.partitions(routed, slot, layouts) {
 		if r.leader.Now() < r.lowUntil[partition] {
 			return reason.Overloaded.Errorf(
 				"a disk of the service %q is nearly full; try again once an operator has freed space", routed[i])

@@ -105,10 +105,12 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		return granted
 	}
 	record := &pb.RootRecord{Services: a.Services, Labels: a.Labels, Issuer: a.Actor, CreatedMs: timeMs}
+	record.Layouts = a.Layouts
 	action := "create-root"
 	if a.AfterEpoch > 0 {
 		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))
 		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
+		record.Layouts = previous.Layouts
 	}
 	if m.version > topology.FirstVersion {
 		record.Version = uint32(m.version)
@@ -182,7 +184,7 @@ func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byt
 	packed := certificate.PackedManifest{
 		Root: root, Services: record.Services, Born: born, Shared: shared, Adopted: adopted,
 	}
-	return packed.Digest()
+	return manifestLayouts(root, record.Layouts, record.Adopted).Bind(packed.Digest())
 }
 
 // extent returns the size of a root's manifest, and the partitions that it reaches, ascending.
@@ -191,7 +193,7 @@ func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint3
 		return record.Carriers, record.Partitions
 	}
 	born := m.manifests.get(root, record)
-	partitions = m.partitions(born.reach.names(nil, record.Services), root.Slot())
+	partitions = m.partitions(born.reach.names(nil, record.Services), root.Slot(), record.Layouts)
 	for _, a := range record.Adopted {
 		partitions = append(partitions, m.adoptedPartitions(a)...)
 	}

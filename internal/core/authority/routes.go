@@ -7,10 +7,14 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// partitions returns, for each service, the partition that owns the slot.
-func (m *machine) partitions(services []string, slot ident.Slot) []uint32 {
+// partitions returns, for each service, the partition that owns the slot in that service's layout.
+func (m *machine) partitions(services []string, slot ident.Slot, layouts ident.Layouts) []uint32 {
 	groups := make([]uint32, len(services))
 	for i, service := range services {
+		if added := layouts.Of(service); added != 0 {
+			groups[i] = uint32(added)
+			continue
+		}
 		route := m.routes.Get(service).Partitions
 		groups[i] = route[sort.Search(len(route), func(i int) bool { return route[i].LastSlot >= uint32(slot) })].Group
 	}
@@ -18,11 +22,11 @@ func (m *machine) partitions(services []string, slot ident.Slot) []uint32 {
 }
 
 func (m *machine) adoptedPartitions(a *pb.Adoption) []uint32 {
-	return m.partitions(a.Spec.Services, ident.CarrierFromKey(a.Carrier).Home())
+	return m.partitions(a.Spec.Services, ident.CarrierFromKey(a.Carrier).Home(), a.Layouts)
 }
 
 // bornPartitions returns the partitions of a carrier whose home is this shard.
 func (m *machine) bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32 {
 	scope := m.manifests.get(carrier.Birth, birth).at(carrier.Ordinal).scope
-	return m.partitions(scope.names(nil, birth.Services), carrier.Home())
+	return m.partitions(scope.names(nil, birth.Services), carrier.Home(), birth.Layouts)
 }

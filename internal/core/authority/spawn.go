@@ -21,7 +21,7 @@ func (r *role) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRepl
 	for i, s := range request.Spawns {
 		parent := ident.CarrierFromKey(s.Parent)
 		done := func(b born) {
-			out.Replies[i] = b.reply()
+			out.Replies[i] = r.replyToSpawn(parent, s.Children, b)
 			left--
 			if left == 0 {
 				reply(out, nil)
@@ -73,12 +73,13 @@ func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
 
 func (r *role) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
 	r.enter(ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, false, func(b born) {
-		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply()}}, nil)
+		layouts := addLayouts(nil, ident.Root(e.Root), r.root(ident.Root(e.Root)).GetLayouts())
+		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply(layouts)}}, nil)
 	})
 }
 
-func (b born) reply() *pb.SpawnReply {
-	return &pb.SpawnReply{Carriers: b.carriers, Error: reason.ToProto(b.err)}
+func (b born) reply(layouts []*pb.RootLayouts) *pb.SpawnReply {
+	return &pb.SpawnReply{Carriers: b.carriers, Error: reason.ToProto(b.err), Layouts: layouts}
 }
 
 // spawn creates children of a parent whose home is here.
@@ -121,7 +122,7 @@ func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpe
 			case err != nil:
 				done(born{err: err})
 			default:
-				r.proposeNaming(enroll, enrolled.Carriers, found.carriers, func(named born) {
+				r.proposeNaming(enroll, enrolled, found.carriers, func(named born) {
 					named.enrolled = true
 					done(named)
 				})
@@ -130,10 +131,15 @@ func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpe
 }
 
 // proposeNaming fills the gaps in carriers with the children that win their names.
-func (r *role) proposeNaming(enroll *pb.Enroll, enrolled, carriers [][]byte, done func(born)) {
+func (r *role) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carriers [][]byte, done func(born)) {
+	layouts := LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
+	if err := r.checkLayoutsKnown(layouts); err != nil {
+		done(born{err: err})
+		return
+	}
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
 	for i, spec := range enroll.Children {
-		naming.Children = append(naming.Children, &pb.Child{Carrier: enrolled[i], Spec: spec})
+		naming.Children = append(naming.Children, &pb.Child{Carrier: enrolled.Carriers[i], Spec: spec, Layouts: layouts})
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}
 	r.submit(entry, len(naming.Children), 0, func(res result) {

@@ -109,6 +109,10 @@ func unknownCarriers(leaf *pb.PartitionLeaf) []string {
 
 func (m *machine) serviceOf(partition uint32, record *pb.RootRecord) string {
 	for _, service := range record.Services {
+		adoptedThere := func(a *pb.Adoption) bool { return a.Layouts[service] == partition }
+		if record.Layouts[service] == partition || slices.ContainsFunc(record.Adopted, adoptedThere) {
+			return service
+		}
 		for _, p := range m.routes.Get(service).GetPartitions() {
 			if p.Group == partition {
 				return service

@@ -17,7 +17,7 @@ const amendmentsPerReply = 256
 func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
 	group, fence, rows := m.names.Group, m.roots.Get(string(root)), m.ledger.Root(root).Summary()
 	leaf := &leafv1.Leaf{
-		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name,
+		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name, Layout: uint32(group.Layout),
 		FirstSlot: uint32(group.First), LastSlot: uint32(group.Last), Root: root.Name(), Epoch: root.Epoch(),
 		ManifestDigest: fence.ManifestDigest, FenceIndex: fence.FenceIndex, FenceTerm: fence.FenceTerm,
 		Counts: certificate.PackCounts(root, rows.Tallies), RowsDigest: rows.Digest,

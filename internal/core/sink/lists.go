@@ -155,7 +155,7 @@ func (r *role) neglected(p *permit, now time.Time) bool {
 
 func (r *role) describe(p *permit, now time.Time) *apiv1.Permit {
 	id := permitid.ID{
-		Cluster: r.names.Cluster, Service: r.names.Group.Service,
+		Cluster: r.names.Cluster, Service: r.names.Group.Service, Layout: r.names.Group.Layout,
 		Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,
 	}
 	out := &apiv1.Permit{

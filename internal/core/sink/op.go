@@ -29,6 +29,8 @@ const (
 
 	// extended is set in the stored kind of an operation that has a field which version 1 lacked.
 	extended = 0x80
+	// inLayout is set in the stored kind of an operation whose layout is not 0.
+	inLayout = 0x40
 )
 
 // The flags of an extended operation.
@@ -43,6 +45,8 @@ const (
 type Op struct {
 	Kind    OpKind
 	Carrier ident.Carrier
+	// Layout is the one that the token or the permit names. A partition refuses any but its own.
+	Layout  ident.Layout
 	Key     []byte
 	Payload []byte
 
@@ -74,6 +78,10 @@ func (o *Op) Append(b []byte) []byte {
 	kindAt := len(b)
 	b = codec.AppendBytes(append(b, byte(o.Kind)), o.Carrier.Birth)
 	b = binary.AppendUvarint(b, uint64(o.Carrier.Ordinal))
+	if o.Layout != 0 {
+		b[kindAt] |= inLayout
+		b = binary.AppendUvarint(b, uint64(o.Layout))
+	}
 	b = codec.AppendBytes(codec.AppendBytes(b, o.Key), o.Payload)
 	if o.Kind == Commit {
 		return b
@@ -92,9 +100,12 @@ func (o *Op) Append(b []byte) []byte {
 // field, the birth root too, points into the buffer: clone what is kept.
 func (o *Op) decode(r *codec.Reader) bool {
 	kind := r.Byte()
-	*o = Op{Kind: OpKind(kind &^ extended)}
+	*o = Op{Kind: OpKind(kind &^ (extended | inLayout))}
 	o.Carrier.Birth = viewRoot(r.Bytes())
 	o.Carrier.Ordinal = uint32(r.Uvarint())
+	if kind&inLayout != 0 {
+		o.Layout = ident.Layout(r.Uvarint())
+	}
 	o.Key, o.Payload = r.Bytes(), r.Bytes()
 	if o.Kind != Commit {
 		o.PayloadDigest, o.Holder, o.Operation = r.Bytes(), r.Bytes(), r.Bytes()

@@ -67,7 +67,7 @@ func (r *role) countOps(data []byte) (count int, ok bool) {
 	group := r.names.Group
 	var op Op
 	for in := (codec.Reader{Rest: data}); len(in.Rest) > 0; count++ {
-		if !op.decode(&in) || !group.Owns(op.Carrier.Home()) || (op.Kind == Commit) == group.External {
+		if !op.decode(&in) || !group.Takes(op.Layout, op.Carrier) || (op.Kind == Commit) == group.External {
 			return 0, false
 		}
 	}

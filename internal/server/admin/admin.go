@@ -105,6 +105,7 @@ func (s *Server) GetMap(context.Context, *apiv1.GetMapRequest) (*apiv1.GetMapRes
 	for _, n := range reply.Map.Nodes {
 		n.PeerAddress = ""
 	}
+	reply.Map.Groups, reply.AddedPartitions = topology.SplitAdded(reply.Map.Groups)
 	for _, g := range m.Groups {
 		if leader := s.config.Host.LeaderOf(g.ID); leader != 0 {
 			reply.Leaders[uint32(g.ID)] = uint64(leader)

@@ -125,8 +125,8 @@ func (a *Server) partitionOfPermit(name string) (*topology.Group, error) {
 	m := a.config.Caller.Map()
 	permit, err := permitid.Parse(name, a.cluster)
 	if err == nil {
-		if partition := m.Partition(permit.Service, permit.Carrier.Home()); partition != nil && partition.External {
-			return partition, nil
+		if partitions := m.Partitions(permit.Service); partitions != nil && partitions[0].External {
+			return sinkapi.PartitionOf(m, permit.Service, new(sinkapi.OpOn(permit, sink.Settle)))
 		}
 		return nil, reason.NotFound.Errorf("this cluster has no external service %.60q, so nothing was changed; "+
 			"copy the permit from ListPermits", permit.Service)

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -70,7 +71,18 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 	if _, err := sinkapi.ExternalPartitions(m, r.Service); err != nil {
 		return nil, err
 	}
-	amendment, err := a.sendForPerson(ctx, m.Partition(r.Service, op.Carrier.Home()), op, actor, r.Note)
+	// A carrier's id does not name its layout, as its token does.
+	birth := &apiv1.RootEpoch{Root: op.Carrier.Birth.Name(), Epoch: op.Carrier.Birth.Epoch()}
+	detail, err := a.read(ctx, &pb.Inspect{Root: birth})
+	if err != nil {
+		return nil, err
+	}
+	op.Layout = ident.Layouts(detail.Layouts).Of(r.Service)
+	partition, err := sinkapi.PartitionOf(m, r.Service, &op)
+	if err != nil {
+		return nil, err
+	}
+	amendment, err := a.sendForPerson(ctx, partition, op, actor, r.Note)
 	if err == nil && amendment.Outcome != r.Outcome {
 		return nil, reason.Invalid.Errorf("%s has amended this outcome to %s already (%s); an amendment is for good",
 			amendment.SettledBy, amendment.Outcome, amendment.Note)

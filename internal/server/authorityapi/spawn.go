@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -237,7 +238,8 @@ func (a *Server) spawn(ctx context.Context, b *shardSpawns) []*apiv1.SpawnAnswer
 		answer.Carriers, spawned = carriers[spawned:spawned+len(keys)], spawned+len(keys)
 		for j, out := range answer.Carriers {
 			carrier := ident.CarrierFromKey(keys[j])
-			out.Id, out.Token = carrier.String(), a.config.Keyring.Mint(carrier, children[j].Services)
+			layouts := authority.LayoutsOf(reply.Replies[i].Layouts, carrier.Birth)
+			out.Id, out.Token = carrier.String(), a.config.Keyring.MintIn(layouts, carrier, children[j].Services)
 		}
 	}
 	a.spawned.Add(float64(spawned))

@@ -68,7 +68,16 @@ func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*t
 	case err != nil:
 		return nil, err
 	}
-	return m.Partition(h.name, op.Carrier.Home()), nil
+	return PartitionOf(m, h.name, op)
+}
+
+// PartitionOf returns the partition for an operation at a service that the map has.
+func PartitionOf(m *topology.Map, service string, op *sink.Op) (*topology.Group, error) {
+	if partition := m.PartitionIn(op.Layout, service, op.Carrier.Home()); partition != nil {
+		return partition, nil
+	}
+	return nil, reason.Unavailable.Errorf(
+		"this node's map does not yet have the partition that was added to %q for this carrier; try again", service)
 }
 
 func errAtomic(service string) error {
@@ -86,7 +95,7 @@ func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error
 			return err
 		}
 	}
-	*op = sink.Op{Kind: kind, Carrier: t.Carrier, Key: codec.BytesOf(key)}
+	*op = sink.Op{Kind: kind, Carrier: t.Carrier, Layout: t.Layout(h.name), Key: codec.BytesOf(key)}
 	return limits.Text("key", key, limits.Key)
 }
 
@@ -140,7 +149,7 @@ func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error
 
 // OpOn returns an operation on a permit.
 func OpOn(permit permitid.ID, kind sink.OpKind) sink.Op {
-	return sink.Op{Kind: kind, Carrier: permit.Carrier, Key: permit.Key, Attempt: permit.Attempt}
+	return sink.Op{Kind: kind, Carrier: permit.Carrier, Layout: permit.Layout, Key: permit.Key, Attempt: permit.Attempt}
 }
 
 func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {

@@ -139,7 +139,7 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		answer.Proceed = true
 	case result.Status == sink.Permitted && op.kind == sink.Admit:
 		permit := permitid.ID{
-			Cluster: r.server.cluster, Service: r.partition.Service,
+			Cluster: r.server.cluster, Service: r.partition.Service, Layout: r.partition.Layout,
 			Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt,
 		}
 		answer.Permit, answer.AttemptId = permit.String(), r.names().AttemptID(permit.Attempt)

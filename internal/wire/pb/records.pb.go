@@ -321,7 +321,7 @@ func (x *Batch) GetEntries() []*ShardEntry {
 	return nil
 }
 
-// A service's partitions, ascending by slot. They never change.
+// The partitions of a service's layout 0, ascending by slot. They never change.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -595,9 +595,11 @@ func (x *Naming) GetChildren() []*Child {
 }
 
 type Child struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Carrier       []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	Spec          *apiv1.CarrierSpec     `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Spec    *apiv1.CarrierSpec     `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Those of the root that it was born under.
+	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +644,13 @@ func (x *Child) GetCarrier() []byte {
 func (x *Child) GetSpec() *apiv1.CarrierSpec {
 	if x != nil {
 		return x.Spec
+	}
+	return nil
+}
+
+func (x *Child) GetLayouts() map[string]uint32 {
+	if x != nil {
+		return x.Layouts
 	}
 	return nil
 }
@@ -837,6 +846,8 @@ type RootRecord struct {
 	OtherIssuers []string `protobuf:"bytes,20,rep,name=other_issuers,json=otherIssuers,proto3" json:"other_issuers,omitempty"`
 	// The shard's version when the epoch began, or 0 for version 1.
 	Version uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
+	// An ident.Layouts. Every epoch of an id has the same, so it must outlive each of them.
+	Layouts map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The rest is set from the cut on.
 	Cut        *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
 	Carriers   uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
@@ -939,6 +950,13 @@ func (x *RootRecord) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RootRecord) GetLayouts() map[string]uint32 {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
 }
 
 func (x *RootRecord) GetCut() *CutRecord {
@@ -1640,10 +1658,14 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06Naming\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x128\n" +
-	"\bchildren\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ChildR\bchildren\"P\n" +
+	"\bchildren\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ChildR\bchildren\"\xd1\x01\n" +
 	"\x05Child\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12-\n" +
-	"\x04spec\x18\x02 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\"b\n" +
+	"\x04spec\x18\x02 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\x12C\n" +
+	"\alayouts\x18F \x03(\v2).rootfence.internal.v1.Child.LayoutsEntryR\alayouts\x1a:\n" +
+	"\fLayoutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"b\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
@@ -1660,7 +1682,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04slow\x18\x11 \x03(\fR\x04slow\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x06\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1671,7 +1693,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\aadopted\x18\x05 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\aadopted\x12:\n" +
 	"\bholdings\x18\x06 \x03(\v2\x1e.rootfence.internal.v1.HoldingR\bholdings\x12#\n" +
 	"\rother_issuers\x18\x14 \x03(\tR\fotherIssuers\x12\x18\n" +
-	"\aversion\x18\x15 \x01(\rR\aversion\x122\n" +
+	"\aversion\x18\x15 \x01(\rR\aversion\x12H\n" +
+	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootRecord.LayoutsEntryR\alayouts\x122\n" +
 	"\x03cut\x18\a \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12\x1a\n" +
 	"\bcarriers\x18\b \x01(\rR\bcarriers\x12\x1e\n" +
 	"\n" +
@@ -1686,7 +1709,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fLayoutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"y\n" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
@@ -1756,7 +1782,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
@@ -1778,66 +1804,70 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Grants)(nil),            // 17: rootfence.internal.v1.Grants
 	(*PartitionRecord)(nil),   // 18: rootfence.internal.v1.PartitionRecord
 	(*PermitRecord)(nil),      // 19: rootfence.internal.v1.PermitRecord
-	nil,                       // 20: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 21: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 22: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 23: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 24: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 25: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 26: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 27: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 28: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 29: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 30: rootfence.internal.v1.Pin
-	(*StoreRevisions)(nil),    // 31: rootfence.internal.v1.StoreRevisions
-	(*apiv1.CarrierSpec)(nil), // 32: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 33: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 34: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 35: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 36: rootfence.internal.v1.CutRecord
-	(*commonv1.Survivor)(nil), // 37: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 38: rootfence.internal.v1.FeedItem
+	nil,                       // 20: rootfence.internal.v1.Child.LayoutsEntry
+	nil,                       // 21: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 22: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 23: rootfence.internal.v1.RootRecord.LayoutsEntry
+	nil,                       // 24: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 25: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 26: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 27: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 28: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 29: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 30: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 31: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 32: rootfence.internal.v1.Pin
+	(*StoreRevisions)(nil),    // 33: rootfence.internal.v1.StoreRevisions
+	(*apiv1.CarrierSpec)(nil), // 34: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 35: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 36: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 37: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 38: rootfence.internal.v1.CutRecord
+	(*commonv1.Survivor)(nil), // 39: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 40: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	26, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	28, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	27, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	29, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	28, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	29, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	30, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	31, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	9,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	30, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	31, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	32, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	33, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
 	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
 	0,  // 12: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
 	3,  // 13: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
 	5,  // 14: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
 	7,  // 15: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	32, // 16: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	33, // 17: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	34, // 18: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	20, // 19: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	21, // 20: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	35, // 21: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	12, // 22: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	36, // 23: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	11, // 24: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	37, // 25: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	34, // 26: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	38, // 27: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	22, // 28: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	23, // 29: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	24, // 30: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	19, // 31: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	25, // 32: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	17, // 33: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	34, // 16: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	20, // 17: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	35, // 18: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	36, // 19: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	21, // 20: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	22, // 21: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	37, // 22: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	12, // 23: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	23, // 24: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	38, // 25: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	11, // 26: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	39, // 27: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	36, // 28: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	40, // 29: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	24, // 30: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	25, // 31: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	26, // 32: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	19, // 33: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	27, // 34: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	17, // 35: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1867,7 +1897,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,10 +66,12 @@ type Authorize struct {
 	Root       string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	AfterEpoch uint32                 `protobuf:"varint,2,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// Sorted and distinct. Unused with after_epoch, as are labels.
-	Services      []string          `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Actor         string            `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
-	Rights        *Rights           `protobuf:"bytes,6,opt,name=rights,proto3" json:"rights,omitempty"`
+	Services []string          `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	Labels   map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Actor    string            `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
+	Rights   *Rights           `protobuf:"bytes,6,opt,name=rights,proto3" json:"rights,omitempty"`
+	// Only in the shard's own log: what its leader chose for a first epoch.
+	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Authorize) GetActor() string {
 func (x *Authorize) GetRights() *Rights {
 	if x != nil {
 		return x.Rights
+	}
+	return nil
+}
+
+func (x *Authorize) GetLayouts() map[string]uint32 {
+	if x != nil {
+		return x.Layouts
 	}
 	return nil
 }
@@ -345,9 +354,11 @@ func (x *SpawnReplies) GetReplies() []*SpawnReply {
 }
 
 type SpawnReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
-	Error         *commonv1.Error        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Carriers [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	Error    *commonv1.Error        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Of the carriers' birth roots, where they have any.
+	Layouts       []*RootLayouts `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +407,65 @@ func (x *SpawnReply) GetError() *commonv1.Error {
 	return nil
 }
 
+func (x *SpawnReply) GetLayouts() []*RootLayouts {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
+type RootLayouts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Layouts       map[string]uint32      `protobuf:"bytes,2,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RootLayouts) Reset() {
+	*x = RootLayouts{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RootLayouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RootLayouts) ProtoMessage() {}
+
+func (x *RootLayouts) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RootLayouts.ProtoReflect.Descriptor instead.
+func (*RootLayouts) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RootLayouts) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *RootLayouts) GetLayouts() map[string]uint32 {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
 // Sent to the carriers' home shard. Reply: CarrierResultsList, once the grants are committed.
 type Rebinds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -406,7 +476,7 @@ type Rebinds struct {
 
 func (x *Rebinds) Reset() {
 	*x = Rebinds{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +488,7 @@ func (x *Rebinds) String() string {
 func (*Rebinds) ProtoMessage() {}
 
 func (x *Rebinds) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +501,7 @@ func (x *Rebinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebinds.ProtoReflect.Descriptor instead.
 func (*Rebinds) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rebinds) GetRebinds() []*Rebind {
@@ -453,7 +523,7 @@ type Rebind struct {
 
 func (x *Rebind) Reset() {
 	*x = Rebind{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +535,7 @@ func (x *Rebind) String() string {
 func (*Rebind) ProtoMessage() {}
 
 func (x *Rebind) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +548,7 @@ func (x *Rebind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebind.ProtoReflect.Descriptor instead.
 func (*Rebind) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rebind) GetCarriers() [][]byte {
@@ -519,7 +589,7 @@ type CarrierResultsList struct {
 
 func (x *CarrierResultsList) Reset() {
 	*x = CarrierResultsList{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +601,7 @@ func (x *CarrierResultsList) String() string {
 func (*CarrierResultsList) ProtoMessage() {}
 
 func (x *CarrierResultsList) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +614,7 @@ func (x *CarrierResultsList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierResultsList.ProtoReflect.Descriptor instead.
 func (*CarrierResultsList) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CarrierResultsList) GetResults() []*CarrierResults {
@@ -564,7 +634,7 @@ type CarrierResults struct {
 
 func (x *CarrierResults) Reset() {
 	*x = CarrierResults{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +646,7 @@ func (x *CarrierResults) String() string {
 func (*CarrierResults) ProtoMessage() {}
 
 func (x *CarrierResults) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +659,7 @@ func (x *CarrierResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierResults.ProtoReflect.Descriptor instead.
 func (*CarrierResults) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CarrierResults) GetErrors() []*commonv1.Error {
@@ -612,7 +682,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +694,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +707,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cut) GetRoots() [][]byte {
@@ -680,7 +750,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +762,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +775,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Await) GetRoots() []*commonv1.RootEpoch {
@@ -732,7 +802,7 @@ type CheckRoots struct {
 
 func (x *CheckRoots) Reset() {
 	*x = CheckRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +814,7 @@ func (x *CheckRoots) String() string {
 func (*CheckRoots) ProtoMessage() {}
 
 func (x *CheckRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +827,7 @@ func (x *CheckRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRoots.ProtoReflect.Descriptor instead.
 func (*CheckRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckRoots) GetRoots() [][]byte {
@@ -777,7 +847,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +859,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +872,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revocations) GetRevocations() []*commonv1.Revocation {
@@ -822,7 +892,7 @@ type GetEnded struct {
 
 func (x *GetEnded) Reset() {
 	*x = GetEnded{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +904,7 @@ func (x *GetEnded) String() string {
 func (*GetEnded) ProtoMessage() {}
 
 func (x *GetEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +917,7 @@ func (x *GetEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnded.ProtoReflect.Descriptor instead.
 func (*GetEnded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetEnded) GetCarriers() [][]byte {
@@ -867,7 +937,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +949,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +962,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ended) GetEnded() []bool {
@@ -917,7 +987,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +999,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1012,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pin) GetRequestId() string {
@@ -978,7 +1048,7 @@ type SelectRoots struct {
 
 func (x *SelectRoots) Reset() {
 	*x = SelectRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1060,7 @@ func (x *SelectRoots) String() string {
 func (*SelectRoots) ProtoMessage() {}
 
 func (x *SelectRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1073,7 @@ func (x *SelectRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectRoots.ProtoReflect.Descriptor instead.
 func (*SelectRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SelectRoots) GetLabels() map[string]string {
@@ -1039,7 +1109,7 @@ type ListRoots struct {
 
 func (x *ListRoots) Reset() {
 	*x = ListRoots{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1121,7 @@ func (x *ListRoots) String() string {
 func (*ListRoots) ProtoMessage() {}
 
 func (x *ListRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1134,7 @@ func (x *ListRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoots.ProtoReflect.Descriptor instead.
 func (*ListRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRoots) GetFilter() *apiv1.ListRootsRequest {
@@ -1092,7 +1162,7 @@ type RootPage struct {
 
 func (x *RootPage) Reset() {
 	*x = RootPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1174,7 @@ func (x *RootPage) String() string {
 func (*RootPage) ProtoMessage() {}
 
 func (x *RootPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1187,7 @@ func (x *RootPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootPage.ProtoReflect.Descriptor instead.
 func (*RootPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RootPage) GetRoots() []*apiv1.Root {
@@ -1147,7 +1217,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1229,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1242,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inspect) GetRoot() *commonv1.RootEpoch {
@@ -1209,14 +1279,15 @@ type RootDetail struct {
 	Evidence   *Evidence   `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	Shard      string      `protobuf:"bytes,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Set with the evidence: the final certificates whose signatures are stored, oldest first.
-	Revisions     []*Revision `protobuf:"bytes,15,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	Revisions     []*Revision       `protobuf:"bytes,15,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RootDetail) Reset() {
 	*x = RootDetail{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1299,7 @@ func (x *RootDetail) String() string {
 func (*RootDetail) ProtoMessage() {}
 
 func (x *RootDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1312,7 @@ func (x *RootDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootDetail.ProtoReflect.Descriptor instead.
 func (*RootDetail) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RootDetail) GetRoot() *apiv1.Root {
@@ -1307,19 +1378,28 @@ func (x *RootDetail) GetRevisions() []*Revision {
 	return nil
 }
 
+func (x *RootDetail) GetLayouts() map[string]uint32 {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
 // A carrier in the manifest of a root that it was not born under.
 type Adoption struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Carrier       []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	Parent        []byte                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	Spec          *apiv1.CarrierSpec     `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Parent  []byte                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Spec    *apiv1.CarrierSpec     `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Those of its birth root, at its own services.
+	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1411,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1424,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Adoption) GetCarrier() []byte {
@@ -1368,6 +1448,13 @@ func (x *Adoption) GetSpec() *apiv1.CarrierSpec {
 	return nil
 }
 
+func (x *Adoption) GetLayouts() map[string]uint32 {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
 type CutRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Actor          string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -1384,7 +1471,7 @@ type CutRecord struct {
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1483,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1496,7 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CutRecord) GetActor() string {
@@ -1479,7 +1566,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1578,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1591,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Evidence) GetLeaves() []*PartitionLeaf {
@@ -1573,7 +1660,7 @@ type PartitionLeaf struct {
 
 func (x *PartitionLeaf) Reset() {
 	*x = PartitionLeaf{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1672,7 @@ func (x *PartitionLeaf) String() string {
 func (*PartitionLeaf) ProtoMessage() {}
 
 func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1685,7 @@ func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLeaf.ProtoReflect.Descriptor instead.
 func (*PartitionLeaf) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionLeaf) GetRoot() []byte {
@@ -1657,7 +1744,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1756,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1769,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1719,7 +1806,7 @@ type ListAudit struct {
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1818,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1831,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1774,7 +1861,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1873,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1886,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -1828,7 +1915,7 @@ var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
-	"\x05Empty\"\xaa\x02\n" +
+	"\x05Empty\"\xaf\x03\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\rR\n" +
@@ -1836,10 +1923,14 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12D\n" +
 	"\x06labels\x18\x04 \x03(\v2,.rootfence.internal.v1.Authorize.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x125\n" +
-	"\x06rights\x18\x06 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x1a9\n" +
+	"\x06rights\x18\x06 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12G\n" +
+	"\alayouts\x18F \x03(\v2-.rootfence.internal.v1.Authorize.LayoutsEntryR\alayouts\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fLayoutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\">\n" +
 	"\x06Rights\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\bR\boperator\x12\x18\n" +
 	"\aissuers\x18\x02 \x03(\tR\aissuers\">\n" +
@@ -1849,11 +1940,18 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x125\n" +
 	"\bchildren\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\"K\n" +
 	"\fSpawnReplies\x12;\n" +
-	"\areplies\x18\x01 \x03(\v2!.rootfence.internal.v1.SpawnReplyR\areplies\"S\n" +
+	"\areplies\x18\x01 \x03(\v2!.rootfence.internal.v1.SpawnReplyR\areplies\"\x91\x01\n" +
 	"\n" +
 	"SpawnReply\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12)\n" +
-	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"B\n" +
+	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\x12<\n" +
+	"\alayouts\x18F \x03(\v2\".rootfence.internal.v1.RootLayoutsR\alayouts\"\xa8\x01\n" +
+	"\vRootLayouts\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12I\n" +
+	"\alayouts\x18\x02 \x03(\v2/.rootfence.internal.v1.RootLayouts.LayoutsEntryR\alayouts\x1a:\n" +
+	"\fLayoutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\aRebinds\x127\n" +
 	"\arebinds\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.RebindR\arebinds\"\x81\x01\n" +
 	"\x06Rebind\x12\x1a\n" +
@@ -1903,7 +2001,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x89\x03\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x8f\x04\n" +
 	"\n" +
 	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
@@ -1916,11 +2014,19 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x03cut\x18\x06 \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12;\n" +
 	"\bevidence\x18\a \x01(\v2\x1f.rootfence.internal.v1.EvidenceR\bevidence\x12\x14\n" +
 	"\x05shard\x18\b \x01(\tR\x05shard\x12=\n" +
-	"\trevisions\x18\x0f \x03(\v2\x1f.rootfence.internal.v1.RevisionR\trevisions\"k\n" +
+	"\trevisions\x18\x0f \x03(\v2\x1f.rootfence.internal.v1.RevisionR\trevisions\x12H\n" +
+	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootDetail.LayoutsEntryR\alayouts\x1a:\n" +
+	"\fLayoutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xef\x01\n" +
 	"\bAdoption\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12-\n" +
-	"\x04spec\x18\x03 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\"\xbd\x01\n" +
+	"\x04spec\x18\x03 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\x12F\n" +
+	"\alayouts\x18F \x03(\v2,.rootfence.internal.v1.Adoption.LayoutsEntryR\alayouts\x1a:\n" +
+	"\fLayoutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\tCutRecord\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1968,7 +2074,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
@@ -1977,77 +2083,87 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Spawn)(nil),                  // 4: rootfence.internal.v1.Spawn
 	(*SpawnReplies)(nil),           // 5: rootfence.internal.v1.SpawnReplies
 	(*SpawnReply)(nil),             // 6: rootfence.internal.v1.SpawnReply
-	(*Rebinds)(nil),                // 7: rootfence.internal.v1.Rebinds
-	(*Rebind)(nil),                 // 8: rootfence.internal.v1.Rebind
-	(*CarrierResultsList)(nil),     // 9: rootfence.internal.v1.CarrierResultsList
-	(*CarrierResults)(nil),         // 10: rootfence.internal.v1.CarrierResults
-	(*Cut)(nil),                    // 11: rootfence.internal.v1.Cut
-	(*Await)(nil),                  // 12: rootfence.internal.v1.Await
-	(*CheckRoots)(nil),             // 13: rootfence.internal.v1.CheckRoots
-	(*Revocations)(nil),            // 14: rootfence.internal.v1.Revocations
-	(*GetEnded)(nil),               // 15: rootfence.internal.v1.GetEnded
-	(*Ended)(nil),                  // 16: rootfence.internal.v1.Ended
-	(*Pin)(nil),                    // 17: rootfence.internal.v1.Pin
-	(*SelectRoots)(nil),            // 18: rootfence.internal.v1.SelectRoots
-	(*ListRoots)(nil),              // 19: rootfence.internal.v1.ListRoots
-	(*RootPage)(nil),               // 20: rootfence.internal.v1.RootPage
-	(*Inspect)(nil),                // 21: rootfence.internal.v1.Inspect
-	(*RootDetail)(nil),             // 22: rootfence.internal.v1.RootDetail
-	(*Adoption)(nil),               // 23: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 24: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 25: rootfence.internal.v1.Evidence
-	(*PartitionLeaf)(nil),          // 26: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 27: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 28: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 29: rootfence.internal.v1.AuditPage
-	nil,                            // 30: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 31: rootfence.internal.v1.SelectRoots.LabelsEntry
-	(*apiv1.CarrierSpec)(nil),      // 32: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 33: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 34: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 35: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 36: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 37: rootfence.v1.Root
-	(*Revision)(nil),               // 38: rootfence.internal.v1.Revision
-	(*leafv1.SignedLeaf)(nil),      // 39: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 40: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 41: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 42: rootfence.v1.AuditEvent
+	(*RootLayouts)(nil),            // 7: rootfence.internal.v1.RootLayouts
+	(*Rebinds)(nil),                // 8: rootfence.internal.v1.Rebinds
+	(*Rebind)(nil),                 // 9: rootfence.internal.v1.Rebind
+	(*CarrierResultsList)(nil),     // 10: rootfence.internal.v1.CarrierResultsList
+	(*CarrierResults)(nil),         // 11: rootfence.internal.v1.CarrierResults
+	(*Cut)(nil),                    // 12: rootfence.internal.v1.Cut
+	(*Await)(nil),                  // 13: rootfence.internal.v1.Await
+	(*CheckRoots)(nil),             // 14: rootfence.internal.v1.CheckRoots
+	(*Revocations)(nil),            // 15: rootfence.internal.v1.Revocations
+	(*GetEnded)(nil),               // 16: rootfence.internal.v1.GetEnded
+	(*Ended)(nil),                  // 17: rootfence.internal.v1.Ended
+	(*Pin)(nil),                    // 18: rootfence.internal.v1.Pin
+	(*SelectRoots)(nil),            // 19: rootfence.internal.v1.SelectRoots
+	(*ListRoots)(nil),              // 20: rootfence.internal.v1.ListRoots
+	(*RootPage)(nil),               // 21: rootfence.internal.v1.RootPage
+	(*Inspect)(nil),                // 22: rootfence.internal.v1.Inspect
+	(*RootDetail)(nil),             // 23: rootfence.internal.v1.RootDetail
+	(*Adoption)(nil),               // 24: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),              // 25: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),               // 26: rootfence.internal.v1.Evidence
+	(*PartitionLeaf)(nil),          // 27: rootfence.internal.v1.PartitionLeaf
+	(*Release)(nil),                // 28: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 29: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 30: rootfence.internal.v1.AuditPage
+	nil,                            // 31: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 32: rootfence.internal.v1.Authorize.LayoutsEntry
+	nil,                            // 33: rootfence.internal.v1.RootLayouts.LayoutsEntry
+	nil,                            // 34: rootfence.internal.v1.SelectRoots.LabelsEntry
+	nil,                            // 35: rootfence.internal.v1.RootDetail.LayoutsEntry
+	nil,                            // 36: rootfence.internal.v1.Adoption.LayoutsEntry
+	(*apiv1.CarrierSpec)(nil),      // 37: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),         // 38: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 39: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 40: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 41: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 42: rootfence.v1.Root
+	(*Revision)(nil),               // 43: rootfence.internal.v1.Revision
+	(*leafv1.SignedLeaf)(nil),      // 44: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 45: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 46: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 47: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	30, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	31, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
-	4,  // 2: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	32, // 3: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
-	6,  // 4: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	33, // 5: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
-	8,  // 6: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
-	2,  // 7: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
-	10, // 8: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
-	33, // 9: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	34, // 10: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	35, // 11: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	31, // 12: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	36, // 13: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	37, // 14: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	34, // 15: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	37, // 16: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	23, // 17: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	24, // 18: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	25, // 19: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	38, // 20: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	32, // 21: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	26, // 22: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	27, // 23: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	39, // 24: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	40, // 25: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	41, // 26: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	42, // 27: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	32, // 2: rootfence.internal.v1.Authorize.layouts:type_name -> rootfence.internal.v1.Authorize.LayoutsEntry
+	4,  // 3: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
+	37, // 4: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	6,  // 5: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
+	38, // 6: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	7,  // 7: rootfence.internal.v1.SpawnReply.layouts:type_name -> rootfence.internal.v1.RootLayouts
+	33, // 8: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
+	9,  // 9: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
+	2,  // 10: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
+	11, // 11: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
+	38, // 12: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	39, // 13: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	40, // 14: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	34, // 15: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	41, // 16: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	42, // 17: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	39, // 18: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	42, // 19: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	24, // 20: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	25, // 21: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	26, // 22: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	43, // 23: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	35, // 24: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
+	37, // 25: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	36, // 26: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	27, // 27: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	28, // 28: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	44, // 29: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	45, // 30: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	46, // 31: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	47, // 32: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -2062,7 +2178,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

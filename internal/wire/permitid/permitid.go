@@ -4,6 +4,7 @@ package permitid
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"strconv"
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
@@ -21,6 +22,7 @@ const (
 type ID struct {
 	Cluster string
 	Service string
+	Layout  ident.Layout
 	Carrier ident.Carrier
 	Key     []byte
 	Attempt uint64
@@ -28,8 +30,13 @@ type ID struct {
 
 // String returns the permit as the API spells it.
 func (p ID) String() string {
+	// The layout is a part of the service's field, since older clients parse permits, and pass over that one.
+	service := p.Service
+	if p.Layout != 0 {
+		service += "~" + strconv.FormatUint(uint64(p.Layout), 10)
+	}
 	var buf [256]byte
-	b := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buf[:0], p.Attempt), p.Cluster), p.Service)
+	b := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buf[:0], p.Attempt), p.Cluster), service)
 	b = p.Carrier.AppendKey(codec.AppendBytes(b, p.Key))
 	var text [384]byte
 	return string(base64.RawURLEncoding.AppendEncode(append(text[:0], permitPrefix...), b))
@@ -45,7 +52,13 @@ func Parse(text, cluster string) (ID, error) {
 			p.Carrier = ident.CarrierFromKey(codec.View(r.Rest))
 		}
 	}
-	if p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
+	var err error
+	if service, number, named := strings.Cut(p.Service, "~"); named {
+		var layout uint64
+		layout, err = strconv.ParseUint(number, 10, 32)
+		p.Service, p.Layout = service, ident.Layout(layout)
+	}
+	if err != nil || p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
 		return ID{}, reason.Invalid.Errorf(
 			"%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
 	}

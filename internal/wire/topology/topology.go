@@ -40,6 +40,8 @@ type Group struct {
 	Service     string
 	External    bool
 	First, Last ident.Slot
+	// Layout is the group's id if it was added to a running service, and otherwise 0.
+	Layout ident.Layout
 	// Members should hold the group. The first is the preferred leader.
 	Members []NodeID
 	// Former members were moved out.
@@ -60,6 +62,11 @@ type hosting struct {
 // Owns reports whether the slot is in the group's range.
 func (g *Group) Owns(slot ident.Slot) bool { return g.First <= slot && slot <= g.Last }
 
+// Takes reports whether this is the partition of a carrier that has the layout. No fence follows it to any other.
+func (g *Group) Takes(layout ident.Layout, carrier ident.Carrier) bool {
+	return layout == g.Layout && g.Owns(carrier.Home())
+}
+
 // Map is one version of the cluster map, indexed.
 type Map struct {
 	// Proto is the map as it travels. Do not change it.
@@ -70,15 +77,17 @@ type Map struct {
 	groups     map[GroupID]*Group
 	nodes      map[NodeID]*apiv1.Node
 	partitions map[string][]*Group
-	hostings   map[hosting]bool
-	services   map[string]*apiv1.Service
+	// bySlot has each service's layout 0.
+	bySlot   map[string][]*Group
+	hostings map[hosting]bool
+	services map[string]*apiv1.Service
 }
 
-// New indexes a map, after checking that each slot has one shard and one partition of each service.
+// New indexes a map, after checking that each slot has one shard, and one partition in each layout of a service.
 func New(p *apiv1.ClusterMap) (*Map, error) {
 	m := &Map{
 		Proto: p, groups: map[GroupID]*Group{}, nodes: map[NodeID]*apiv1.Node{},
-		partitions: map[string][]*Group{}, hostings: map[hosting]bool{},
+		partitions: map[string][]*Group{}, bySlot: map[string][]*Group{}, hostings: map[hosting]bool{},
 	}
 	for _, n := range p.GetNodes() {
 		if n.Id == 0 || m.nodes[NodeID(n.Id)] != nil {
@@ -98,8 +107,14 @@ func New(p *apiv1.ClusterMap) (*Map, error) {
 	m.services = map[string]*apiv1.Service{}
 	for _, s := range p.GetServices() {
 		m.services[s.Name] = s
-		if err := sortAndCover("service "+s.Name, m.partitions[s.Name]); err != nil {
+		if err := sortAndCover("service "+s.Name, m.bySlot[s.Name]); err != nil {
 			return nil, err
+		}
+		m.partitions[s.Name] = slices.Clip(m.bySlot[s.Name])
+	}
+	for _, g := range m.Groups {
+		if g.Layout != 0 {
+			m.partitions[g.Service] = append(m.partitions[g.Service], g)
 		}
 	}
 	return m, nil
@@ -126,6 +141,12 @@ func (m *Map) add(p *apiv1.Group) error {
 	if len(g.Members) == 0 {
 		return fmt.Errorf("it has no members")
 	}
+	if p.Added {
+		if g.Kind != KindSink || g.First != 0 || g.Last != ident.LastSlot {
+			return fmt.Errorf("it is called added, and is no partition with every slot")
+		}
+		g.Layout = ident.Layout(g.ID)
+	}
 	switch g.Kind {
 	case KindControl:
 	case KindAuthority:
@@ -136,7 +157,9 @@ func (m *Map) add(p *apiv1.Group) error {
 			return fmt.Errorf("its service %q is not listed", g.Service)
 		}
 		g.External = m.Proto.Services[at].External
-		m.partitions[g.Service] = append(m.partitions[g.Service], g)
+		if !p.Added {
+			m.bySlot[g.Service] = append(m.bySlot[g.Service], g)
+		}
 	default:
 		return fmt.Errorf("its kind %q is unknown", g.Kind)
 	}
@@ -199,7 +222,8 @@ func (m *Map) HasHosted(node NodeID, owner string) bool { return m.hostings[host
 // Shard returns the authority shard that owns the slot.
 func (m *Map) Shard(slot ident.Slot) *Group { return owner(m.Shards, slot) }
 
-// Partitions returns a service's partitions, ascending by slot, or nil for an unknown service.
+// Partitions returns all of a service's partitions, or nil for an unknown service.
+// Layout 0 comes first, ascending by slot, and the added ones follow, oldest first.
 func (m *Map) Partitions(service string) []*Group { return m.partitions[service] }
 
 // Declarations returns what the service's owner has declared, or nil. Do not change it.
@@ -207,9 +231,21 @@ func (m *Map) Declarations(service string) *apiv1.Declarations {
 	return m.services[service].GetDeclarations()
 }
 
-// Partition returns the service's partition that owns the slot, or nil for an unknown service.
+// Partition returns the partition of the service's layout 0 that owns the slot, or nil for an unknown service.
+// A carrier may act in another layout: route its calls with PartitionIn.
 func (m *Map) Partition(service string, slot ident.Slot) *Group {
-	return owner(m.partitions[service], slot)
+	return owner(m.bySlot[service], slot)
+}
+
+// PartitionIn returns the service's partition that owns the slot in the layout, or nil if the map has none.
+func (m *Map) PartitionIn(layout ident.Layout, service string, slot ident.Slot) *Group {
+	if layout == 0 {
+		return m.Partition(service, slot)
+	}
+	if g := m.groups[GroupID(layout)]; g != nil && g.Layout == layout && g.Service == service {
+		return g
+	}
+	return nil
 }
 
 func owner(groups []*Group, slot ident.Slot) *Group {

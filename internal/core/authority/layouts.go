@@ -1,0 +1,108 @@
+package authority
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A service grows by partitions that take only new roots. The leader chooses a root id's layouts when it creates
+// the first epoch, and they never change. Whatever sends a carrier to a partition, or a fence after it, takes
+// them from that record: the token, an adoption, and the digest of a manifest. None of them asks the map.
+
+// chooseLayouts gives each partition of a service the same chance of a new root. It passes over an added one that
+// has not renewed its view lately, as when it has yet to elect a leader, or that is low on disk.
+func (r *role) chooseLayouts(root string, services []string) ident.Layouts {
+	if r.leader.Version() < topology.ThirdVersion {
+		return nil
+	}
+	// The slot is the hash's first bytes. The draw must not depend on it, or some of layout 0 would get no roots.
+	hash := sha256.Sum256([]byte(root))
+	draw, now := binary.BigEndian.Uint64(hash[8:]), r.leader.Now()
+	layouts := ident.Layouts{}
+	for _, service := range services {
+		ready := slices.DeleteFunc(slices.Clone(r.leader.Map().Partitions(service)), func(g *topology.Group) bool {
+			return g.Layout != 0 && (now >= r.servingUntil[uint32(g.ID)] || now < r.lowUntil[uint32(g.ID)])
+		})
+		if len(ready) > 0 {
+			layouts[service] = uint32(ready[draw%uint64(len(ready))].Layout)
+		}
+	}
+	return layouts.Only(services)
+}
+
+// checkLayoutsKnown refuses layouts from another shard until this one's log may hold them.
+func (r *role) checkLayoutsKnown(layouts ident.Layouts) error {
+	if len(layouts) > 0 && r.leader.Version() < topology.ThirdVersion {
+		return reason.Unavailable.Errorf("shard %s has not yet risen to the cluster's version; try again", r.group.Name)
+	}
+	return nil
+}
+
+// replyToSpawn adds what the children's tokens must name. A child that was born under a root that its parent
+// was rebound to has that root's layouts. It never takes a missing record for layout 0, where no fence would follow.
+func (m *machine) replyToSpawn(parent ident.Carrier, children []*apiv1.CarrierSpec, b born) *pb.SpawnReply {
+	if len(b.carriers) == 0 {
+		return b.reply(nil)
+	}
+	home := m.root(parent.Birth)
+	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil
+	for i, key := range b.carriers {
+		if birth := key[:len(key)-4]; string(birth) != string(parent.Birth) {
+			child := m.children.Get(childKey(parent, children[i].Name))
+			all, known = addLayouts(all, ident.Root(birth), child.GetLayouts()), known && child != nil
+		}
+	}
+	if !known {
+		b = born{err: reason.Unavailable.Errorf("shard %s has no record of the parent's root; try again", m.group.Name)}
+	}
+	return b.reply(all)
+}
+
+func addLayouts(all []*pb.RootLayouts, root ident.Root, layouts ident.Layouts) []*pb.RootLayouts {
+	if len(layouts) == 0 || LayoutsOf(all, root) != nil {
+		return all
+	}
+	return append(all, &pb.RootLayouts{Root: []byte(root), Layouts: layouts})
+}
+
+// LayoutsOf finds one root's layouts in a SpawnReply's.
+func LayoutsOf(all []*pb.RootLayouts, root ident.Root) ident.Layouts {
+	for _, l := range all {
+		if string(l.Root) == string(root) {
+			return l.Layouts
+		}
+	}
+	return nil
+}
+
+// manifestLayouts returns a root's own layouts, and those of the carriers that it has adopted.
+func manifestLayouts(root ident.Root, own ident.Layouts, adopted []*pb.Adoption) certificate.Layouts {
+	var all certificate.Layouts
+	add := func(birth ident.Root, layouts ident.Layouts) {
+		if all == nil {
+			all = certificate.Layouts{}
+		}
+		if all[birth.Name()] == nil {
+			all[birth.Name()] = ident.Layouts{}
+		}
+		maps.Copy(all[birth.Name()], layouts)
+	}
+	if len(own) > 0 {
+		add(root, own)
+	}
+	for _, a := range adopted {
+		if len(a.Layouts) > 0 {
+			add(ident.CarrierFromKey(a.Carrier).Birth, a.Layouts)
+		}
+	}
+	return all
+}
