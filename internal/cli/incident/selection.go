@@ -37,7 +37,9 @@ func (s Selection) ToRevoke(ctx context.Context, c *client.Client) (Epochs, erro
 func previewOf(c *client.Client) Lookup {
 	return func(ctx context.Context, epoch *apiv1.RootEpoch) (*apiv1.Revocation, error) {
 		preview, err := c.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, DryRun: true})
-		if err != nil {
+		if errors.Is(err, reason.Forbidden) {
+			return c.GetRevocation(ctx, epoch) // An auditor may preview too.
+		} else if err != nil {
 			return nil, err
 		}
 		return preview.Revocations[0], nil
