@@ -118,17 +118,19 @@ func (r *replica) checkpointIfDue() {
 	next, changes, db := checkpoint{r.applied, r.members, r.version}, r.machine.Checkpoint(), r.stores.main
 	r.saving, r.membersChanged, r.unsavedBytes = true, false, 0
 	r.planCheckpoint()
-	r.background(func() error {
+	write := func() error {
 		return db.Commit(func(w store.Writer) {
 			changes.Write(w)
 			next.writeTo(w)
 		})
-	}, func() {
+	}
+	done := func() {
 		r.saved, r.saving = next, false
 		changes.Done()
 		r.node.writer.release(r.id, next.index)
 		r.compact()
-	})
+	}
+	r.offloads.after(func() { r.background(write, done) })
 }
 
 // tickCheckpoints looks after a replica that has had nothing to checkpoint for a long time.

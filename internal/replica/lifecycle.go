@@ -15,7 +15,7 @@ const leaveCheckTicks = 5
 func (r *replica) replaceStores(change func() error, done func()) {
 	r.generation++
 	r.changeLeader(raft.StateFollower, 0)
-	r.raft, r.machine = nil, nil
+	r.raft, r.machine, r.offloads = nil, nil, offloads{}
 	r.holdBytes(0)
 	r.setReserve(0)
 	r.reopening = func() {

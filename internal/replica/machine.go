@@ -90,6 +90,13 @@ type Leader interface {
 	// Read calls back once a majority has confirmed this leadership after the
 	// call, and all that was committed at the call is applied.
 	Read(ready func())
+	// Offload runs a job on another goroutine, and then done on this one. The job may compute and read the
+	// store, and shares with the Role only what neither changes. It reads what the Role could read now,
+	// since later checkpoints wait for it: so it must not wait for anything but the disk.
+	//
+	// An Urgent job starts at once. A few Normal and a few Background ones run at a time, in order.
+	// The Role bounds how many it has under way.
+	Offload(priority Priority, job, done func())
 	// Call sends a request to the leader of a group, which may be this one, and
 	// calls back exactly once. It follows redirects until the timeout. UNAVAILABLE
 	// means that no leader took the request; a lost answer is OUTCOME_UNKNOWN.

@@ -67,6 +67,7 @@ type replica struct {
 	receiver   snapshotReceiver
 	spare      spareFollower
 	leadership *leadership
+	offloads   offloads
 	reads      uint64
 
 	// now is the time of the current or last step.

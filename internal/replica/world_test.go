@@ -74,6 +74,9 @@ type node struct {
 	// peers and highest, if set, take effect at the next start.
 	peers   replica.Peers
 	highest topology.Version
+	// holdNextJob puts the next background job into heldJob, for the test to run.
+	holdNextJob bool
+	heldJob     func()
 	// stalled keeps the log's writer and the jobs from running.
 	stalled bool
 	// applyCost is how long each byte of an entry keeps its group's actor busy, until busyUntil.
@@ -110,11 +113,18 @@ func (a *actor) Post(priority replica.Priority, event func()) bool {
 func (n *node) Send(to nodeID, lane replica.Lane, frame []byte) {
 	n.w.packets = append(n.w.packets, packet{n.id, to, lane, frame})
 }
-func (n *node) Now() replica.Instant  { return n.now }
-func (n *node) WallTime() time.Time   { return time.Unix(0, 0) }
-func (n *node) Random() uint64        { return n.w.random.Uint64() }
-func (n *node) Background(job func()) { n.jobs = append(n.jobs, job) }
-func (n *node) Fail(err error)        { n.failed = err }
+func (n *node) Now() replica.Instant { return n.now }
+func (n *node) WallTime() time.Time  { return time.Unix(0, 0) }
+func (n *node) Random() uint64       { return n.w.random.Uint64() }
+func (n *node) Fail(err error)       { n.failed = err }
+
+func (n *node) Background(job func()) {
+	if n.holdNextJob {
+		n.holdNextJob, n.heldJob = false, job
+		return
+	}
+	n.jobs = append(n.jobs, job)
+}
 
 func (n *node) Spawn(name string, step func() replica.Instant) replica.Mailbox {
 	n.actors = append(n.actors, &actor{name: name, step: step})

@@ -121,6 +121,10 @@ type reader struct{ *process }
 func (reader) Version() topology.Version {
 	return topology.HighestVersion
 }
+func (reader) Offload(_ replica.Priority, job, done func()) {
+	job()
+	done()
+}
 func (reader) Hurry()                                                                   {}
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}

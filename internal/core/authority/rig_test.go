@@ -98,6 +98,11 @@ func (s *shard) Hurry()                    {}
 func (s *shard) LowOnDisk() bool           { return false }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }
 
+func (s *shard) Offload(_ replica.Priority, job, done func()) {
+	s.Read(job)
+	s.Read(done)
+}
+
 func (s *shard) Propose(data []byte, applied func(any)) {
 	s.rig.entries++
 	entry := replica.Entry{Index: uint64(s.rig.entries), Term: 1, Version: s.rig.version, Data: data, Awaited: true}

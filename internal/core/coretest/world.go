@@ -68,6 +68,8 @@ type World struct {
 	LowOnDisk bool
 	// Intercept may take a reply between groups, to hand it over later.
 	Intercept func(request proto.Message, deliver func()) bool
+	// HoldJob may take a job that a group has offloaded, to run it later.
+	HoldJob func(group *topology.Group, run func()) bool
 	// LargestEntry is the size of the largest proposal so far.
 	LargestEntry int
 	// Entries counts the proposals so far.
@@ -257,6 +259,17 @@ func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
 
 // Read implements replica.Leader.
 func (g *Group) Read(ready func()) { g.later(ready) }
+
+// Offload implements replica.Leader.
+func (g *Group) Offload(_ replica.Priority, job, done func()) {
+	run := func() {
+		g.later(job)
+		g.later(done)
+	}
+	if g.w.HoldJob == nil || !g.w.HoldJob(g.Spec, run) {
+		run()
+	}
+}
 
 // Version implements replica.Leader.
 func (g *Group) Version() topology.Version { return topology.HighestVersion }

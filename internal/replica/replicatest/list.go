@@ -103,6 +103,7 @@ func (l *list) Checkpoint() store.Checkpoint { return frozen{l, l.unsaved} }
 
 func (l *list) Lead(leader replica.Leader) replica.Role { return &role{list: l, leader: leader} }
 
+// read is offloaded, on a copy of the list. A later checkpoint that did not wait for it would lengthen the answer.
 func (l *list) read() proto.Message {
 	reply := &structpb.ListValue{}
 	end := []byte{'w'}
@@ -154,7 +155,11 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *durationpb.Duration:
 		r.waiters = append(r.waiters, waiter{r.leader.Now() + request.AsDuration(), reply})
 	default:
-		r.leader.Read(func() { reply(r.list.read(), nil) })
+		r.leader.Read(func() {
+			var values proto.Message
+			now := *r.list
+			r.leader.Offload(replica.Normal, func() { values = now.read() }, func() { reply(values, nil) })
+		})
 	}
 }
 

@@ -1,0 +1,84 @@
+package replica
+
+import "slices"
+
+// maxOffloaded is how many jobs of a class run at once for one group. Urgent ones never wait.
+var maxOffloaded = map[Priority]int{Normal: 4, Background: 2}
+
+// offloads is the jobs that one machine's Roles have handed to other goroutines.
+type offloads struct {
+	classes [Background + 1]offloadClass
+	// current counts the jobs since the last checkpoint began.
+	current *offloadRound
+}
+
+type offloadClass struct {
+	running int
+	waiting []offloaded
+}
+
+type offloaded struct {
+	owner     *leadership
+	round     *offloadRound
+	job, done func()
+}
+
+// offloadRound is the jobs that were handed over between two checkpoints.
+type offloadRound struct {
+	unfinished int
+	// then writes the second of those checkpoints.
+	then func()
+}
+
+func (l *leadership) Offload(priority Priority, job, done func()) {
+	o := &l.r.offloads
+	if o.current == nil {
+		o.current = &offloadRound{}
+	}
+	o.current.unfinished++
+	class := &o.classes[priority]
+	class.waiting = append(class.waiting, offloaded{l, o.current, job, done})
+	l.r.startOffloaded(priority)
+}
+
+func (r *replica) startOffloaded(priority Priority) {
+	class := &r.offloads.classes[priority]
+	for len(class.waiting) > 0 && (priority == Urgent || class.running < maxOffloaded[priority]) {
+		next := class.waiting[0]
+		class.waiting = slices.Delete(class.waiting, 0, 1)
+		if next.owner != r.leadership {
+			next.round.finishOne()
+			continue
+		}
+		class.running++
+		r.background(func() error {
+			next.job()
+			return nil
+		}, func() {
+			class.running--
+			next.round.finishOne()
+			r.startOffloaded(priority)
+			if next.owner == r.leadership {
+				next.done()
+			}
+		})
+	}
+}
+
+func (round *offloadRound) finishOne() {
+	if round.unfinished--; round.unfinished == 0 && round.then != nil {
+		round.then()
+	}
+}
+
+// after runs write once every job so far has ended. Otherwise a checkpoint could
+// delete a record that a slow job was told to read, and the store would pass for damaged.
+func (o *offloads) after(write func()) {
+	round := o.current
+	o.current = nil
+	if round == nil || round.unfinished == 0 {
+		write()
+	} else {
+		round.then = write
+	}
+}
