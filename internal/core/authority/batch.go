@@ -22,33 +22,59 @@ type command struct {
 	born  func(born)
 }
 
+const (
+	// cutMemory is how long after a cut more are expected.
+	cutMemory = 500 * time.Millisecond
+	// maxEvidenceBytes bounds the evidence that a cut can find ahead of it, but for the last command's.
+	maxEvidenceBytes = 512 << 10
+)
+
+// batcher puts the commands of all jobs into shared entries.
+type batcher struct {
+	proposer       replica.Leader
+	scheduler      *schedule.Scheduler[command]
+	evidenceWindow window
+	// begin is told of each root that an entry has cut.
+	begin func(ident.Root)
+	// hurried says that a revoke waits for the next entry.
+	hurried bool
+	// cutsExpectedUntil is a short while after the last cut. Until then, more entries and fences are likely soon.
+	cutsExpectedUntil replica.Instant
+}
+
+func newBatcher(leader replica.Leader, begin func(ident.Root)) *batcher {
+	r := &batcher{proposer: leader, begin: begin, evidenceWindow: window{limit: maxEvidenceBytes}}
+	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
+	return r
+}
+
 var errTooManySpawns = reason.Overloaded.Errorf(
 	"too many spawns and new roots are waiting, for this root or in all; slow down and try again")
 
 // submitLive queues a spawn or a new root. These take turns by root, and are refused when they wait too long.
-func (r *role) submitLive(root ident.Root, cost int, c command) {
-	if !r.scheduler.Add(root, cost, r.leader.Now(), c) {
+func (r *batcher) submitLive(root ident.Root, cost int, c command) {
+	if !r.scheduler.Add(root, cost, r.proposer.Now(), c) {
 		shedCommands([]command{c})
 	}
 }
 
 // submit queues a command about a number of roots or carriers. Such commands go ahead of live work, in order, and
-// are never refused. In a storm of revokes, it waits up to maxDelay for an entry that is made anyway.
-func (r *role) submit(entry *pb.ShardEntry, items int, maxDelay time.Duration, applied func(result)) {
-	until := min(r.leader.Now()+maxDelay, r.stormUntil)
+// are never refused. While cuts are expected, it waits up to maxDelay for an entry that is made anyway.
+func (r *batcher) submit(entry *pb.ShardEntry, items int, maxDelay time.Duration, applied func(result)) {
+	until := min(r.proposer.Now()+maxDelay, r.cutsExpectedUntil)
 	cost := schedule.Cost(max(items, 1), proto.Size(entry))
 	r.scheduler.AddRequired(cost, until, command{entry: entry, applied: applied})
 }
 
 // submitNow is submit for a command that a revoke waits for.
-func (r *role) submitNow(entry *pb.ShardEntry, items int, applied func(result)) {
+func (r *batcher) submitNow(entry *pb.ShardEntry, items int, applied func(result)) {
 	r.submit(entry, items, 0, applied)
 	r.scheduler.Hurry()
 	r.hurried = true
 }
 
 // proposeBatch makes one entry of the commands. All the births are its last command.
-func (r *role) proposeBatch(commands []command, done func()) {
+func (r *batcher) proposeBatch(commands []command, done func()) {
 	batch, births := &pb.Batch{}, &pb.Births{}
 	for _, c := range commands {
 		if c.birth != nil {
@@ -61,15 +87,18 @@ func (r *role) proposeBatch(commands []command, done func()) {
 		batch.Entries = append(batch.Entries, &pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: births}})
 	}
 	entry := &pb.ShardEntry{
-		TimeMs: r.leader.WallTime().UnixMilli(), ManifestLimit: r.leader.Map().Proto.ManifestLimit,
+		TimeMs: r.proposer.WallTime().UnixMilli(), ManifestLimit: r.proposer.Map().Proto.ManifestLimit,
 		Command: &pb.ShardEntry_Batch{Batch: batch},
 	}
-	replica.Propose(r.leader, store.AppendEncoded([]byte{entryFormat}, entry), func(results []result) {
+	replica.Propose(r.proposer, store.AppendEncoded([]byte{entryFormat}, entry), func(results []result) {
 		done()
 		children := results[len(results)-1].born
 		// Cuts come first: no other callback may meet a root that is cut and has no revoke.
 		for i := range results {
-			r.beginAll(results[i].cut)
+			for _, root := range results[i].cut {
+				r.begin(root)
+				r.cutsExpectedUntil = r.proposer.Now() + cutMemory
+			}
 		}
 		for _, c := range commands {
 			if c.birth != nil {
@@ -83,7 +112,7 @@ func (r *role) proposeBatch(commands []command, done func()) {
 	})
 	if r.hurried {
 		r.hurried = false
-		r.leader.Hurry()
+		r.proposer.Hurry()
 	}
 }
 

@@ -103,6 +103,15 @@ func (e evidence) allClosed(partitions []uint32) bool {
 	return len(e.Leaves) == len(partitions) && all(e.Leaves, func(l *pb.PartitionLeaf) bool { return len(l.Open) == 0 })
 }
 
+// hasMoreThan reports that e would add something to the other.
+func (e evidence) hasMoreThan(other evidence) bool {
+	return !all(e.Releases, func(r *pb.Release) bool { return other.released(r.Carrier) }) ||
+		!all(e.Leaves, func(leaf *pb.PartitionLeaf) bool {
+			known := other.leaf(leaf.Partition)
+			return known != nil && len(known.Open) <= len(leaf.Open)
+		})
+}
+
 func (e evidence) hasAbandoned() bool {
 	return slices.ContainsFunc(e.Leaves, func(leaf *pb.PartitionLeaf) bool { return len(leaf.Abandoned) > 0 })
 }

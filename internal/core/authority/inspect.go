@@ -16,7 +16,7 @@ const evidenceWait = 750 * time.Millisecond
 
 // takeInspect needs no confirmed leadership for an epoch about which nothing can change any more.
 // That is one that is final, and has no outcome that a person could amend.
-func (r *role) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
 	if record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
@@ -35,23 +35,23 @@ func (r *role) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDet
 
 // inspect shows only evidence that is committed. Otherwise a carrier that one provisional certificate
 // settles could be indeterminate in the next leader's. No provisional one follows an acknowledgement.
-func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
+func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	v := r.revokes[root]
 	switch {
 	case v == nil || !request.Evidence:
 		reply(r.rootDetail(root, request), nil)
-	case mayWait && (v.acknowledged || v.inDoubt || v.finishing != gathering):
-		r.awaitFinal(v, func() { r.inspect(root, request, reply, false) })
-	case v.acknowledged || v.inDoubt:
+	case mayWait && v.state != confirming && v.state != draining:
+		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.inspect(root, request, reply, false) })
+	case v.state.acknowledged() || v.state.doubtful():
 		reply(nil, r.lacksEvidence(v))
-	case v.uncommitted || v.finishing != gathering:
-		progress := r.newProgress()
+	case v.state == confirming || v.hasMoreThan(r.evidenceOf(root)):
+		progress := r.newProgress(nil)
 		progress.addAll(v)
-		if v.early {
+		if v.state == confirming {
 			progress.markSlow(v)
 		}
 		progress.submit(func() {
-			if v.acknowledged {
+			if v.state.acknowledged() {
 				r.inspect(root, request, reply, mayWait)
 			} else {
 				reply(r.rootDetail(root, request), nil)
@@ -62,22 +62,7 @@ func (r *role) inspect(root ident.Root, request *pb.Inspect, reply replica.Answe
 	}
 }
 
-// awaitFinal calls run once: when the revoke is final, or after evidenceWait.
-func (r *role) awaitFinal(v *revoke, run func()) {
-	w := &finalWaiter{run: run}
-	w.timeout = r.after(evidenceWait, func() {
-		v.whenFinal = slices.DeleteFunc(v.whenFinal, func(other *finalWaiter) bool { return other == w })
-		run()
-	})
-	v.whenFinal = append(v.whenFinal, w)
-}
-
-type finalWaiter struct {
-	run     func()
-	timeout *timer
-}
-
-func (r *role) lacksEvidence(v *revoke) error {
+func (r reporter) lacksEvidence(v *revoke) error {
 	missing := slices.DeleteFunc(slices.Clone(v.partitions), v.closed)
 	if len(missing) == 0 {
 		return reason.Unavailable.Errorf("the evidence for the certificate of %s is being stored; try again", v.root)
@@ -87,7 +72,7 @@ func (r *role) lacksEvidence(v *revoke) error {
 		"the certificate of %s waits for evidence from %s; try again, and check that their nodes are up", v.root, names)
 }
 
-func (r *role) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
+func (r reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
 	record := r.root(root)
 	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name, Layouts: record.Layouts}
 	_, d.Partitions = r.extent(root, record)

@@ -20,7 +20,7 @@ import (
 
 // chooseLayouts gives each partition of a service the same chance of a new root. It passes over an added one that
 // has not renewed its view lately, as when it has yet to elect a leader, or that is low on disk.
-func (r *role) chooseLayouts(root string, services []string) ident.Layouts {
+func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
 	if r.leader.Version() < topology.ThirdVersion {
 		return nil
 	}
@@ -40,7 +40,7 @@ func (r *role) chooseLayouts(root string, services []string) ident.Layouts {
 }
 
 // checkLayoutsKnown refuses layouts from another shard until this one's log may hold them.
-func (r *role) checkLayoutsKnown(layouts ident.Layouts) error {
+func (r *leadership) checkLayoutsKnown(layouts ident.Layouts) error {
 	if len(layouts) > 0 && r.leader.Version() < topology.ThirdVersion {
 		return reason.Unavailable.Errorf("shard %s has not yet risen to the cluster's version; try again", r.group.Name)
 	}

@@ -5,9 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -19,53 +17,47 @@ const (
 	retryDelay  = 25 * time.Millisecond
 )
 
-// role is a shard's leader.
-type role struct {
+// leadership is what all the jobs of a shard's leader share.
+type leadership struct {
 	*machine
+	*batcher
 	leader    replica.Leader
 	timers    timers
-	scheduler *schedule.Scheduler[command]
-	// hurried says that a revoke waits for the next entry.
-	hurried bool
-	// stormUntil is a short while after the last cut. Until then, more entries and fences are expected soon.
-	stormUntil replica.Instant
+	questions perShard[[]stateQuestion]
+}
 
-	// revokes has every root that is cut and not final.
-	revokes map[ident.Root]*revoke
-	// unanswered counts those that are not acknowledged. Until massUntil, many of those are making progress.
-	unanswered int
-	massUntil  replica.Instant
-	// changed has the revokes with news that Step has yet to act on.
-	changed []*revoke
-	// complete has the revokes whose evidence waits for room. evidenceBytes is how much is on its way into the log.
-	complete      []*revoke
-	evidenceBytes int
-	// unmarked has, oldest first, the revokes that may have to be marked as slow.
-	unmarked []*revoke
-	waiters  map[ident.Root][]*waiter
-
-	links     map[uint32]*link
-	linkOrder []*link
-	neighbors []*neighbor
-	// rebinding counts the carriers of the rebinds under way.
-	rebinding int
-	// lowUntil has the partitions that have said that they are low on disk.
-	lowUntil map[uint32]replica.Instant
-	// servingUntil has, for each partition, the end of the lease that it last asked this leader for.
-	servingUntil map[uint32]replica.Instant
-	// trimAt is when the feeds are next cut down to what is undelivered.
-	trimAt    replica.Instant
-	watchlist watchlist
+// role is a shard's leader. It passes each request to the job that it belongs to.
+type role struct {
+	*leadership
+	admitter *admitter
+	spawner  spawner
+	rebinder *rebinder
+	revoker  *revoker
+	releaser releaser
+	reporter reporter
+	links    *links
+	notary   *notary
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	r := &role{
-		machine: m, leader: leader, revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
-		links: map[uint32]*link{}, lowUntil: map[uint32]replica.Instant{}, servingUntil: map[uint32]replica.Instant{},
-	}
 	m.version = leader.Version()
-	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
-	r.resume()
+	l := &leadership{machine: m, leader: leader}
+	r := &role{
+		leadership: l, spawner: spawner{l}, notary: &notary{leadership: l},
+		admitter: &admitter{
+			leadership: l, lowUntil: map[uint32]replica.Instant{}, servingUntil: map[uint32]replica.Instant{},
+		},
+		links: &links{leadership: l, byPartition: map[uint32]*link{}},
+	}
+	r.rebinder = &rebinder{leadership: l, links: r.links}
+	r.revoker = &revoker{
+		leadership: l, links: r.links, ended: r.notary.watch,
+		revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
+	}
+	r.releaser, r.reporter = releaser{l, r.revoker.revokes}, reporter{r.revoker}
+	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
+	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
+	r.revoker.resume()
 	return r
 }
 
@@ -77,38 +69,38 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	}
 	switch request := request.(type) {
 	case *pb.Authorize:
-		r.takeAuthorize(request, replica.AnswerTo(request, reply))
+		r.admitter.takeAuthorize(request, replica.AnswerTo(request, reply))
 	case *pb.Spawns:
-		r.takeSpawns(request, replica.AnswerTo(request, reply))
+		r.spawner.takeSpawns(request, replica.AnswerTo(request, reply))
 	case *pb.Enroll:
-		r.takeEnroll(request, replica.AnswerTo(request, reply))
+		r.spawner.takeEnroll(request, replica.AnswerTo(request, reply))
 	case *pb.Rebinds:
-		r.takeRebinds(request, replica.AnswerTo(request, reply))
+		r.rebinder.takeRebinds(request, replica.AnswerTo(request, reply))
 	case *pb.Adopts:
-		r.takeAdopts(request, replica.AnswerTo(request, reply))
+		r.rebinder.takeAdopts(request, replica.AnswerTo(request, reply))
 	case *pb.Releases:
-		r.takeReleases(request, replica.AnswerTo(request, reply))
+		r.releaser.takeReleases(request, replica.AnswerTo(request, reply))
 	case *pb.CheckRoots:
-		r.checkRoots(request, replica.AnswerTo(request, reply))
+		r.reporter.checkRoots(request, replica.AnswerTo(request, reply))
 	case *pb.Cut:
-		r.takeCut(request, replica.AnswerTo(request, reply))
+		r.reporter.cutAndReport(request, replica.AnswerTo(request, reply))
 	case *pb.Renew:
-		r.renew(request, replica.AnswerTo(request, reply))
+		r.admitter.renew(request, replica.AnswerTo(request, reply))
 	case *pb.Delivered:
-		r.gather(request.Leaves)
+		r.revoker.gather(request.Leaves)
 		reply(&pb.Empty{}, nil)
 	case *pb.StoreRevisions:
-		r.takeRevisions(request, replica.AnswerTo(request, reply))
+		r.notary.takeRevisions(request, replica.AnswerTo(request, reply))
 	case *pb.ListUnsigned:
-		r.listUnsigned(request, replica.AnswerTo(request, reply))
+		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
-		reply(r.gauges(), nil)
+		reply(r.reporter.gauges(), nil)
 	case *pb.Pin:
 		r.takePin(request, replica.AnswerTo(request, reply))
 	case *pb.Inspect:
-		r.takeInspect(request, replica.AnswerTo(request, reply))
+		r.reporter.takeInspect(request, replica.AnswerTo(request, reply))
 	default:
-		r.leader.Read(func() { r.read(request, reply) })
+		r.leader.Read(func() { r.reporter.read(request, reply) })
 	}
 }
 
@@ -157,15 +149,16 @@ func (r *role) Step() replica.Instant {
 	r.trim()
 	now := r.leader.Now()
 	r.timers.fire(now)
-	r.advance(now)
-	wake := min(r.deliver(now), r.callNeighbors(now), r.scheduler.Step(now), r.trimAt)
-	return min(wake, r.timers.next())
+	wake := r.revoker.step(now)
+	r.sendQuestions()
+	r.rebinder.step(now)
+	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())
 }
 
 // decide keeps a request that changes nothing out of the log. Plan returns its result, and whether it
 // would change state. If so, write proposes it. If not, done gets the result once the leadership is
 // confirmed, since a newer leader could know otherwise.
-func decide[T any](r *role, plan func() (result T, writes bool), done func(T), write func()) {
+func decide[T any](r *leadership, plan func() (result T, writes bool), done func(T), write func()) {
 	planNow := func() (T, bool) {
 		r.manifestLimit = int(r.leader.Map().Proto.ManifestLimit)
 		return plan()
@@ -193,55 +186,6 @@ func (r *role) takePin(p *pb.Pin, reply replica.Answer[*pb.Pin]) {
 	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: p}}, len(p.Roots)/16, done)
 }
 
-var errLowOnDisk = reason.Overloaded.Errorf(
-	"a disk of the authority is nearly full; try again once an operator has freed space")
-
-func (r *role) takeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
-	plan := func() (result, bool) { return r.planAuthorize(a) }
-	decide(r, plan, func(res result) { reply(res.epoch, res.refusal) }, func() { r.proposeAuthorize(a, reply) })
-}
-
-// proposeAuthorize sends along the routes that the shard lacks, because a replica's
-// own copy of the map may be older than the entry.
-func (r *role) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
-	if r.leader.LowOnDisk() {
-		reply(nil, errLowOnDisk)
-		return
-	}
-	a = proto.CloneOf(a) // The caller may still hold it.
-	a.Layouts = r.chooseLayouts(a.Root, a.Services)
-	services, layouts := a.Services, a.Layouts
-	if a.AfterEpoch > 0 {
-		previous := r.root(ident.NewRoot(a.Root, a.AfterEpoch))
-		services, layouts = previous.GetServices(), previous.GetLayouts()
-	}
-	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root), layouts); err != nil {
-		reply(nil, err)
-		return
-	}
-	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Authorize{Authorize: a}}
-	for _, service := range a.Services {
-		if r.routes.Get(service) != nil {
-			continue
-		}
-		route := &pb.Route{Service: service}
-		for _, g := range r.leader.Map().Partitions(service) {
-			partition := &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)}
-			if g.Layout == 0 {
-				route.Partitions = append(route.Partitions, partition)
-			}
-		}
-		if route.Partitions == nil {
-			reply(nil, reason.Unavailable.Errorf(
-				"shard %s has not yet heard of the service %q; try again", r.group.Name, service))
-			return
-		}
-		entry.Routes = append(entry.Routes, route)
-	}
-	c := command{entry: entry, applied: func(res result) { reply(res.epoch, res.refusal) }}
-	r.submitLive(ident.NewRoot(a.Root, a.AfterEpoch+1), schedule.Cost(2, proto.Size(a)), c)
-}
-
-func (r *role) after(delay time.Duration, run func()) *timer {
+func (r *leadership) after(delay time.Duration, run func()) *timer {
 	return r.timers.add(r.leader.Now()+delay, run)
 }

@@ -20,11 +20,18 @@ const (
 	fewLeaves      = 8
 	leavesPerFetch = 64
 	maxFetches     = 2
-	// While fences or acknowledgements pile up, leaves are fetched only this often.
-	yieldingFetchEvery = 250 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
+
+// links delivers the feeds, and passes on what the partitions answer.
+type links struct {
+	*leadership
+	revoker     *revoker
+	rebinder    *rebinder
+	byPartition map[uint32]*link
+	all         []*link
+}
 
 // link delivers one partition's feed and fetches its leaves.
 type link struct {
@@ -35,14 +42,11 @@ type link struct {
 	// wanted has the leaves to ask for, and open those to ask for again at recheckAt.
 	wanted, open []wantedLeaf
 	recheckAt    replica.Instant
-	// needed is how many of the first wanted leaves an acknowledgement waits for.
-	needed   int
-	watchers []watcher
+	watchers     []watcher
 
 	// deliveries and fetches count the calls under way, with items and without.
-	deliveries, fetches    int
-	deliveredAt, fetchedAt replica.Instant
-	retryAt                replica.Instant
+	deliveries, fetches  int
+	deliveredAt, retryAt replica.Instant
 }
 
 type wantedLeaf struct {
@@ -57,12 +61,12 @@ type watcher struct {
 	rebind *rebind
 }
 
-func (r *role) link(partition uint32) *link {
-	l := r.links[partition]
+func (r *links) to(partition uint32) *link {
+	l := r.byPartition[partition]
 	if l == nil {
 		f := r.feeds.of(partition)
 		l = &link{partition: partition, feed: f, applied: f.offset, sent: f.offset}
-		r.links[partition], r.linkOrder = l, append(r.linkOrder, l)
+		r.byPartition[partition], r.all = l, append(r.all, l)
 	}
 	return l
 }
@@ -70,42 +74,38 @@ func (r *role) link(partition uint32) *link {
 func (l *link) want(v *revoke) { l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length()}) }
 
 // groupOf names a group, also one that this node's map does not have yet.
-func (r *role) groupOf(id uint32) *topology.Group {
+func (r *leadership) groupOf(id uint32) *topology.Group {
 	if g := r.leader.Map().Group(topology.GroupID(id)); g != nil {
 		return g
 	}
 	return &topology.Group{ID: topology.GroupID(id), Name: "(newly added)"}
 }
 
-// renew answers only after a majority has confirmed this leadership, or a
-// deposed leader could renew a view that lacks the fences of its successor.
-func (r *role) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
-	partition := request.Partition
-	r.servingUntil[partition] = r.leader.Now() + r.leader.Map().Lease()
-	delete(r.lowUntil, partition)
-	if request.LowOnDisk {
-		r.lowUntil[partition] = r.leader.Now() + lowMemory
+// delivered returns how much of each feed its partition has applied, where the replicas could forget some.
+func (r *links) delivered() map[uint32]uint64 {
+	applied := map[uint32]uint64{}
+	for _, l := range r.all {
+		if l.applied > l.feed.offset {
+			applied[l.partition] = l.applied
+		}
 	}
-	r.leader.Read(func() {
-		reserve := uint64(copies * r.reserve.FenceBytes[partition])
-		reply(&pb.Renewed{Length: r.feeds.of(partition).length(), ReserveBytes: reserve}, nil)
-	})
+	return applied
 }
 
-// deliver makes the calls that are due, and returns when the next one is.
-func (r *role) deliver(now replica.Instant) replica.Instant {
+// step makes the calls that are due, and returns when the next one is.
+func (r *links) step(now replica.Instant) replica.Instant {
 	wake := replica.Never
-	for _, l := range r.linkOrder {
+	for _, l := range r.all {
 		if len(l.open) > 0 && now >= l.recheckAt {
 			l.wanted, l.open = append(l.wanted, l.open...), nil
 		}
 		for r.deliveryDue(l) <= now {
 			r.sendItems(l, now)
 		}
-		for r.fetchDue(l) <= now {
+		for l.fetchDue() <= now {
 			r.fetchLeaves(l, now)
 		}
-		wake = min(wake, r.deliveryDue(l), r.fetchDue(l))
+		wake = min(wake, r.deliveryDue(l), l.fetchDue())
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -113,7 +113,7 @@ func (r *role) deliver(now replica.Instant) replica.Instant {
 	return wake
 }
 
-func (r *role) deliveryDue(l *link) replica.Instant {
+func (r *links) deliveryDue(l *link) replica.Instant {
 	switch unsent := l.feed.length() - l.sent; {
 	case unsent == 0 || l.deliveries >= maxDeliveries:
 		return replica.Never
@@ -122,51 +122,44 @@ func (r *role) deliveryDue(l *link) replica.Instant {
 	case l.deliveries > 0:
 		return replica.Never
 	}
-	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.stormUntil))
+	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.cutsExpectedUntil))
 }
 
-func (r *role) fetchDue(l *link) replica.Instant {
-	switch {
-	case len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches:
+func (l *link) fetchDue() replica.Instant {
+	if len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches {
 		return replica.Never
-	case l.needed > 0:
-		return l.retryAt
-	case l.feed.urgent > l.applied+itemsPerDelivery/4:
-		return max(l.retryAt, l.fetchedAt+yieldingFetchEvery)
 	}
-	return max(l.retryAt, min(l.fetchedAt+yieldingFetchEvery, r.massUntil))
+	return l.retryAt
 }
 
 // takeWanted removes the next leaves whose fences are in the feed up to that length, and returns those still missing.
-func (r *role) takeWanted(l *link, length uint64) (taken []wantedLeaf) {
+func (l *link) takeWanted(length uint64) (taken []wantedLeaf) {
 	for len(l.wanted) > 0 && l.wanted[0].fenced <= length && len(taken) < leavesPerFetch {
-		if r.lacksLeaf(l.wanted[0].revoke, l.partition) {
+		if l.wanted[0].revoke.lacksLeaf(l.partition) {
 			taken = append(taken, l.wanted[0])
 		}
-		l.wanted[0], l.wanted, l.needed = wantedLeaf{}, l.wanted[1:], max(l.needed-1, 0)
+		l.wanted[0], l.wanted = wantedLeaf{}, l.wanted[1:]
 	}
 	return taken
 }
 
-func (r *role) lacksLeaf(v *revoke, partition uint32) bool {
-	return r.revokes[v.root] == v && !v.closed(partition)
-}
+func (v *revoke) lacksLeaf(partition uint32) bool { return v.state != final && !v.closed(partition) }
 
-func (r *role) sendItems(l *link, now replica.Instant) {
+func (r *links) sendItems(l *link, now replica.Instant) {
 	items := l.feed.items[l.sent-l.feed.offset:]
 	items = slices.Clip(items[:min(len(items), itemsPerDelivery)])
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.sent, Items: items}
 	end := l.sent + uint64(len(items))
 	var wanted []wantedLeaf
 	if len(l.wanted) <= fewLeaves {
-		wanted = r.takeWanted(l, end)
+		wanted = l.takeWanted(end)
 	}
 	l.sent, l.deliveries, l.deliveredAt = end, l.deliveries+1, now
 	r.call(l, request, wanted, replica.CallOptions{Urgent: true}, func(delivered *pb.Delivered) {
 		l.deliveries--
 		for _, place := range delivered.GetConfirmed() {
 			if int(place) < len(items) {
-				r.confirm(ident.Root(items[place].Fence.GetRoot()), l.partition)
+				r.revoker.confirm(ident.Root(items[place].Fence.GetRoot()), l.partition)
 			}
 		}
 		if l.applied >= end {
@@ -182,27 +175,27 @@ func (r *role) sendItems(l *link, now replica.Instant) {
 }
 
 // needUnconfirmed puts first the leaves of applied fences that are not confirmed, as when a reply was lost.
-func (r *role) needUnconfirmed(l *link, items []*pb.FeedItem) {
+func (r *links) needUnconfirmed(l *link, items []*pb.FeedItem) {
 	if len(l.wanted) <= leavesPerFetch {
 		return
 	}
 	var needed []wantedLeaf
 	for _, item := range items {
-		if v := r.revokes[ident.Root(item.Fence.GetRoot())]; v != nil && !v.fenced(l.partition) {
+		if v := r.revoker.revokes[ident.Root(item.Fence.GetRoot())]; v != nil && !v.fenced(l.partition) {
 			needed = append(needed, wantedLeaf{v, l.applied})
 		}
 	}
-	l.wanted, l.needed = slices.Insert(l.wanted, 0, needed...), l.needed+len(needed)
+	l.wanted = slices.Insert(l.wanted, 0, needed...)
 }
 
-func (r *role) fetchLeaves(l *link, now replica.Instant) {
+func (r *links) fetchLeaves(l *link, now replica.Instant) {
 	few := len(l.wanted) <= fewLeaves
 	options := replica.CallOptions{Urgent: few, Background: !few}
-	wanted := r.takeWanted(l, l.applied)
+	wanted := l.takeWanted(l.applied)
 	if len(wanted) == 0 {
 		return
 	}
-	l.fetches, l.fetchedAt = l.fetches+1, now
+	l.fetches++
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied}
 	r.call(l, request, wanted, options, func(delivered *pb.Delivered) {
 		l.fetches--
@@ -213,7 +206,7 @@ func (r *role) fetchLeaves(l *link, now replica.Instant) {
 }
 
 // call takes in what any reply says, and then passes it to done, or nil if there was none.
-func (r *role) call(
+func (r *links) call(
 	l *link, request *pb.Deliver, wanted []wantedLeaf, options replica.CallOptions, done func(*pb.Delivered),
 ) {
 	for _, w := range wanted {
@@ -226,18 +219,18 @@ func (r *role) call(
 		// partition may have had more from this shard's successor.
 		l.applied = max(l.applied, min(delivered.GetApplied(), l.feed.length()))
 		l.sent = max(l.sent, l.applied)
-		r.gather(delivered.GetLeaves())
+		r.revoker.gather(delivered.GetLeaves())
 		r.requeue(l, wanted)
-		r.notifyRebinds(l)
+		r.rebinder.notifyRebinds(l)
 		done(delivered)
 	})
 }
 
 // requeue puts back the roots that still lack a closed leaf.
-func (r *role) requeue(l *link, asked []wantedLeaf) {
+func (r *links) requeue(l *link, asked []wantedLeaf) {
 	for _, w := range asked {
 		switch {
-		case !r.lacksLeaf(w.revoke, l.partition):
+		case !w.revoke.lacksLeaf(l.partition):
 		case w.revoke.leaf(l.partition) == nil:
 			l.wanted = append(l.wanted, w)
 		default:

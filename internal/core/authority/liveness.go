@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // liveness is what a carrier's home shard says of it. A root counts as its own carrier 0, which ends at the cut.
@@ -53,7 +54,7 @@ type stateQuestion struct {
 
 // askStates asks each carrier's home shard about it, and calls done once with the answers in order.
 // For its own carriers this shard answers from what it has applied.
-func (r *role) askStates(carriers []ident.Carrier, done func([]liveness)) {
+func (r *leadership) askStates(carriers []ident.Carrier, done func([]liveness)) {
 	states, left := make([]liveness, len(carriers)), 0
 	for i, carrier := range carriers {
 		if r.group.Owns(carrier.Home()) {
@@ -61,8 +62,8 @@ func (r *role) askStates(carriers []ident.Carrier, done func([]liveness)) {
 			continue
 		}
 		left++
-		n := r.neighbor(carrier.Home())
-		n.questions = append(n.questions, stateQuestion{carrier, func(state liveness) {
+		queue := r.questions.of(r.leader.Map(), carrier.Home())
+		*queue = append(*queue, stateQuestion{carrier, func(state liveness) {
 			states[i] = state
 			left--
 			if left == 0 {
@@ -75,15 +76,22 @@ func (r *role) askStates(carriers []ident.Carrier, done func([]liveness)) {
 	}
 }
 
-func (r *role) sendQuestions(n *neighbor) {
+func (r *leadership) sendQuestions() {
+	for _, n := range r.questions {
+		r.ask(n.shard, n.queue)
+		n.queue = nil
+	}
+}
+
+func (r *leadership) ask(shard topology.GroupID, all []stateQuestion) {
 	// Another shard may be waiting for the result, for callTimeout.
 	options := replica.CallOptions{Timeout: callTimeout * 3 / 4, Urgent: true}
-	for questions := range slices.Chunk(n.questions, itemsPerCall) {
+	for questions := range slices.Chunk(all, itemsPerCall) {
 		request := &pb.GetEnded{}
 		for _, q := range questions {
 			request.Carriers = append(request.Carriers, q.carrier.Key())
 		}
-		replica.Call(r.leader, n.shard, request, options, func(answer *pb.Ended, _ error) {
+		replica.Call(r.leader, shard, request, options, func(answer *pb.Ended, _ error) {
 			for i, q := range questions {
 				if i < len(answer.GetEnded()) {
 					q.answered(livenessOf(answer.Ended[i]))
@@ -93,5 +101,4 @@ func (r *role) sendQuestions(n *neighbor) {
 			}
 		})
 	}
-	n.questions = nil
 }

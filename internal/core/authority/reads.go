@@ -27,7 +27,7 @@ var (
 )
 
 // read answers a request that changes nothing, once the leadership is confirmed.
-func (r *role) read(request proto.Message, reply replica.Reply) {
+func (r reporter) read(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Await:
 		roots := make([]ident.Root, len(request.Roots))
@@ -38,7 +38,7 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 				return
 			}
 		}
-		r.await(roots, request.WaitMs, replica.AnswerTo(request, reply))
+		r.report(roots, request.WaitMs, replica.AnswerTo(request, reply))
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
@@ -55,7 +55,7 @@ func (r *role) read(request proto.Message, reply replica.Reply) {
 
 // candidates returns the next roots of the smallest set that has all in the filter's states,
 // so that only a list of acknowledged roots reads the shard's history.
-func (r *role) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.Root {
+func (r reporter) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.Root {
 	switch states := filter.GetStates(); {
 	case len(states) == 0 || slices.Contains(states, "acknowledged"):
 		return r.storedRootsAfter(after)
@@ -65,7 +65,7 @@ func (r *role) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.
 	return r.unacknowledged.after(ident.Root(after), pageReads)
 }
 
-func (r *role) storedRootsAfter(after []byte) []ident.Root {
+func (r reporter) storedRootsAfter(after []byte) []ident.Root {
 	var roots []ident.Root
 	r.roots.Scan(string(after), func(key string, _ *pb.RootRecord) bool {
 		roots = append(roots, ident.Root(key))
@@ -74,7 +74,7 @@ func (r *role) storedRootsAfter(after []byte) []ident.Root {
 	return roots
 }
 
-func (r *role) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
+func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
 	size := pageRoots
 	if wanted := int(filter.GetPageSize()); wanted > 0 {
 		size = min(size, wanted)
@@ -96,7 +96,7 @@ func (r *role) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb
 	return page
 }
 
-func (r *role) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
+func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
 	for key, want := range filter.GetLabels() {
 		if got, ok := record.Labels[key]; !ok || got != want {
 			return false
@@ -111,7 +111,7 @@ func (r *role) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.Lis
 		(len(filter.GetStates()) == 0 || slices.Contains(filter.States, r.state(root, record)))
 }
 
-func (r *role) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
+func (r reporter) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 	return &apiv1.Root{
 		Root: root.Name(), Epoch: root.Epoch(), Services: record.Services, Labels: record.Labels,
 		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
@@ -119,7 +119,7 @@ func (r *role) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 }
 
 // checkRoots confirms the leadership only before it denies an epoch, since one that exists always will.
-func (r *role) checkRoots(request *pb.CheckRoots, reply replica.Answer[*pb.Empty]) {
+func (r reporter) checkRoots(request *pb.CheckRoots, reply replica.Answer[*pb.Empty]) {
 	check := func() error { return r.unknownAmong(request.Roots) }
 	if check() == nil {
 		reply(&pb.Empty{}, nil)

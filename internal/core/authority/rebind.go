@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -27,6 +28,27 @@ const (
 )
 
 var errTooManyRebinds = reason.Overloaded.Errorf("too many rebinds are waiting at the carrier's shard; try again")
+
+// rebinder takes rebinds through their three steps, and is the new root's side of the first.
+type rebinder struct {
+	*leadership
+	links *links
+	// rebinding counts the carriers of the rebinds under way.
+	rebinding int
+	adoptions perShard[adoptionQueue]
+}
+
+// adoptionQueue has the rebinds that wait for their adoptions to be sent, and counts the carriers of those that are.
+type adoptionQueue struct {
+	rebinds  []*rebind
+	adopting int
+}
+
+func (r *rebinder) step(now replica.Instant) {
+	for _, n := range r.adoptions {
+		r.sendAdoptions(n.shard, &n.queue, now)
+	}
+}
 
 // rebind is one request, for carriers whose home is here, on its way through the three steps.
 type rebind struct {
@@ -53,7 +75,7 @@ func (b *rebind) remaining() []int {
 	return positions
 }
 
-func (r *role) finishRebind(b *rebind) {
+func (r *rebinder) finishRebind(b *rebind) {
 	r.rebinding -= len(b.Carriers)
 	b.reply(b.errs)
 	b.reply = nil
@@ -74,7 +96,7 @@ func gatherResults(n int, reply replica.Answer[*pb.CarrierResultsList]) func(i i
 	}
 }
 
-func (r *role) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.CarrierResultsList]) {
+func (r *rebinder) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.CarrierResultsList]) {
 	if r.rebinding >= maxRebinding {
 		reply(nil, errTooManyRebinds)
 		return
@@ -85,7 +107,7 @@ func (r *role) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.Carrier
 	}
 }
 
-func (r *role) startRebind(request *pb.Rebind, reply func(errs []error)) {
+func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
 	r.rebinding += len(request.Carriers)
 	shard := r.leader.Map().Shard(ident.Root(request.To).Slot())
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
@@ -97,19 +119,19 @@ func (r *role) startRebind(request *pb.Rebind, reply func(errs []error)) {
 	}
 }
 
-func (r *role) knows(carrier ident.Carrier) bool {
-	birth := r.root(carrier.Birth)
-	return birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= r.manifests.get(carrier.Birth, birth).len()
+func (m *machine) knows(carrier ident.Carrier) bool {
+	birth := m.root(carrier.Birth)
+	return birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.get(carrier.Birth, birth).len()
 }
 
-func (r *role) queueAdoption(b *rebind) {
-	n := r.neighbor(ident.Root(b.To).Slot())
+func (r *rebinder) queueAdoption(b *rebind) {
+	n := r.adoptions.of(r.leader.Map(), ident.Root(b.To).Slot())
 	b.queuedAt, n.rebinds = r.leader.Now(), append(n.rebinds, b)
 }
 
 // sendAdoptions makes one call of the rebinds that wait, as far as there is room. The rest wait here, where
 // they hold up no cut, and where those that a cut has overtaken cost nothing more.
-func (r *role) sendAdoptions(n *neighbor, now replica.Instant) {
+func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now replica.Instant) {
 	var sent []*rebind
 	request, carriers := &pb.Adopts{}, 0
 	for len(n.rebinds) > 0 && n.adopting+carriers < maxAdopting {
@@ -127,7 +149,7 @@ func (r *role) sendAdoptions(n *neighbor, now replica.Instant) {
 	}
 	n.adopting += carriers
 	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	replica.Call(r.leader, n.shard, request, options, func(reply *pb.CarrierResultsList, err error) {
+	replica.Call(r.leader, shard, request, options, func(reply *pb.CarrierResultsList, err error) {
 		n.adopting -= carriers
 		for at, b := range sent {
 			for n, i := range b.remaining() {
@@ -142,7 +164,7 @@ func (r *role) sendAdoptions(n *neighbor, now replica.Instant) {
 }
 
 // planAdoption returns step 1 for the carriers that it does not refuse.
-func (r *role) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
+func (r *rebinder) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
 	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
 	for i, key := range b.Carriers {
 		adoption, err := r.adoption(ident.CarrierFromKey(key), b.Rebind)
@@ -160,7 +182,7 @@ func (r *role) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
 
 // adoption describes a carrier to the root that is to adopt it. It refuses one
 // that step 2 is sure to refuse, which would only clutter that root's manifest.
-func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption, error) {
+func (r *rebinder) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption, error) {
 	if !r.knows(carrier) {
 		return nil, reason.NotFound.Errorf("there is no carrier %s; send an id that Spawn returned", carrier)
 	}
@@ -181,7 +203,7 @@ func (r *role) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption
 	}, nil
 }
 
-func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
+func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
 	for _, a := range request.Adopts {
 		for _, adoption := range a.Carriers {
 			if err := r.checkLayoutsKnown(adoption.Layouts); err != nil {
@@ -193,14 +215,14 @@ func (r *role) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierRe
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
 		done := func(errs []error) { gather(i, errs) }
-		decide(r, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
+		decide(r.leadership, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
 			r.submit(entry, len(a.Carriers), adoptionDelay, func(res result) { done(res.carrierErrors) })
 		})
 	}
 }
 
-func (r *role) proposeHold(b *rebind) {
+func (r *rebinder) proposeHold(b *rebind) {
 	hold := &pb.Hold{Root: b.To, Shard: b.shard, Actor: b.Actor}
 	positions := b.remaining()
 	for _, i := range positions {
@@ -216,7 +238,7 @@ func (r *role) proposeHold(b *rebind) {
 		}
 		r.awaitGrants(b)
 	}
-	decide(r, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
+	decide(r.leadership, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}
 		r.submit(entry, len(hold.Carriers), holdDelay, func(res result) { done(res.carrierErrors) })
 	})
@@ -224,10 +246,10 @@ func (r *role) proposeHold(b *rebind) {
 
 // awaitGrants answers once the carriers' partitions have applied their feeds as
 // they stand now. That covers the grants of an earlier try too.
-func (r *role) awaitGrants(b *rebind) {
+func (r *rebinder) awaitGrants(b *rebind) {
 	for _, i := range b.remaining() {
 		for _, partition := range r.partitionsOf(b.Carriers[i]) {
-			l := r.link(partition)
+			l := r.links.to(partition)
 			if l.applied < l.feed.length() && !slices.Contains(b.undelivered, partition) {
 				b.undelivered = append(b.undelivered, partition)
 				l.watchers = append(l.watchers, watcher{l.feed.length(), b})
@@ -241,13 +263,13 @@ func (r *role) awaitGrants(b *rebind) {
 	b.timeout = r.after(grantWait, func() { r.stopAwaitingGrants(b) })
 }
 
-func (r *role) partitionsOf(key []byte) []uint32 {
+func (r *rebinder) partitionsOf(key []byte) []uint32 {
 	carrier := ident.CarrierFromKey(key)
 	return r.bornPartitions(carrier, r.root(carrier.Birth))
 }
 
 // notifyRebinds answers the rebinds for which the link's partition was the last, and forgets those that have given up.
-func (r *role) notifyRebinds(l *link) {
+func (r *rebinder) notifyRebinds(l *link) {
 	for len(l.watchers) > 0 && (l.watchers[0].length <= l.applied || l.watchers[0].rebind.reply == nil) {
 		b := l.watchers[0].rebind
 		l.watchers[0], l.watchers = watcher{}, l.watchers[1:]
@@ -259,7 +281,7 @@ func (r *role) notifyRebinds(l *link) {
 	}
 }
 
-func (r *role) stopAwaitingGrants(b *rebind) {
+func (r *rebinder) stopAwaitingGrants(b *rebind) {
 	for _, i := range b.remaining() {
 		partitions := r.partitionsOf(b.Carriers[i])
 		at := slices.IndexFunc(partitions, func(p uint32) bool { return slices.Contains(b.undelivered, p) })

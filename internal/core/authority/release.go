@@ -92,7 +92,7 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 }
 
 // askLiveHolders calls done with the roots of other shards that hold one of the carriers and are live.
-func (r *role) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)) {
+func (r *leadership) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)) {
 	var holders [][]byte
 	for _, carrier := range carriers {
 		for _, holder := range r.holding(carrier).GetHolders() {
@@ -114,8 +114,14 @@ func (r *role) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)
 	})
 }
 
+// releaser answers the releases of carriers whose home is this shard.
+type releaser struct {
+	*leadership
+	revokes map[ident.Root]*revoke
+}
+
 // takeReleases first asks other shards which of the carriers' holders are live.
-func (r *role) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Releases]) {
+func (r releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Releases]) {
 	var sharedWithOthers []ident.Carrier
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
@@ -139,12 +145,12 @@ func (r *role) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Relea
 	})
 }
 
-func (r *role) submitReleases(command *pb.Releases, applied func(result)) {
+func (r *leadership) submitReleases(command *pb.Releases, applied func(result)) {
 	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: command}}, len(command.Releases), applied)
 }
 
 // planReleases keeps the releases that change something, since a root that waits asks again and again.
-func (r *role) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
+func (r releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
 	command := &pb.Releases{Live: live}
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
@@ -166,7 +172,7 @@ func (r *role) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
 }
 
 // answeredReleases needs no confirmed leadership, since an answer never changes.
-func (r *role) answeredReleases(request *pb.Releases) *pb.Releases {
+func (r releaser) answeredReleases(request *pb.Releases) *pb.Releases {
 	out := &pb.Releases{}
 	for _, asked := range request.Releases {
 		h := r.holding(ident.CarrierFromKey(asked.Release.Carrier))

@@ -3,13 +3,10 @@ package authority
 import (
 	"maps"
 	"math/bits"
-	"slices"
-	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 // A revoke must never be refused for lack of disk space, so its space is set aside while its root grows. Each root
@@ -29,9 +26,6 @@ const (
 	// copies allows for the log, which holds it all until a checkpoint, or for a compaction of the store.
 	copies = 2
 )
-
-// lowMemory is how long a partition's word that it is low on disk stands.
-const lowMemory = 5 * time.Second
 
 // Reserve implements replica.Reserver.
 func (m *machine) Reserve() int64 { return copies * m.reserve.EvidenceBytes }
@@ -86,17 +80,4 @@ func (m *machine) reserveFences(root ident.Root, partitions []uint32, sign int) 
 	for _, partition := range partitions {
 		m.reserve.FenceBytes[partition] += int64(sign * (fenceBytes + len(root)))
 	}
-}
-
-// checkPartitionDisks refuses a new root whose fence a partition has no room for.
-func (r *role) checkPartitionDisks(services []string, slot ident.Slot, layouts ident.Layouts) error {
-	// A service without a route has had no root, and is refused from its second on.
-	routed := slices.DeleteFunc(slices.Clone(services), func(s string) bool { return r.routes.Get(s) == nil })
-	for i, partition := range r.partitions(routed, slot, layouts) {
-		if r.leader.Now() < r.lowUntil[partition] {
-			return reason.Overloaded.Errorf(
-				"a disk of the service %q is nearly full; try again once an operator has freed space", routed[i])
-		}
-	}
-	return nil
 }

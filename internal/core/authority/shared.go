@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // This file is the revoked root's side of a release. Release.go is the home shard's.
@@ -44,6 +45,13 @@ type liveHolders struct {
 	until replica.Instant
 }
 
+// releaseQueue has the releases to ask one shard for, one call at a time.
+type releaseQueue struct {
+	releases  []dueRelease
+	releasing bool
+	retryAt   replica.Instant
+}
+
 type dueRelease struct {
 	request *pb.RootRelease
 	// pause is how long to wait before asking again, if there is no answer yet.
@@ -64,7 +72,7 @@ func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []share
 }
 
 // refreshLiveHolders first runs at the cut, so that the answer comes while the fences are committed.
-func (r *role) refreshLiveHolders(v *revoke) {
+func (r *revoker) refreshLiveHolders(v *revoke) {
 	var born []ident.Carrier
 	for _, c := range v.shared {
 		if c.Birth == v.root && c.releasing == notAsked {
@@ -94,7 +102,7 @@ func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.
 
 // releaseDrained starts the releases that have become due, and reports whether every release
 // is answered or will be by the time that a command submitted now is applied.
-func (r *role) releaseDrained(v *revoke, now replica.Instant) (answered bool) {
+func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 	answered = true
 	var own []*pb.RootRelease
 	var ownCarriers []*sharedCarrier
@@ -109,7 +117,7 @@ func (r *role) releaseDrained(v *revoke, now replica.Instant) (answered bool) {
 		}
 		switch born := c.Birth == v.root; {
 		case request == nil, born && v.holders.asking:
-		case born && now >= v.holders.until:
+		case born && r.leader.Now() >= v.holders.until:
 			r.refreshLiveHolders(v)
 		case born && r.hasLiveHolder(c.Carrier, v.holders.roots):
 			c.releasing, own, ownCarriers = submitted, append(own, request), append(ownCarriers, c)
@@ -131,7 +139,7 @@ func (m *machine) hasLiveHolder(carrier ident.Carrier, live [][]byte) bool {
 }
 
 // submitOwnReleases asks again for a release whose holder was cut before it was applied.
-func (r *role) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers []*sharedCarrier) {
+func (r *revoker) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers []*sharedCarrier) {
 	r.submitReleases(&pb.Releases{Releases: requests, Live: v.holders.roots}, func(result) {
 		for i, c := range carriers {
 			if answer := releaseBy(r.holding(c.Carrier), v.root).GetRelease(); answer != nil {
@@ -144,20 +152,35 @@ func (r *role) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers
 	})
 }
 
-func (r *role) askHome(c *sharedCarrier, request *pb.RootRelease) {
+func (r *revoker) askHome(c *sharedCarrier, request *pb.RootRelease) {
 	c.releasing = asked
-	n := r.neighbor(c.Home())
+	n := r.releases.of(r.leader.Map(), c.Home())
 	n.releases = append(n.releases, dueRelease{request, firstReleasePause})
 }
 
-func (r *role) sendReleases(n *neighbor, now replica.Instant) {
+// askForReleases makes the calls that are due, and returns when the next one is.
+func (r *revoker) askForReleases(now replica.Instant) replica.Instant {
+	wake := replica.Never
+	for _, n := range r.releases {
+		switch q := &n.queue; {
+		case q.releasing || len(q.releases) == 0:
+		case now < q.retryAt:
+			wake = min(wake, q.retryAt)
+		default:
+			r.sendReleases(n.shard, q, now)
+		}
+	}
+	return wake
+}
+
+func (r *revoker) sendReleases(shard topology.GroupID, n *releaseQueue, now replica.Instant) {
 	sent, request := n.releases[:min(len(n.releases), itemsPerCall)], &pb.Releases{}
 	for _, due := range sent {
 		request.Releases = append(request.Releases, due.request)
 	}
 	n.releasing = true
 	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
-	replica.Call(r.leader, n.shard, request, options, func(reply *pb.Releases, err error) {
+	replica.Call(r.leader, shard, request, options, func(reply *pb.Releases, err error) {
 		n.releasing = false
 		if err != nil {
 			n.retryAt = now + retryDelay

@@ -144,7 +144,7 @@ func (m *machine) scanForUnsigned() (found []ident.Root) {
 	return found
 }
 
-func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Answer[*pb.Empty]) {
+func (r *notary) takeRevisions(request *pb.StoreRevisions, reply replica.Answer[*pb.Empty]) {
 	wellFormed := func(v *pb.RootRevision) bool {
 		amendments := v.Revision.GetAmendments()
 		return len(v.Root) > 0 && ident.RootLen(v.Root) == len(v.Root) &&
@@ -158,21 +158,23 @@ func (r *role) takeRevisions(request *pb.StoreRevisions, reply replica.Answer[*p
 	r.proposeRevisions(&pb.StoreRevisions{Revisions: request.Revisions}, func() { reply(&pb.Empty{}, nil) })
 }
 
-func (r *role) proposeRevisions(command *pb.StoreRevisions, then func()) {
+func (r *notary) proposeRevisions(command *pb.StoreRevisions, then func()) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_StoreRevisions{StoreRevisions: command}}
 	r.submit(entry, len(command.Revisions), adoptionDelay, func(res result) {
 		for _, root := range res.unsigned {
-			r.watchlist.add(root, r.leader.Now())
+			r.watch(root)
 		}
 		then()
 	})
 }
 
-// watchlist is the leader's queue of every unsigned certificate, and of some that have been signed
-// since. It is loaded at its first use. Scanning the table each time would sort all its recent writes.
-type watchlist struct {
-	loaded bool
+// notary has signatures stored, and says which are missing.
+type notary struct {
+	*leadership
+	// queue has every unsigned certificate, and some that have been signed since. It is loaded
+	// at its first use. Scanning the table each time would sort all its recent writes.
 	queue  []watched
+	loaded bool
 }
 
 type watched struct {
@@ -180,31 +182,31 @@ type watched struct {
 	since replica.Instant
 }
 
-func (w *watchlist) add(root ident.Root, now replica.Instant) {
-	if w.loaded {
-		w.queue = append(w.queue, watched{root, now})
+func (r *notary) watch(root ident.Root) {
+	if r.loaded {
+		r.queue = append(r.queue, watched{root, r.leader.Now()})
 	}
 }
 
-func (r *role) listUnsigned(request *pb.ListUnsigned, reply replica.Answer[*pb.UnsignedPage]) {
-	w, now := &r.watchlist, r.leader.Now()
-	if !w.loaded {
-		w.loaded = true
+func (r *notary) listUnsigned(request *pb.ListUnsigned, reply replica.Answer[*pb.UnsignedPage]) {
+	now := r.leader.Now()
+	if !r.loaded {
+		r.loaded = true
 		r.unsigned.Scan("", func(root string, _ []byte) bool {
-			w.add(ident.Root(root), now)
+			r.watch(ident.Root(root))
 			return true
 		})
 	}
 	due, missing := 0, time.Duration(request.MissingMs)*time.Millisecond
-	for due < min(len(w.queue), unsignedPerPage) && w.queue[due].since+missing <= now {
+	for due < min(len(r.queue), unsignedPerPage) && r.queue[due].since+missing <= now {
 		due++
 	}
-	page, taken := &pb.UnsignedPage{More: due == unsignedPerPage}, w.queue[:due]
-	w.queue = w.queue[due:]
+	page, taken := &pb.UnsignedPage{More: due == unsignedPerPage}, r.queue[:due]
+	r.queue = r.queue[due:]
 	for _, item := range taken {
 		if keyID := r.unsigned.Get(string(item.root)); keyID != nil {
 			page.Certificates = append(page.Certificates, &pb.Unsigned{Root: []byte(item.root), KeyId: string(keyID)})
-			w.add(item.root, now)
+			r.watch(item.root)
 		}
 	}
 	// The disk's reserve does not cover the signatures of a long history.

@@ -12,7 +12,10 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-func (r *role) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnReplies]) {
+// spawner enters children in manifests.
+type spawner struct{ *leadership }
+
+func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnReplies]) {
 	out := &pb.SpawnReplies{Replies: make([]*pb.SpawnReply, len(request.Spawns))}
 	left := len(request.Spawns)
 	if left == 0 {
@@ -44,7 +47,7 @@ func (b born) qualified(enrolled bool) born {
 // checkParent passes on a spawn's children, for which the Authority API mints tokens, unless that would give
 // a revoked parent authority: a child that it names again may have been rebound, and run on.
 // Children that have all ended are passed on, so that a late retry still learns what happened.
-func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
+func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 	birth := r.root(parent.Birth)
 	if b.err != nil || birth.Cut == nil {
 		done(b)
@@ -71,7 +74,7 @@ func (r *role) checkParent(parent ident.Carrier, b born, done func(born)) {
 	})
 }
 
-func (r *role) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
+func (r spawner) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
 	r.enter(ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, false, func(b born) {
 		layouts := addLayouts(nil, ident.Root(e.Root), r.root(ident.Root(e.Root)).GetLayouts())
 		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply(layouts)}}, nil)
@@ -83,7 +86,7 @@ func (b born) reply(layouts []*pb.RootLayouts) *pb.SpawnReply {
 }
 
 // spawn creates children of a parent whose home is here.
-func (r *role) spawn(parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born)) {
+func (r spawner) spawn(parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born)) {
 	r.enter(parent.Birth, parent, children, lastResort, func(b born) {
 		if b.elsewhere == nil {
 			done(b)
@@ -95,7 +98,7 @@ func (r *role) spawn(parent ident.Carrier, children []*apiv1.CarrierSpec, lastRe
 
 // spawnElsewhere enters the missing children of a rebound parent under the root
 // that was last added to it, and tries the one before if that is cut.
-func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
+func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
 	if len(found.elsewhere) == 0 {
 		r.spawn(parent, children, true, done)
 		return
@@ -131,7 +134,7 @@ func (r *role) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpe
 }
 
 // proposeNaming fills the gaps in carriers with the children that win their names.
-func (r *role) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carriers [][]byte, done func(born)) {
+func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carriers [][]byte, done func(born)) {
 	layouts := LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
 	if err := r.checkLayoutsKnown(layouts); err != nil {
 		done(born{err: err})
@@ -163,7 +166,7 @@ func (r *role) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carrier
 
 // enter queues children for a root's manifest, after checking them against
 // what never changes: the root's services, and the parent's.
-func (r *role) enter(
+func (r spawner) enter(
 	root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born),
 ) {
 	birth := &pb.Birth{Root: []byte(root), LastResort: lastResort}
@@ -173,10 +176,10 @@ func (r *role) enter(
 		return
 	}
 	plan := func() (born, bool) { return r.planBirth(birth) }
-	decide(r, plan, done, func() { r.queueBirth(birth, len(children), done) })
+	decide(r.leadership, plan, done, func() { r.queueBirth(birth, len(children), done) })
 }
 
-func (r *role) queueBirth(birth *pb.Birth, children int, done func(born)) {
+func (r spawner) queueBirth(birth *pb.Birth, children int, done func(born)) {
 	if r.leader.LowOnDisk() {
 		done(born{err: errLowOnDisk})
 		return
@@ -189,7 +192,7 @@ func birthCost(children, bytes int) int {
 	return schedule.Cost(1+children/4, bytes)
 }
 
-func (r *role) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
+func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
 	record := r.root(root)
 	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.get(root, record).len() {
 		// The token proves that the parent exists, so a newer leader has it.

@@ -13,67 +13,44 @@ import (
 // maxWaits bounds the permits and releases that one status names. A provisional certificate names them all.
 const maxWaits = 64
 
-// waiter is a request that waits for its roots' revokes to end.
-type waiter struct {
-	roots   []ident.Root
-	left    int
-	reply   replica.Answer[*pb.Revocations]
-	timeout *timer
-}
+// reporter says how roots and their revokes stand.
+type reporter struct{ *revoker }
 
-// await answers once all the roots are acknowledged or forced, or after the wait.
-func (r *role) await(roots []ident.Root, waitMs uint32, reply replica.Answer[*pb.Revocations]) {
-	w := &waiter{roots: roots, reply: reply}
-	for _, root := range roots {
-		if record := r.root(root); waitMs > 0 && !record.Final && !r.acknowledged(root, record) {
-			r.waiters[root] = append(r.waiters[root], w)
-			w.left++
+func (r reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations]) {
+	r.takeCut(c, func(res result) {
+		if res.refusal != nil {
+			reply(nil, res.refusal)
+			return
 		}
-	}
-	if w.left == 0 {
-		r.answerWaiter(w)
-		return
-	}
-	w.timeout = r.after(time.Duration(waitMs)*time.Millisecond, func() {
-		for _, root := range roots {
-			r.waiters[root] = slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w })
-			if len(r.waiters[root]) == 0 {
-				delete(r.waiters, root)
-			}
+		roots := make([]ident.Root, len(c.Roots))
+		for i, key := range c.Roots {
+			roots[i] = ident.Root(key)
 		}
-		r.answerWaiter(w)
+		r.report(roots, c.WaitMs, reply)
 	})
 }
 
-func (r *role) wake(root ident.Root) {
-	for _, w := range r.waiters[root] {
-		w.left--
-		if w.left == 0 {
-			r.timers.cancel(w.timeout)
-			r.answerWaiter(w)
+// report answers once all the roots are acknowledged or forced, or after the wait.
+func (r reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer[*pb.Revocations]) {
+	r.await(roots, hasAnswer, time.Duration(waitMs)*time.Millisecond, func() {
+		out := &pb.Revocations{}
+		for _, root := range roots {
+			out.Revocations = append(out.Revocations, r.revocation(root, r.root(root)))
 		}
-	}
-	delete(r.waiters, root)
-}
-
-func (r *role) answerWaiter(w *waiter) {
-	out := &pb.Revocations{}
-	for _, root := range w.roots {
-		out.Revocations = append(out.Revocations, r.revocation(root, r.root(root)))
-	}
-	w.reply(out, nil)
+		reply(out, nil)
+	})
 }
 
 func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
 
-func (r *role) acknowledged(root ident.Root, record *pb.RootRecord) bool {
+func (r reporter) acknowledged(root ident.Root, record *pb.RootRecord) bool {
 	if record.Cut == nil || record.Final {
 		return record.Final && !record.Forced
 	}
-	return record.Acknowledged || r.revokes[root].acknowledged
+	return record.Acknowledged || r.revokes[root].state.acknowledged()
 }
 
-func (r *role) state(root ident.Root, record *pb.RootRecord) string {
+func (r reporter) state(root ident.Root, record *pb.RootRecord) string {
 	switch {
 	case record.Cut == nil:
 		return "live"
@@ -87,7 +64,7 @@ func (r *role) state(root ident.Root, record *pb.RootRecord) string {
 	return "cut"
 }
 
-func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
+func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
 	out := &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
 		Acknowledged: r.acknowledged(root, record), Forced: record.Forced,
@@ -119,8 +96,8 @@ func (r *role) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocat
 }
 
 // describePending adds what is already fenced, and what may still land.
-func (r *role) describePending(out *apiv1.Revocation, v *revoke, record *pb.RootRecord) {
-	out.WaitingOn, out.Unconfirmed = r.waits(v, record), v.inDoubt
+func (r reporter) describePending(out *apiv1.Revocation, v *revoke, record *pb.RootRecord) {
+	out.WaitingOn, out.Unconfirmed = r.waits(v, record), v.state.doubtful()
 	out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted) - len(v.Releases))
 	out.FencedServices = slices.DeleteFunc(slices.Clone(out.Services), func(service string) bool {
 		return slices.ContainsFunc(out.WaitingOn, func(w *apiv1.Wait) bool {
@@ -133,7 +110,7 @@ func (r *role) describePending(out *apiv1.Revocation, v *revoke, record *pb.Root
 }
 
 // waits names every partition that the revoke waits for, and as many permits and releases as fit.
-func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
+func (r reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 	var waits []*apiv1.Wait
 	for _, partition := range record.Partitions {
 		group, leaf := r.groupOf(partition), v.leaf(partition)
@@ -158,7 +135,7 @@ func (r *role) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 	return waits
 }
 
-func (r *role) gauges() *pb.Gauges {
+func (r reporter) gauges() *pb.Gauges {
 	g := &pb.Gauges{LiveRoots: r.counters.Get(liveRootsKey).GetValue(), PendingRevokes: uint64(len(r.revokes))}
 	g.SigningKeysNeeded, g.SigningKeysKnown = r.keysNeeded()
 	now := r.leader.WallTime().UnixMilli()

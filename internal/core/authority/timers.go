@@ -39,9 +39,12 @@ func (t *timers) add(at replica.Instant, run func()) *timer {
 	return added
 }
 
-// cancel spares the leader a wake-up.
+// hasRun is false for nil. It is not for a timer that has been cancelled.
+func (t *timer) hasRun() bool { return t != nil && t.index < 0 }
+
+// cancel spares the leader a wake-up. The timer may be nil.
 func (t *timers) cancel(pending *timer) {
-	if pending.index >= 0 {
+	if pending != nil && pending.index >= 0 {
 		heap.Remove(t, pending.index)
 	}
 }

@@ -27,19 +27,21 @@ var mutants = []mutant{
 			"r.queueDelivery(d, newFences{confirmed: []uint32{0}}, reply)"},
 	}},
 	{"NO_DOUBT", []edit{
-		{shard + "revoke.go", "v.inDoubt = v.early && ", "v.inDoubt = false && "},
+		{shard + "revoke.go", "case inherited && ", "case false && "},
 	}},
 	{"ANY_LEAF_ENDS_DOUBT", []edit{
-		{shard + "revoke.go", "v.inDoubt = v.inDoubt && !explainsNoConfirmation(leaf)", "v.inDoubt = false"},
+		{shard + "revoke.go", "if explainsNoConfirmation(leaf) {", "if true {"},
 	}},
 	{"EARLY_AFTER_SLOW", []edit{
-		{shard + "progress.go", "	v.early = false\n", ""},
+		{shard + "progress.go", "	p.revoker.become(v, draining)\n", "	p.revoker.enter(v, confirming)\n"},
 	}},
 	{"SLOW_IN_DOUBT", []edit{
-		{shard + "revoke.go", "slow := !v.inDoubt && ", "slow := "},
+		{shard + "revokestate.go", "confirming, resolving}, 0}", "confirming, resolving}, 1500 * time.Millisecond}"},
+		{shard + "revokestate.go", "	case inDoubt:\n",
+			"	case inDoubt:\nif v.patience.hasRun() { prompt.Slow = append(prompt.Slow, []byte(v.root)) }\n"},
 	}},
 	{"early-with-shared", []edit{
-		{shard + "revoke.go", "v.early = len(v.shared) == 0 && ", "v.early = "},
+		{shard + "revoke.go", " || len(v.shared) > 0:", ":"},
 	}},
 	{"acknowledge-unreleased", []edit{
 		{shard + "evidence.go", " || !e.allReleased(record) {", " {"},
@@ -50,7 +52,7 @@ var mutants = []mutant{
 	{"provisional-after-acknowledgement", []edit{
 		{
 			shard + "inspect.go",
-			"case v == nil || !request.Evidence:", "case v == nil || !request.Evidence || v.acknowledged:",
+			"case v == nil || !request.Evidence:", "case v == nil || !request.Evidence || v.state.acknowledged():",
 		},
 	}},
 	{"unconfirmed-read", []edit{

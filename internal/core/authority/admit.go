@@ -1,0 +1,104 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/schedule"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// lowMemory is how long a partition's word that it is low on disk stands.
+const lowMemory = 5 * time.Second
+
+// admitter creates roots, as far as the disks have room for revoking them. Partitions tell it of theirs as they renew.
+type admitter struct {
+	*leadership
+	// lowUntil has the partitions that have said that they are low on disk.
+	lowUntil map[uint32]replica.Instant
+	// servingUntil has, for each partition, the end of the lease that it last asked this leader for.
+	servingUntil map[uint32]replica.Instant
+}
+
+var errLowOnDisk = reason.Overloaded.Errorf(
+	"a disk of the authority is nearly full; try again once an operator has freed space")
+
+func (r *admitter) takeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
+	plan := func() (result, bool) { return r.planAuthorize(a) }
+	decide(r.leadership, plan, func(res result) { reply(res.epoch, res.refusal) }, func() { r.proposeAuthorize(a, reply) })
+}
+
+// proposeAuthorize sends along the routes that the shard lacks, because a replica's
+// own copy of the map may be older than the entry.
+func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
+	if r.leader.LowOnDisk() {
+		reply(nil, errLowOnDisk)
+		return
+	}
+	a = proto.CloneOf(a) // The caller may still hold it.
+	a.Layouts = r.chooseLayouts(a.Root, a.Services)
+	services, layouts := a.Services, a.Layouts
+	if a.AfterEpoch > 0 {
+		previous := r.root(ident.NewRoot(a.Root, a.AfterEpoch))
+		services, layouts = previous.GetServices(), previous.GetLayouts()
+	}
+	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root), layouts); err != nil {
+		reply(nil, err)
+		return
+	}
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Authorize{Authorize: a}}
+	for _, service := range a.Services {
+		if r.routes.Get(service) != nil {
+			continue
+		}
+		route := &pb.Route{Service: service}
+		for _, g := range r.leader.Map().Partitions(service) {
+			partition := &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)}
+			if g.Layout == 0 {
+				route.Partitions = append(route.Partitions, partition)
+			}
+		}
+		if route.Partitions == nil {
+			reply(nil, reason.Unavailable.Errorf(
+				"shard %s has not yet heard of the service %q; try again", r.group.Name, service))
+			return
+		}
+		entry.Routes = append(entry.Routes, route)
+	}
+	c := command{entry: entry, applied: func(res result) { reply(res.epoch, res.refusal) }}
+	r.submitLive(ident.NewRoot(a.Root, a.AfterEpoch+1), schedule.Cost(2, proto.Size(a)), c)
+}
+
+// checkPartitionDisks refuses a new root whose fence a partition has no room for.
+func (r *admitter) checkPartitionDisks(services []string, slot ident.Slot, layouts ident.Layouts) error {
+	// A service without a route has had no root, and is refused from its second on.
+	routed := slices.DeleteFunc(slices.Clone(services), func(s string) bool { return r.routes.Get(s) == nil })
+	for i, partition := range r.partitions(routed, slot, layouts) {
+		if r.leader.Now() < r.lowUntil[partition] {
+			return reason.Overloaded.Errorf(
+				"a disk of the service %q is nearly full; try again once an operator has freed space", routed[i])
+		}
+	}
+	return nil
+}
+
+// renew answers only after a majority has confirmed this leadership, or a
+// deposed leader could renew a view that lacks the fences of its successor.
+func (r *admitter) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
+	partition := request.Partition
+	r.servingUntil[partition] = r.leader.Now() + r.leader.Map().Lease()
+	delete(r.lowUntil, partition)
+	if request.LowOnDisk {
+		r.lowUntil[partition] = r.leader.Now() + lowMemory
+	}
+	r.leader.Read(func() {
+		reserve := uint64(copies * r.reserve.FenceBytes[partition])
+		reply(&pb.Renewed{Length: r.feeds.of(partition).length(), ReserveBytes: reserve}, nil)
+	})
+}
