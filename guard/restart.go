@@ -46,9 +46,9 @@ func HeldLock(name string) *Lock {
 // newHolder returns a nonce, which names the lock and this process if there is a lock.
 func (l *Lock) newHolder() string {
 	if l == nil {
-		return rand.Text()
+		return rand.Text() + ident.GuardMark
 	}
-	return l.process + strconv.FormatUint(l.holders.Add(1), 36)
+	return l.process + strconv.FormatUint(l.holders.Add(1), 36) + ident.GuardMark
 }
 
 // NewUnderLock is New for a process that holds a lock, which may be nil. Until Close, the guard

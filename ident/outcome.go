@@ -69,3 +69,7 @@ const (
 	// HolderStopped means that it has said that it sends no more, or is proved dead.
 	HolderStopped = "stopped"
 )
+
+// GuardMark ends the holder of each attempt that a guard admits. A guard settles its own permits,
+// so the command line settles none of those as their holder.
+const GuardMark = "~g"

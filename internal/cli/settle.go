@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ a revoke prints. It needs the revoker role. The first settlement stands.
 
 A script that got the permit from "permit admit" gives --as-holder in place of --note, with the service's
 role. It may also settle as refused or not_processed, or say with open that it has stopped sending.
+That is refused for a permit that a proxy, a gateway or another guard holds.
 
 Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave it another; 1 otherwise.`,
 		Example: `  rootfence permit settle "$ATTEMPT" --outcome committed --note "the CRM's log has it as crm-88213"
@@ -70,6 +72,9 @@ Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave 
 
 func settleAsHolder(ctx context.Context, cluster *clusterFlags, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
 	sink, err := cluster.sinkOf(ctx, r.Permit)
+	if err == nil {
+		err = checkNoGuardHolds(ctx, sink, r.Permit)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +83,30 @@ func settleAsHolder(ctx context.Context, cluster *clusterFlags, r *apiv1.SettleP
 		UpstreamFinished: r.UpstreamFinished,
 	})
 	return response.GetReceipt(), err
+}
+
+// checkNoGuardHolds refuses a permit that the caller can only have found in a list. Its guard may still be sending.
+func checkNoGuardHolds(ctx context.Context, sink *client.Sink, permit string) error {
+	for filter := (&apiv1.ListPermitsRequest{}); ; {
+		page, err := sink.ListPermits(ctx, filter)
+		if err != nil {
+			return err
+		}
+		for _, open := range page.Permits {
+			if open.Permit != permit {
+				continue
+			}
+			if strings.HasSuffix(open.Holder, ident.GuardMark) {
+				return fmt.Errorf("a proxy, a gateway or another guard holds the attempt %s, so nothing was changed; "+
+					"to settle it on your own word, give --note in place of --as-holder", open.AttemptId)
+			}
+			return nil
+		}
+		filter.PageToken = page.NextPageToken
+		if err := incomplete(page.Unreachable); err != nil || filter.PageToken == "" {
+			return err
+		}
+	}
 }
 
 func newAmendCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {

@@ -1,14 +1,17 @@
 package cli_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -16,7 +19,8 @@ import (
 
 func TestSettlingAndDeclaring(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Colocate: true, Shards: 1}, aPersonSettles, anUnknownIsAmended, aDeclarationEndsARevoke)
+	onShift(t, local.Spec{Colocate: true, Shards: 1}, aPersonSettles, anUnknownIsAmended, aDeclarationEndsARevoke,
+		aGuardsPermitIsNotTheOperators)
 }
 
 // keyFor returns the secret of a new key, which is named after its role.
@@ -54,6 +58,35 @@ func aPersonSettles(s *shift) {
 	s.run("audit", "--action", "settle").
 		ends(0, "the-revoker.*"+live.AttemptId+".*committed: in the log", "failed: never arrived")
 	s.run("ledger", "export", "word").ends(0, `"settledBy": ?"the-revoker"`, `"note": ?"in the log"`)
+}
+
+func aGuardsPermitIsNotTheOperators(s *shift) {
+	effects := guard.New(s.api.Sink("crm", client.Options{}), slog.New(slog.DiscardHandler))
+	defer effects.Close(s.Context())
+	effect := guard.Effect{Token: localtest.Carrier(s, s.api, "guarded", "crm"), Key: "k"}
+	acting, finish, done := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	go func() {
+		_, err := effects.Do(s.Context(), effect,
+			guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+				close(acting)
+				<-finish
+				return guard.Result{}, nil
+			}))
+		done <- err
+	}()
+	<-acting
+	func() {
+		defer close(finish)
+		var open struct{ Permit string }
+		s.decode(s.run("permit", "list", "--root", "guarded", "--json").ends(0), &open)
+		for _, outcome := range []string{"failed", "committed", "not_processed", "open"} {
+			s.run("permit", "settle", open.Permit, "--outcome", outcome, "--as-holder").ends(1, "guard holds", "--note")
+		}
+		s.run("revoke", "guarded", "--reason", "leak", "--yes", "--wait", "0s").ends(3)
+	}()
+	s.must(<-done)
+	s.run("revoke", "guarded", "--reason", "leak", "--yes").ends(0)
+	s.run("certificate", "guarded").ends(0, "accepted-before-cut, 1 effect")
 }
 
 func anUnknownIsAmended(s *shift) {

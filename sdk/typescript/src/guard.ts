@@ -86,7 +86,8 @@ export class Guard {
       voidScope,
     };
     for (let round = 0; round < maxRounds; round++) {
-      const admitted = await this.#admit({ ...request, holder: randomUUID() });
+      // "~g" marks a guard's permit, which the command line does not settle as its holder.
+      const admitted = await this.#admit({ ...request, holder: `${randomUUID()}~g` });
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
         if (!admitted.proceed) receipt = await this.#check(admitted.permit);

@@ -93,7 +93,8 @@ class Guard:
         }
         carrier = parse_token(token).carrier
         for _ in range(_MAX_ROUNDS):
-            admitted = self._admit({**effect, "holder": secrets.token_urlsafe(16)})
+            # "~g" marks a guard's permit, which the command line does not settle as its holder.
+            admitted = self._admit({**effect, "holder": secrets.token_urlsafe(16) + "~g"})
             if isinstance(admitted, Receipt):
                 receipt = admitted
             elif admitted.get("proceed") is not True and (unused := self._check(admitted["permit"])):
