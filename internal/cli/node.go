@@ -42,13 +42,14 @@ func newNodeAddCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comman
 		Use:   "add NAME --like NODE",
 		Short: "Add an empty node that can hold what another holds",
 		Long: `Add an empty node that can hold what another holds, and write its configuration and keys
-beside the cluster file. Start it with "rootfence serve", and never bootstrap it. Then
-give it replicas with "rootfence node replace" or "rootfence node move".`,
+beside the cluster file. It gets the settings in the other's node.json there, and the files that
+those name. Start it with "rootfence serve", and never bootstrap it. Then give it replicas with
+"rootfence node replace" or "rootfence node move".`,
 		Example: "  rootfence node add payments-3 --like payments-0 --host 10.0.0.7 --zone east",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
-				node, err := plan.AddLike(args[0], like, site)
+				node, err := plan.AddLike(dir, args[0], like, site)
 				if err != nil {
 					return err
 				}
@@ -74,7 +75,7 @@ give it replicas with "rootfence node replace" or "rootfence node move".`,
 			})
 		},
 	}
-	command.Flags().StringVar(&like, "like", "", "the node whose role and services it takes")
+	command.Flags().StringVar(&like, "like", "", "the node whose role, services and settings it takes")
 	command.Flags().StringVar(&site.Host, "host", "", "the name or address of its machine (default: that of --like)")
 	command.Flags().StringVar(&site.Zone, "zone", "", "the zone of a new machine (default: the machine alone)")
 	command.Flags().IntVar(&site.Port, "port", 0, "the first of its consecutive ports (default: the host's next)")

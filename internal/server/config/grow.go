@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -40,6 +41,8 @@ type Newcomer struct {
 	*Placement
 	// Entry is what the cluster map needs to know of it.
 	Entry *apiv1.Node
+	// like names the node whose settings it has, if any.
+	like string
 }
 
 // Site is where a newcomer runs. With no Port it takes the ports after the host's last.
@@ -58,14 +61,19 @@ func (p *Plan) Node(name string) *Placement {
 	return nil
 }
 
-// AddLike plans a node that can hold whatever another can. Its site defaults to that node's.
-func (p *Plan) AddLike(name, like string, site Site) (Newcomer, error) {
-	model := p.Node(like)
-	if model == nil {
+// AddLike plans a node with the settings in another's node.json. Its site defaults to that node's.
+func (p *Plan) AddLike(dir, name, like string, site Site) (Newcomer, error) {
+	if p.Node(like) == nil {
 		return Newcomer{}, fmt.Errorf("no node is named %q; `rootfence status` shows the names", like)
 	}
-	site.Host = cmp.Or(site.Host, model.Host)
-	return p.addNewcomer(name, site, model.Settings)
+	var model Settings
+	if err := ReadJSON(SettingsPath(dir, like), &model); err != nil {
+		return Newcomer{}, err
+	}
+	site.Host = cmp.Or(site.Host, p.Node(like).Host)
+	node, err := p.addNewcomer(name, site, model)
+	node.like = like
+	return node, err
 }
 
 // AddService plans the nodes of a new service, one on each host, with ports from firstPort if that is set.
@@ -91,7 +99,10 @@ func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) (
 		return nil, fmt.Errorf("the service %q exists; choose another name", s.Name)
 	}
 
-	model := Settings{Services: []Service{s.hosted()}}
+	model := Settings{
+		Services:  []Service{s.hosted()},
+		PeerProxy: p.Description.PeerProxy, LedgerMemoryMiB: p.Description.LedgerMemoryMiB,
+	}
 	model.Runtime = Runtime{TimerSlackMicros: timerSlackMicros}
 	portsEach := 2
 	if s.Listener {
@@ -138,7 +149,7 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 			return Newcomer{}, fmt.Errorf("a node named %q exists, on another host or with other services; "+
 				"choose another name", name)
 		}
-		return Newcomer{old, entry}, nil
+		return Newcomer{Placement: old, Entry: entry}, nil
 	}
 	machine, err := p.machineAt(site)
 	if err := errors.Join(err, limits.Name("the node's name", name)); err != nil {
@@ -147,7 +158,7 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 	// The placer changes the map that it is given, and the plan's own map may only come from the cluster.
 	scratch := &placer{Plan: &Plan{Description: p.Description, Map: &apiv1.ClusterMap{}}}
 	node := scratch.addNode(name, machine).Placement
-	node.Authority, node.Runtime, node.Services = model.Authority, model.Runtime, slices.Clone(model.Services)
+	node.Settings = model.withIdentityOf(node.Settings)
 	for i, s := range node.Services {
 		if s.Listen != "" {
 			node.Services[i].Listen = scratch.nextAddress(machine)
@@ -160,7 +171,36 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 		return Newcomer{}, fmt.Errorf("node %s: %w", name, err)
 	}
 	p.Nodes = append(p.Nodes, node)
-	return Newcomer{node, scratch.Map.Nodes[0]}, nil
+	return Newcomer{Placement: node, Entry: scratch.Map.Nodes[0]}, nil
+}
+
+// withIdentityOf returns the settings for another node, so that a new field is copied unless it is named here.
+func (s Settings) withIdentityOf(node Settings) Settings {
+	if s.WrittenBy == 0 {
+		s.Runtime.MaxProcs = 0 // As in Load.
+	}
+	s.Version, s.WrittenBy, s.ID, s.Name, s.DataDir = node.Version, node.WrittenBy, node.ID, node.Name, node.DataDir
+	s.Listen, s.PeerListen, s.OperatorListen = node.Listen, node.PeerListen, node.OperatorListen
+	s.TLS, s.Services = cmp.Or(s.TLS, node.TLS), slices.Clone(s.Services)
+	return s
+}
+
+// copyFiles gives a newcomer the files that its settings name in the directory of the node that it is like.
+func (n Newcomer) copyFiles(dir string) error {
+	for _, path := range n.files() {
+		if n.like == "" || !filepath.IsLocal(*path) {
+			continue
+		}
+		content, err := os.ReadFile(filepath.Join(dir, nodesDir, n.like, *path))
+		if err == nil {
+			err = writeFile(filepath.Join(dir, nodesDir, n.Name, *path), content)
+		}
+		// A file may be kept only on the nodes' machines.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func sameService(a, b Service) bool {
@@ -223,6 +263,9 @@ func (p *Plan) Follow(dir string, m *apiv1.ClusterMap, newcomers ...Newcomer) er
 		// The keys are written last. A directory that has them is whole, and may have been edited since.
 		if _, err := os.Stat(filepath.Join(dir, nodesDir, n.Name, keysFile)); err == nil {
 			continue
+		}
+		if err := n.copyFiles(dir); err != nil {
+			return err
 		}
 		if err := p.WriteNode(dir, n.Placement, control.JoiningState(m)); err != nil {
 			return err

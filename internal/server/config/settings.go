@@ -257,8 +257,8 @@ func (s *Settings) checkClientAddress(field, address string) error {
 	return nil
 }
 
-func (s *Settings) resolvePaths(dir string) error {
-	paths := []*string{&s.DataDir}
+// files returns the paths of the files that the node reads, besides its own three.
+func (s *Settings) files() (paths []*string) {
 	if s.TLS != nil && s.TLS.KeyFile != "" {
 		paths = append(paths, &s.TLS.CertificateFile, &s.TLS.KeyFile)
 	}
@@ -267,7 +267,11 @@ func (s *Settings) resolvePaths(dir string) error {
 			paths = append(paths, path)
 		}
 	}
-	for _, path := range paths {
+	return paths
+}
+
+func (s *Settings) resolvePaths(dir string) error {
+	for _, path := range append(s.files(), &s.DataDir) {
 		if !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}

@@ -1,0 +1,53 @@
+package config_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/server/config"
+)
+
+func TestANewNodeHasTheEditedSettingsOfItsModel(t *testing.T) {
+	dir, plan := written(t, described(3))
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(config.WriteClusterFile(dir, plan.ClusterFile(dir)))
+	like := plan.Nodes[len(plan.Nodes)-1]
+	var edited, got config.Settings
+	path := config.SettingsPath(dir, like.Name)
+	must(config.ReadJSON(path, &edited))
+	edited.ClientMemoryMiB, edited.LedgerMemoryMiB = 256, 77
+	edited.Services[0].CredentialFile = "credential"
+	edited.Services[0].Proxy = &config.Proxy{AllowHeaders: []string{"X-Tenant"}, PublicURL: "https://crm.example"}
+	must(config.WriteJSON(path, &edited))
+	must(os.WriteFile(filepath.Join(filepath.Dir(path), "credential"), []byte("secret"), 0o600))
+
+	node, err := plan.AddLike(dir, "newcomer", like.Name, config.Site{})
+	must(err)
+	grown := proto.CloneOf(plan.Map)
+	node.Entry.Id = uint64(len(grown.Nodes) + 1)
+	grown.Nodes = append(grown.Nodes, node.Entry)
+	must(plan.Follow(dir, grown, node))
+
+	path = config.SettingsPath(dir, "newcomer")
+	must(config.ReadJSON(path, &got))
+	if got.Listen == edited.Listen || got.PeerListen == edited.PeerListen || got.DataDir == edited.DataDir {
+		t.Errorf("it shares an address or a directory with its model: %+v", got)
+	}
+	got.ID, got.Name, got.DataDir = edited.ID, edited.Name, edited.DataDir
+	got.Listen, got.PeerListen = edited.Listen, edited.PeerListen
+	if !reflect.DeepEqual(got, edited) {
+		t.Errorf("it has %+v, want %+v", got, edited)
+	}
+	if secret, err := os.ReadFile(filepath.Join(filepath.Dir(path), "credential")); string(secret) != "secret" {
+		t.Errorf("its credential is %q (%v)", secret, err)
+	}
+}
