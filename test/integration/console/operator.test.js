@@ -118,3 +118,76 @@ scenario("roots with non-Latin ids download to different files", async (tab) => 
   }
   assert.equal(names.size, 2);
 });
+
+scenario("a reload or Back during a revoke by label loses no root and no survivor", async (tab) => {
+  const labels = { team: "reloaded" };
+  await createRoot("refuge", ["crm"]);
+  await rebind(await spawn(await createRoot("quick", ["crm"], labels), "runaway", "job", ["crm"]), "refuge");
+  const permit = await admit(await spawn(await createRoot("held", ["crm"], labels), "writer", "task", ["crm"]), "k");
+  await tab.signIn();
+  await tab.open("revoke?label=team&value=reloaded");
+  await tab.confirm("leak", 2);
+  async function seesAll(acknowledged = 1) {
+    await tab.seesRow("Revoke", `Acknowledged ${acknowledged} of 2`);
+    await tab.sees("runaway (quick/1/1) was rebound to refuge, epoch 1, and runs on");
+  }
+  await seesAll();
+  await tab.page.reload();
+  await seesAll();
+  await tab.press("Cluster");
+  await tab.sees("Nodes that answer");
+  await tab.page.goBack();
+  await seesAll();
+  await settle(permit, "committed");
+  await seesAll(2);
+  await tab.page.reload();
+  await seesAll(2);
+  await tab.sees(/and 1 more, by operator: leak/);
+
+  await createRoot("latecomer", ["crm"], labels);
+  await tab.page.reload();
+  await tab.control("Revoke 1 root").waitFor();
+  await tab.seesRow("Revoked earlier", "quick", "1 rebound");
+});
+
+scenario("a certificate's page follows an amendment, and the revoke of a carrier's new root", async (tab) => {
+  const root = await createRoot("amended", ["crm"]);
+  await createRoot("successor", ["crm"]);
+  await rebind(await spawn(root, "mover", "job", ["crm"]), "successor");
+  const writer = await spawn(root, "writer", "task", ["crm"]);
+  const { permit } = await admit(writer, "lost");
+  await api("Authority/SettlePermit", { permit, outcome: "unknown", upstreamFinished: true, note: "no answer" });
+  await revoke("amended");
+  await tab.signIn();
+  await tab.openRoot("amended");
+  await tab.sees("Indeterminate.");
+  await tab.seesRow("Delegation tree", "mover", "successor, epoch 1, and runs on");
+
+  const amendment = { service: "crm", carrier: writer.id, key: "lost", outcome: "failed", note: "not in the log" };
+  await api("Authority/AmendOutcome", amendment, "authority", await createKey("examiner", "revoker"));
+  await tab.sees("Amended: this is revision 1.");
+  await tab.seesRow("Amendments", "examiner: not in the log", "unknown, now failed", writer.id);
+
+  await revoke("successor");
+  await tab.seesRow("Delegation tree", "mover", "which is revoked too, so it has stopped");
+  assert.doesNotMatch(await tab.page.locator("main").innerText(), /runs? on|may still act/i);
+});
+
+scenario("an epoch that a new leader cannot confirm is not called cut", async (tab) => {
+  await createRoot("doubted", ["crm"]);
+  await revoke("doubted");
+  // What a new leader answers. The command line's tests bring it about with a failover.
+  const doubt = { state: "cut", acknowledged: false, unconfirmed: true };
+  await tab.page.route(/\/(ListRoots|Revoke)$/, async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const r of json.revocations ?? [json.roots[0].revocation]) Object.assign(r, doubt);
+    await route.fulfill({ json });
+  });
+  await tab.signIn();
+  await tab.open("roots?contains=doubted");
+  await tab.page.getByRole("row").filter({ hasText: "doubted" }).getByText("unconfirmed").waitFor();
+  await tab.open("revoke?root=doubted");
+  await tab.seesRow("Revoke", "Acknowledged not known");
+  await tab.sees("perhaps acknowledged already");
+  await tab.page.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -1,8 +1,9 @@
 // Shows what a certificate says. It checks nothing: a page that came from the cluster cannot vouch for the cluster.
 
-/** @import {Carrier, Ground, Predicate} from "./messages.js" */
+/** @import {Amendment, Carrier, Ground, Predicate} from "./messages.js" */
 import { el } from "./dom.js";
-import { count, number } from "./format.js";
+import { count, number, time } from "./format.js";
+import { hasStopped } from "./holders.js";
 import { outcome } from "./tree.js";
 import { button, card, listing, muted, named, notice, row, TONES } from "./widgets.js";
 
@@ -16,7 +17,7 @@ const VERDICTS = {
 };
 
 /** @param {string} envelope @returns {Predicate} */
-function predicateOf(envelope) {
+export function predicateOf(envelope) {
   const binary = atob(JSON.parse(envelope).payload);
   const bytes = new Uint8Array(binary.length).map((_, i) => binary.charCodeAt(i));
   return JSON.parse(new TextDecoder().decode(bytes)).predicate;
@@ -42,7 +43,8 @@ function download(envelope, name) {
 /** @param {string} envelope @param {Predicate} predicate @param {string} name */
 function summary(envelope, predicate, name) {
   const [verdict = "", meaning] = VERDICTS[predicate.verdict];
-  const rebound = predicate.carriers.filter(({ bucket }) => bucket === "rebound").length;
+  const rebound = predicate.carriers.filter((carrier) => carrier.bucket === "rebound" && !hasStopped(carrier)).length;
+  const { amendments = [], revision } = predicate;
   const totals = ` ${count(predicate.carriers.length, "carrier")}, ${count(predicate.counts.effects, "known effect")} before the cut.`;
   const howToVerify = el(
     "p",
@@ -54,6 +56,12 @@ function summary(envelope, predicate, name) {
   return card(
     "Certificate",
     notice(TONES[predicate.verdict], verdict, meaning, totals),
+    amendments.length > 0 &&
+      notice(
+        "caution",
+        `Amended: this is revision ${revision}.`,
+        `It takes a person's word for ${count(amendments.length, "outcome")} that the first certificate calls unknown.`,
+      ),
     rebound > 0 && notice("moved", `${count(rebound, "rebound carrier")} may still act under another root.`),
     el(
       "div",
@@ -67,6 +75,16 @@ function summary(envelope, predicate, name) {
 /** @param {Carrier} carrier */
 const exceptionRow = (carrier) =>
   row([named(carrier.name), " ", muted(carrier.kind)], el("code", {}, named(carrier.id)), outcome(carrier));
+
+/** @param {Amendment} amendment */
+const amendmentRow = ({ amendedBy, note, amendedAt, outcome, service, carrier }) =>
+  row(
+    [named(amendedBy), ": ", named(note)],
+    `unknown, now ${outcome}`,
+    service,
+    el("code", {}, named(carrier)),
+    time(amendedAt),
+  );
 
 /** @param {Ground} ground */
 const groundRow = ({ service, outcome, count: rows, declaration = "", carrier = "", settledBy, note = "" }) =>
@@ -91,19 +109,21 @@ export function certificateView(showTree) {
     },
   ];
   const showGrounds = listing(["Stands on", "Outcome", "Service", "Carrier"], groundRow, FIRST_ROWS);
-  return async (/** @type {string} */ envelope) => {
-    const predicate = predicateOf(envelope);
+  const showAmendments = listing(["Amended by", "Outcome", "Service", "Carrier", "When"], amendmentRow, FIRST_ROWS);
+  return async (/** @type {string} */ envelope, /** @type {Predicate} */ predicate) => {
     const cards = exceptions.flatMap(({ bucket, title, show }) => {
       const carriers = predicate.carriers.filter((carrier) => carrier.bucket === bucket);
       return carriers.length > 0
         ? card(`${title}: ${count(carriers.length, `${bucket} carrier`)}`, show(carriers))
         : [];
     });
-    const { grounds = [] } = predicate;
+    const { grounds = [], amendments = [] } = predicate;
+    const asSettled = amendments.length > 0 ? ", as settled before the amendments" : "";
     return [
       summary(envelope, predicate, await fileName(predicate)),
       ...cards,
-      grounds.length > 0 && card("On a person's word, or a declaration", showGrounds(grounds)),
+      amendments.length > 0 && card("Amendments", showAmendments(amendments)),
+      grounds.length > 0 && card(`On a person's word, or a declaration${asSettled}`, showGrounds(grounds)),
       card("Delegation tree", showTree(predicate.carriers)),
     ];
   };

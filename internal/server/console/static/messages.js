@@ -8,7 +8,8 @@
  * @typedef {{carrier: string, name: string, why: string, reboundTo: string, reboundToEpoch: number}} Survivor
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
- *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number}} Revocation
+ *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
+ *   unconfirmed: boolean}} Revocation
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
  *   revocation: Revocation}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter
@@ -32,7 +33,9 @@
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "pending" | "indeterminate", carriers: Carrier[],
- *   counts: {effects: number}, grounds?: Ground[]}} Predicate
+ *   counts: {effects: number}, grounds?: Ground[], revision?: number, amendments?: Amendment[]}} Predicate
+ * @typedef {{service: string, carrier: string, outcome: string, amendedBy: string, note: string,
+ *   amendedAt: string}} Amendment
  * @typedef {{service: string, outcome: string, count: number, declaration?: string, carrier?: string,
  *   settledBy?: string, note?: string}} Ground
  */
@@ -42,6 +45,7 @@
  * @typedef {{
  *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
  *     {roots: Root[], nextPageToken: string}],
+ *   "Authority/GetRevocation": [RootEpoch, Revocation],
  *   "Authority/GetRoot": [RootEpoch, Root],
  *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
  *   "Authority/GetCertificate": [RootEpoch, {envelope: string}],

@@ -4,7 +4,7 @@
 /** @import {Tone} from "./widgets.js" */
 import { el } from "./dom.js";
 import { count, number } from "./format.js";
-import { pendingNotice, survivorNotice } from "./survivors.js";
+import { pendingNotice, survivorNotice, unconfirmedNotice } from "./survivors.js";
 import { badge, card, mark, muted, named, notice, row, table } from "./widgets.js";
 
 const NAMED_WAITS = 3;
@@ -36,7 +36,8 @@ export function progress(revocations) {
       STEPS.map((step) => stepItem(step, revocations)),
     ),
     survivorNotice(revocations),
-    pendingNotice(revocations.filter((r) => r.state !== "live" && !isFinal(r))),
+    pendingNotice(revocations.filter((r) => r.state !== "live" && !isFinal(r) && !r.unconfirmed)),
+    unconfirmedNotice(revocations.filter((r) => r.unconfirmed)),
     forced > 0 &&
       notice(
         "bad",
@@ -59,7 +60,7 @@ function stepItem({ name, meaning, reachedIn }, revocations) {
   const ended = revocations.every(isFinal);
   /** @type {Tone} */
   const tone = done ? "good" : ended ? "bad" : "waiting";
-  const word = done ? "done" : ended ? "never" : "not yet";
+  const word = done ? "done" : ended ? "never" : revocations.some((r) => r.unconfirmed) ? "not known" : "not yet";
   const extent = revocations.length === 1 ? word : `${number(reached)} of ${number(revocations.length)}`;
   const bar = el("progress", { max: revocations.length, value: reached, ariaLabel: name });
   return el(
@@ -82,7 +83,8 @@ function serviceRow(service, revocations) {
   /** @param {number} roots */
   const extent = (roots) =>
     revocations.length === 1 ? "" : ` for ${number(roots)} of ${count(reaching.length, "root")}`;
-  const fence = unfenced > 0 ? badge("waiting", `not fenced${extent(unfenced)}`) : badge("good", "fenced");
+  const lacking = reaching.some((r) => r.unconfirmed) ? "not confirmed" : "not fenced";
+  const fence = unfenced > 0 ? badge("waiting", `${lacking}${extent(unfenced)}`) : badge("good", "fenced");
   // A partition names its open permits only once it is fenced.
   const settled = unfenced > 0 ? muted("not known yet") : badge("good", "none");
   const permits = draining > 0 ? badge("waiting", `open${extent(draining)}`) : settled;

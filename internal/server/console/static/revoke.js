@@ -1,14 +1,16 @@
 // Previews a revoke, asks, and follows it. The call names exactly the epochs that the preview
 // showed, so a root or an epoch that appears in between is never revoked unseen, and repeating it is safe.
 
+/** @import {Child} from "./dom.js" */
 /** @import {Revocation, RootEpoch} from "./messages.js" */
-import { call, hasReason, isPassing, listRoots, session } from "./api.js";
+import { ApiError, call, hasReason, isPassing, listRoots, session } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { count, number } from "./format.js";
+import { learnHolders } from "./holders.js";
 import { address, filterParameters, readEpochs, readFilter, selects } from "./links.js";
 import { isFinal, progress } from "./progress.js";
 import { ticked } from "./roots.js";
-import { survivorBadges, total } from "./survivors.js";
+import { stateBadges, survivorNotice, total } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
 import {
   card,
@@ -24,35 +26,82 @@ import {
   notice,
   rootLink,
   row,
-  status,
 } from "./widgets.js";
 
-// The most epochs that one Revoke takes.
-const MAX_EPOCHS = 50_000;
+const EPOCHS_PER_CALL = 5000;
+// How many epochs from earlier revokes the page reads.
+const MAX_ENDED = 50_000;
 const REFRESH_MS = 300;
 const FIRST_ROWS = 20;
 
-/** @param {RootEpoch[]} epochs */
-const bare = (epochs) => epochs.map(({ root, epoch }) => ({ root, epoch }));
+/** Splits epochs into the lists that calls take. @param {RootEpoch[]} epochs */
+const inParts = (epochs) =>
+  Array.from({ length: Math.ceil(epochs.length / EPOCHS_PER_CALL) }, (_, i) =>
+    epochs.slice(i * EPOCHS_PER_CALL, (i + 1) * EPOCHS_PER_CALL).map(({ root, epoch }) => ({ root, epoch })),
+  );
 
 /** @param {Revocation} revocation */
 const isLive = ({ state }) => state === "live";
 
+/** @param {RootEpoch} epoch */
+const keyOf = ({ root, epoch }) => `${root}/${epoch}`;
+
 /** @param {RootEpoch[]} epochs @param {AbortSignal} signal */
 async function look(epochs, signal) {
-  if (epochs.length === 0) return [];
-  return (await call("Authority/Revoke", { roots: bare(epochs), dryRun: true }, signal)).revocations;
+  const replies = inParts(epochs).map((roots) => call("Authority/Revoke", { roots, dryRun: true }, signal));
+  return (await Promise.all(replies)).flatMap(({ revocations }) => revocations);
 }
 
-/** @param {URLSearchParams} query @param {AbortSignal} signal */
-async function chosen(query, signal) {
-  if (query.has("root")) return readEpochs(query);
+/** @param {URLSearchParams} query @param {string[]} states @param {number} most @param {AbortSignal} signal */
+async function matching(query, states, most, signal) {
   const filter = readFilter(query);
   if (!selects(filter)) throw new Error("The address names no root and no filter. Start from the list of roots.");
-  const { roots } = await listRoots({ ...filter, states: ["live", "cut", "fenced"] }, "", MAX_EPOCHS + 1, signal);
-  if (roots.length > MAX_EPOCHS)
-    throw new Error(`More than ${number(MAX_EPOCHS)} roots match. Narrow the filter, and revoke in parts.`);
-  return roots;
+  const { roots } = await listRoots({ ...filter, states }, "", most, signal);
+  return roots.map(({ revocation }) => revocation);
+}
+
+/** The epochs that the address names, or the unfinished ones that it matches. @param {URLSearchParams} query @param {AbortSignal} signal */
+const chosen = (query, signal) =>
+  query.has("root") ? look(readEpochs(query), signal) : matching(query, ["live", "cut", "fenced"], Infinity, signal);
+
+/**
+ * The other epochs that the address matches. After a reload, they are the finished part of the same revoke.
+ * @param {URLSearchParams} query @param {Revocation[]} unfinished @param {AbortSignal} signal
+ */
+async function ended(query, unfinished, signal) {
+  if (query.has("root")) return [];
+  const shown = new Set(unfinished.map(keyOf));
+  return (await matching(query, ["acknowledged", "forced"], MAX_ENDED, signal)).filter((r) => !shown.has(keyOf(r)));
+}
+
+/** @param {Revocation[]} revocations */
+const survivorsOf = (revocations) => revocations.flatMap((r) => r.survivors);
+
+/** @param {Revocation[]} revocations */
+const uncleanFirst = (revocations) => revocations.toSorted((a, b) => Number(isClean(a)) - Number(isClean(b)));
+
+const rootsListing = () => listing(["Root", "Epoch", "State", "Carriers", "Services"], revocationRow, FIRST_ROWS);
+
+/** @param {Revocation[]} earlier */
+const partialNotice = (earlier) =>
+  earlier.length >= MAX_ENDED &&
+  notice(
+    "caution",
+    `Only ${number(MAX_ENDED)} of the roots that were revoked earlier are shown.`,
+    "Narrow the filter.",
+  );
+
+/** No revoke waits for this card. @param {Promise<Revocation[]>} finding @param {AbortSignal} signal */
+async function earlierCard(finding, signal) {
+  try {
+    const earlier = await finding;
+    await learnHolders(survivorsOf(earlier), signal);
+    /** @type {Child[]} */
+    const notices = [partialNotice(earlier), earlierNotice(earlier, undefined), survivorNotice(earlier)];
+    return earlier.length > 0 && card("Revoked earlier", notices, rootsListing()(uncleanFirst(earlier)));
+  } catch (error) {
+    return failure("The roots that were revoked earlier could not be loaded.", error);
+  }
 }
 
 /** @param {HTMLElement} page @param {AbortSignal} signal @param {URLSearchParams} query */
@@ -63,17 +112,18 @@ export async function revokePage(page, signal, query) {
     const cannot = empty("This key cannot revoke", "Sign in with a key that has the role revoker.");
     return fill(stage, el("section", "card", cannot));
   }
-  const revocations = await look(await chosen(query, signal), signal);
+  const unfinished = await chosen(query, signal);
+  const live = unfinished.filter(isLive);
+  const finding = ended(query, unfinished, signal);
+  const earlier = live.length > 0 ? [] : await finding;
+  const revocations = [...unfinished, ...earlier];
   if (revocations.length === 0)
-    return fill(
-      stage,
-      el("section", "card", empty("Nothing to revoke", "No root that matches is live, or still being revoked.")),
-    );
+    return fill(stage, el("section", "card", empty("Nothing to revoke", "No root matches.")));
 
-  const rootsTable = listing(["Root", "Epoch", "State", "Carriers", "Services"], revocationRow, FIRST_ROWS);
-  const summary = el("div", "stack");
-  fill(stage, summary, card("Roots", rootsTable(revocations)));
-  const live = revocations.filter(isLive);
+  const rootsTable = rootsListing();
+  const [summary, past] = [el("div", "stack"), el("div", "slot", partialNotice(earlier))];
+  fill(stage, summary, card("Roots", rootsTable(revocations)), past);
+  const pastShown = live.length > 0 && earlierCard(finding, signal).then((shown) => fill(past, shown));
   const reason = live.length > 0 ? await confirmAndCut(summary, live, query, signal) : undefined;
   ticked.clear();
 
@@ -85,11 +135,13 @@ export async function revokePage(page, signal, query) {
       signal,
     );
     for (const [i, [place, old]] of places.entries()) revocations[place] = fresh[i] ?? old;
-    await update(fresh, () => {
+    const holders = await learnHolders(survivorsOf(revocations), signal);
+    await update([fresh, holders], () => {
       refill(summary, earlierNotice(revocations, reason), progress(revocations));
-      rootsTable(revocations.toSorted((a, b) => Number(isClean(a)) - Number(isClean(b))));
+      rootsTable(uncleanFirst(revocations));
     });
     if (!revocations.every(isFinal)) return false;
+    await pastShown;
     summary.prepend(await conclusion(query, signal));
     return true;
   });
@@ -104,16 +156,19 @@ const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate
  */
 function earlierNotice(revocations, reason) {
   const earlier = revocations.filter((r) => !isLive(r) && (r.reason !== reason || r.revokedBy !== session.name()));
-  const lines = earlier
+  const lines = [...Map.groupBy(earlier, (r) => JSON.stringify([r.revokedBy, r.reason])).values()]
     .slice(0, FIRST_ROWS)
-    .map((r) => el("div", {}, named(r.root), ", by ", named(r.revokedBy), ": ", named(r.reason)));
+    .flatMap(([r, ...others]) => {
+      const more = others.length > 0 && ` and ${number(others.length)} more`;
+      return r ? el("div", {}, named(r.root), more, ", by ", named(r.revokedBy), ": ", named(r.reason)) : [];
+    });
   const lost = reason !== undefined && "Only the first reason is kept, so yours is not recorded for:";
   return earlier.length > 0 && notice("caution", `Already revoked: ${count(earlier.length, "root")}.`, lost, lines);
 }
 
 /** @param {Revocation} r */
 const revocationRow = (r) =>
-  row(rootLink(r), String(r.epoch), [status(r.state), ...survivorBadges(r)], number(r.carriers), r.services.join(", "));
+  row(rootLink(r), String(r.epoch), stateBadges(r), number(r.carriers), r.services.join(", "));
 
 /**
  * Says what the finished revoke does not cover: a root or an epoch that came after the preview.
@@ -208,9 +263,10 @@ function confirmAndCut(summary, live, query, signal) {
 
 /** @param {RootEpoch[]} epochs @param {string} reason @param {AbortSignal} signal */
 async function cut(epochs, reason, signal) {
-  try {
-    await call("Authority/Revoke", { roots: bare(epochs), reason, waitMs: 0 }, signal);
-  } catch (error) {
-    if (!hasReason(error, "PENDING", "FORCED")) throw error;
-  }
+  const calls = inParts(epochs).map((roots) => call("Authority/Revoke", { roots, reason, waitMs: 0 }, signal));
+  const failures = (await Promise.allSettled(calls)).flatMap((part) =>
+    part.status === "rejected" && !hasReason(part.reason, "PENDING", "FORCED") ? [part.reason] : [],
+  );
+  if (failures.length === calls.length) throw failures.find(isPassing) ?? failures[0];
+  if (failures.length > 0) throw new ApiError("OUTCOME_UNKNOWN", `Only some are cut: ${failures[0].message}`);
 }

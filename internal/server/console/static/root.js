@@ -1,17 +1,18 @@
 // One epoch of a root: its manifest while it is live, and then its revoke and its certificate.
 
-/** @import {Root} from "./messages.js" */
+/** @import {Carrier, Root} from "./messages.js" */
 /** @import {Child} from "./dom.js" */
 import { call, session } from "./api.js";
-import { certificateView } from "./certificate.js";
+import { certificateView, predicateOf } from "./certificate.js";
 import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
+import { hasStopped, learnHolders } from "./holders.js";
 import { address, epochParameters, readEpochs } from "./links.js";
 import { isFinal, progress } from "./progress.js";
-import { survivorBadges } from "./survivors.js";
+import { stateBadges } from "./survivors.js";
 import { carrierTree } from "./tree.js";
 import { onChange, watch } from "./watch.js";
-import { card, facts, heading, labelChips, muted, named, notice, status } from "./widgets.js";
+import { card, facts, heading, labelChips, muted, named, notice } from "./widgets.js";
 
 const REFRESH_MS = 1000;
 
@@ -29,6 +30,8 @@ export async function rootPage(page, signal, query) {
   const showTree = carrierTree();
   const showCertificate = certificateView(showTree);
   const [updateTop, updateEvidence] = [onChange(), onChange()];
+  /** The certificate's rebound carriers. @type {Carrier[]} */
+  let shown = [];
 
   await watch(page, signal, REFRESH_MS, async () => {
     const newest = await call("Authority/GetRoot", { root: wanted.root, epoch: 0 }, signal);
@@ -36,24 +39,29 @@ export async function rootPage(page, signal, query) {
     const root = newest.epoch === wanted.epoch ? newest : await call("Authority/GetRoot", wanted, signal);
     const { revocation } = root;
     const live = revocation.state === "live";
-    await updateTop([root, newest], () => {
+    const holders = await learnHolders([...revocation.survivors, ...shown], signal);
+    await updateTop([root, newest, holders], () => {
       refill(top, title(root), newest.epoch > root.epoch && newerEpoch(newest), el("section", "card", rootFacts(root)));
       refill(steps, !live && progress([revocation]));
       // What matters most comes first: the revoke until it is acknowledged, and then the certificate.
       const above = revocation.state === "acknowledged" ? evidence : top;
       if (above.nextSibling !== steps) above.after(steps);
     });
-    await updateEvidence({ ...revocation, waitingOn: revocation.waitingOn.length }, async () => {
+    await updateEvidence({ ...revocation, waitingOn: revocation.waitingOn.length, holders }, async () => {
       if (live) {
         const { carriers } = await call("Authority/ListCarriers", wanted, signal);
         refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
         refill(evidence, manifest);
       } else {
         const { envelope } = await call("Authority/GetCertificate", wanted, signal);
-        fill(evidence, await showCertificate(envelope));
+        const predicate = predicateOf(envelope);
+        shown = predicate.carriers.filter(({ reboundTo }) => reboundTo);
+        await learnHolders(shown, signal);
+        fill(evidence, await showCertificate(envelope, predicate));
       }
     });
-    return isFinal(revocation);
+    // An amendment, or the revoke of a holder, can still change what a final certificate's page says.
+    return isFinal(revocation) && revocation.indeterminate === 0 && shown.every(hasStopped);
   });
 }
 
@@ -62,7 +70,7 @@ function title(root) {
   const { state } = root.revocation;
   const earlier = address("root", epochParameters([{ root: root.root, epoch: root.epoch - 1 }]));
   return heading(
-    [named(root.root), muted(`epoch ${root.epoch}`), status(state), ...survivorBadges(root.revocation)],
+    [named(root.root), muted(`epoch ${root.epoch}`), ...stateBadges(root.revocation)],
     root.epoch > 1 && el("a", { className: "button", href: earlier }, "Previous epoch"),
     state === "live" &&
       session.mayRevoke() &&

@@ -6,21 +6,8 @@ import { listRoots, session } from "./api.js";
 import { el, fill } from "./dom.js";
 import { count, number, time } from "./format.js";
 import { address, epochParameters, filterParameters, go, readFilter, selects } from "./links.js";
-import { survivorBadges } from "./survivors.js";
-import {
-  button,
-  empty,
-  field,
-  form,
-  heading,
-  labelChips,
-  muted,
-  named,
-  rootLink,
-  row,
-  status,
-  table,
-} from "./widgets.js";
+import { stateBadges } from "./survivors.js";
+import { button, empty, field, form, heading, labelChips, muted, named, rootLink, row, table } from "./widgets.js";
 
 const PAGE_SIZE = 50;
 const STATES = {
@@ -174,7 +161,7 @@ function rootRow(root, onTick) {
     state === "live" && session.mayRevoke() && box,
     rootLink(root),
     String(root.epoch),
-    [status(state), ...survivorBadges(root.revocation)],
+    stateBadges(root.revocation),
     number(carriers),
     named(root.issuer),
     labelChips(root.labels),

@@ -3,7 +3,8 @@
 /** @import {Revocation, Survivor, Wait} from "./messages.js" */
 import { el } from "./dom.js";
 import { count, number } from "./format.js";
-import { badge, muted, named, notice, rootLink } from "./widgets.js";
+import { holderAndFate } from "./holders.js";
+import { badge, muted, named, notice, status } from "./widgets.js";
 
 const NAMED_SURVIVORS = 20;
 const COMMANDS_PER_STEP = 3;
@@ -11,8 +12,9 @@ const COMMANDS_PER_STEP = 3;
 /** @param {Revocation[]} revocations @param {"rebound" | "indeterminate" | "openPermits" | "shared"} field */
 export const total = (revocations, field) => revocations.reduce((sum, r) => sum + r[field], 0);
 
-/** They stand beside an epoch's state, wherever that is shown. @param {Revocation} revocation */
-export const survivorBadges = ({ rebound, indeterminate, openPermits }) => [
+/** An epoch's state, and what its revoke has not stopped. @param {Revocation} revocation */
+export const stateBadges = ({ state, unconfirmed, rebound, indeterminate, openPermits }) => [
+  unconfirmed ? badge("caution", "unconfirmed") : status(state),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),
@@ -29,8 +31,8 @@ const survivorLine = ({ name, carrier, why, reboundTo, reboundToEpoch }) =>
     why && ` is indeterminate: ${why}.`,
     reboundTo && [
       why ? " It was rebound to " : " was rebound to ",
-      rootLink({ root: reboundTo, epoch: reboundToEpoch }),
-      `, epoch ${reboundToEpoch}, and runs on until that is revoked.`,
+      ...holderAndFate({ reboundTo, reboundToEpoch }),
+      ".",
     ],
   );
 
@@ -51,6 +53,16 @@ export function survivorNotice(revocations) {
     unnamed > 0 && muted(`and ${number(unnamed)} more, which the certificates name`),
   );
 }
+
+/** @param {Revocation[]} unconfirmed */
+export const unconfirmedNotice = (unconfirmed) =>
+  unconfirmed.length > 0 &&
+  notice(
+    "caution",
+    `${count(unconfirmed.length, "root")} cut, and perhaps acknowledged already.`,
+    "The authority has a new leader, which cannot confirm that until the services answer it. An acknowledgement stands.",
+    nextSteps(unconfirmed.flatMap((r) => r.waitingOn)),
+  );
 
 /** Says what is already fenced, what may still land, and what to run. @param {Revocation[]} pending */
 export function pendingNotice(pending) {

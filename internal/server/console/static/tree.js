@@ -4,8 +4,9 @@
 /** @import {Line} from "./outline.js" */
 import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
+import { holderAndFate } from "./holders.js";
 import { MAX_INDENT, matching, outline, unfolded } from "./outline.js";
-import { badge, button, empty, listing, mark, muted, named, rootLink, row, status, TONES } from "./widgets.js";
+import { badge, button, empty, listing, mark, muted, named, row, status, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 200;
 // A tree that fits on a screen needs no search.
@@ -15,19 +16,13 @@ const SEARCH_FROM = 20;
 const BUCKETS = [
   ["accepted-before-cut", "Acted, and can never act again"],
   ["rejected", "Did nothing here, and never can"],
-  ["rebound", "Runs on under another root"],
+  ["rebound", "Another root held it at the cut"],
   ["indeterminate", "What it did is not known"],
 ];
 
 /** Says why a carrier is not known to have stopped. @param {Carrier} carrier */
-export function outcome({ why, reboundTo, reboundToEpoch = 0 }) {
-  if (!reboundTo) return why;
-  return [
-    "runs on under ",
-    rootLink({ root: reboundTo, epoch: reboundToEpoch }),
-    `, epoch ${reboundToEpoch}, until that is revoked`,
-  ];
-}
+export const outcome = (carrier) =>
+  carrier.reboundTo ? [carrier.why && `${carrier.why}; `, "rebound to ", ...holderAndFate(carrier)] : carrier.why;
 
 class Tree {
   /** @type {Line[]} */
