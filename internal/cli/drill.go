@@ -24,6 +24,7 @@ type drillFlags struct {
 	report, share, startAt string
 	rate                   float64
 	seed, draw             int64
+	wide                   bool
 	// drawn is the whole workload, if it came from --draw.
 	drawn *workload.Workload
 }
@@ -32,13 +33,14 @@ func newDrillCommand() *cobra.Command {
 	var flags drillFlags
 	var options drill.Options
 	command := &cobra.Command{
-		Use:   "drill [FILE | --draw SEED] --report OUT.json",
+		Use:   "drill [FILE | --draw SEED]",
 		Short: "Run a workload, check every promise and measure the result",
 		Long: `Run a workload file against a fresh local cluster, or a running one, and judge the
 result from what clients were told and what upstreams did. The exit status is 0
 only if every promise and each of the file's limits holds.`,
-		Example: `  rootfence drill workloads/toy.json --report toy.json
-  rootfence drill --draw 7 --report draw.json
+		Example: `  rootfence drill workloads/toy.json
+  rootfence drill --draw 7 --wide --report draw.json
+  rootfence drill workloads/storm.json --program old/rootfence --upgrade-at 10
   rootfence drill workloads/storm.json --rate 100000 --report storm.json
   rootfence drill workloads/throughput.json --colocate --in-flight 20000 --report most.json
   rootfence drill big.json --cluster cluster.json --share 1/4 --start-at 2030-01-01T12:00:00Z --report 1.json`,
@@ -48,11 +50,14 @@ only if every promise and each of the file's limits holds.`,
 			if err != nil {
 				return err
 			}
+			if p := options.Profiles; p.Dir == "" && (len(p.Of) > 0 || p.At != 0 || p.For != 0) {
+				return errors.New("the profiles have nowhere to go; name a directory with --profiles")
+			}
 			if options.StartAt, err = parseStart(flags.startAt); err != nil {
 				return err
 			}
 			// Find out now, not after the run, if the results have nowhere to go.
-			for _, dir := range []string{filepath.Dir(flags.report), filepath.Clean(options.Profiles)} {
+			for _, dir := range []string{filepath.Dir(flags.report), filepath.Clean(options.Profiles.Dir)} {
 				if err := os.MkdirAll(dir, 0o755); err != nil {
 					return err
 				}
@@ -85,15 +90,23 @@ only if every promise and each of the file's limits holds.`,
 	set.BoolVar(&options.Colocate, "colocate", false, "let three processes host every group")
 	set.IntVar(&options.InFlight, "in-flight", 0,
 		"keep `N` live effects in flight in place of the file's rate, to find the most that the cluster takes")
-	set.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of every node into `DIR`")
+	set.StringVar(&options.Program, "program", "", "lay out and run the local cluster with another release's `PROGRAM`")
+	set.Float64Var((*float64)(&options.UpgradeAt), "upgrade-at", 0,
+		"upgrade the nodes of --program to this program, one at a time, from `SECONDS` into timed traffic")
+	set.StringVar(&options.Profiles.Dir, "profiles", "", "save CPU profiles of the nodes and the drill into `DIR`")
+	set.StringSliceVar(&options.Profiles.Of, "profile-of", nil,
+		"profile only these `NAMES`, such as payments-0, authority-* or drill")
+	set.Float64Var((*float64)(&options.Profiles.At), "profile-at", 0, "start the profiles `SECONDS` into timed traffic")
+	set.Float64Var((*float64)(&options.Profiles.For), "profile-for", 0, "end the profiles after `SECONDS`")
 	set.Float64Var(&flags.rate, "rate", 0, "effects a second, in place of the file's")
 	set.Int64Var(&flags.seed, "seed", 0, "the seed, in place of the file's")
 	set.Int64Var(&flags.draw, "draw", 0, "run the workload that `SEED` stands for, in place of a file")
+	set.BoolVar(&flags.wide, "wide", false, wideUsage)
 	set.StringVar(&flags.share, "share", "", "carry part `I/N` of the workload, as one of N generators")
 	set.StringVar(&flags.startAt, "start-at", "",
 		"start timed traffic at `TIME` (RFC 3339 or Unix seconds), and keep what \"drill merge\" needs")
 	command.MarkFlagsMutuallyExclusive("rate", "in-flight")
-	addReportFlag(command, &flags.report)
+	set.StringVar(&flags.report, "report", "", reportUsage)
 	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand(), newDrillHostileCommand())
 	return command
 }
@@ -111,9 +124,16 @@ func paceCollector() (undo func()) {
 	}
 }
 
-func addReportFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "report", "", "write the report to `FILE`")
-	requireFlags(command, "report")
+const (
+	reportUsage = "write the whole report to `FILE`"
+	wideUsage   = "draw the storm, the services, peaks and a history too"
+)
+
+func drawWorkload(seed int64, wide bool) *workload.Workload {
+	if wide {
+		return workload.DrawWide(seed)
+	}
+	return workload.Draw(seed)
 }
 
 func (f *drillFlags) readOrDraw(command *cobra.Command, paths []string) (*workload.Workload, error) {
@@ -121,8 +141,10 @@ func (f *drillFlags) readOrDraw(command *cobra.Command, paths []string) (*worklo
 	case drawn == (len(paths) > 0):
 		return nil, errors.New("name a workload file, such as workloads/toy.json, or pass --draw SEED, but not both")
 	case drawn:
-		f.drawn = workload.Draw(f.draw)
+		f.drawn = drawWorkload(f.draw, f.wide)
 		return f.drawn, nil
+	case f.wide:
+		return nil, errors.New("--wide widens a draw, and a file is named; pass --draw SEED in its place")
 	}
 	return workload.Read(paths[0])
 }
@@ -179,7 +201,7 @@ func briefLog(start time.Time) func([]string, slog.Attr) slog.Attr {
 
 func deliverReport(command *cobra.Command, report *drill.Report, path string) error {
 	data, err := json.MarshalIndent(report, "", " ")
-	if err == nil {
+	if err == nil && path != "" {
 		err = os.WriteFile(path, append(data, '\n'), 0o644)
 	}
 	if err := errors.Join(err, report.WriteSummary(command.OutOrStdout())); err != nil || report.Passed {
@@ -191,7 +213,7 @@ func deliverReport(command *cobra.Command, report *drill.Report, path string) er
 func newDrillMergeCommand() *cobra.Command {
 	var out string
 	command := &cobra.Command{
-		Use:     "merge REPORT... --report OUT.json",
+		Use:     "merge REPORT...",
 		Short:   "Merge the reports of drills that loaded one cluster together",
 		Example: "  rootfence drill merge 1.json 2.json 3.json 4.json --report all.json",
 		Args:    cobra.MinimumNArgs(1),
@@ -209,12 +231,13 @@ func newDrillMergeCommand() *cobra.Command {
 			return deliverReport(command, merged, out)
 		},
 	}
-	addReportFlag(command, &out)
+	command.Flags().StringVar(&out, "report", "", reportUsage)
 	return command
 }
 
 func newDrillDrawCommand() *cobra.Command {
-	return &cobra.Command{
+	var wide bool
+	command := &cobra.Command{
 		Use:     "draw SEED",
 		Short:   "Print the workload that --draw SEED runs",
 		Example: "  rootfence drill draw 7 > draw-7.json",
@@ -226,9 +249,11 @@ func newDrillDrawCommand() *cobra.Command {
 			}
 			encoder := json.NewEncoder(command.OutOrStdout())
 			encoder.SetIndent("", " ")
-			return encoder.Encode(workload.Draw(seed))
+			return encoder.Encode(drawWorkload(seed, wide))
 		},
 	}
+	command.Flags().BoolVar(&wide, "wide", false, wideUsage)
+	return command
 }
 
 func newDrillHostileCommand() *cobra.Command {

@@ -31,11 +31,15 @@ type Options struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Dir keeps the local cluster's files. The default is a temporary directory.
 	Dir string `json:"-"`
-	// Binary is the program that local nodes run. The default is this one.
-	Binary     string `json:"-"`
-	Shards     int    `json:"shards,omitempty"`
-	Partitions int    `json:"partitions,omitempty"`
-	Colocate   bool   `json:"colocate,omitempty"`
+	// Binary is the rootfence program of this version. The default is this executable.
+	Binary string `json:"-"`
+	// Program, if set, is another release's program, which lays out the local cluster and runs its nodes.
+	Program string `json:"program,omitempty"`
+	// UpgradeAt, if positive, is when in timed traffic a rolling upgrade from Program to Binary begins.
+	UpgradeAt  workload.Seconds `json:"upgrade_at_s,omitempty"`
+	Shards     int              `json:"shards,omitempty"`
+	Partitions int              `json:"partitions,omitempty"`
+	Colocate   bool             `json:"colocate,omitempty"`
 	// InFlight, if positive, replaces the workload's rate with a closed loop.
 	InFlight int `json:"in_flight,omitempty"`
 	// StartAt is when timed traffic starts, for generators that load one cluster together.
@@ -43,9 +47,8 @@ type Options struct {
 	// Generators is how many drills load the cluster together, if more than one.
 	Generators int `json:"generators,omitempty"`
 	// Share is which of them this is, from 1. Only the first watches how busy the groups are.
-	Share int `json:"share,omitempty"`
-	// Profiles is a directory for CPU profiles of timed traffic.
-	Profiles string       `json:"-"`
+	Share    int          `json:"share,omitempty"`
+	Profiles Profiles     `json:"-"`
 	Log      *slog.Logger `json:"-"`
 }
 
@@ -61,6 +64,8 @@ type run struct {
 	// peaks has the figures that the record does not hold.
 	peaks  map[string]measure.Value
 	groups []measure.Group
+	// upgraded is set once a rolling upgrade has ended.
+	upgraded *FaultInfo
 	// permitsStuck spares the audit a second wait for permits that have already outlasted one.
 	permitsStuck bool
 }
@@ -83,6 +88,9 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (report *Re
 	defer func() {
 		err = errors.Join(err, r.close(r.Log, ctx.Err() == nil && (err != nil || len(report.Violations) > 0)))
 	}()
+	if err := r.Profiles.check(r.file); err != nil {
+		return nil, err
+	}
 	r.rec.Services = r.services
 	if r.upstreams, err = dialUpstreams(r.file, r.rec); err != nil {
 		return nil, err
@@ -188,7 +196,8 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	if r.w.DeadRoots > 0 {
 		measuring.Go(func() { slowestList = r.slowestList(ctx) })
 	}
-	if r.Profiles != "" {
+	measuring.Go(func() { r.upgrade(ctx) })
+	if r.Profiles.Dir != "" {
 		measuring.Go(func() { r.saveProfiles(ctx) })
 	}
 	err := r.generator.Run(func(ctx context.Context) error {

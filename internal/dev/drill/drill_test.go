@@ -59,6 +59,7 @@ func TestEveryKindOfTraffic(t *testing.T) {
 		`"duration_s": 5, "history_effects": 500, "one_shot_fraction": 0.2,
 		"zombie_fraction": 0.2, "zombie_retry_ms": 250,
 		"slow_services": [1], "slow_effect_ms": [10, 100], "lost_reply_fraction": 0.05,
+		"peaks": [{"at_s": 1, "for_s": 2, "effects_per_second": 200}],
 		"surges": [{"at_s": 1, "for_s": 2, "roots": 2, "effects_per_second": 200}],
 		"storms": [
 			{"at_s": 1, "roots": 12, "over_s": 2, "pick": "random", "repeat_fraction": 0.5, "replace_after_s": 0.1},
@@ -77,7 +78,9 @@ func TestEveryKindOfTraffic(t *testing.T) {
 	if report.Passed || !slices.Equal(report.Missed, []string{"certificate_bytes"}) {
 		t.Errorf("passed is %v, with the limits %v missed", report.Passed, report.Missed)
 	}
-	for _, name := range []string{"cpu_us_per_effect", "effects_per_second", "ack_p99_ms"} {
+	for _, name := range []string{
+		"cpu_us_per_effect", "effects_per_second", "ack_p99_ms", "leader_busy_share", "follower_busy_share",
+	} {
 		if value := report.Measures[name]; value <= 0 || value.String() == "not measured" {
 			t.Errorf("%s is %v", name, value)
 		}

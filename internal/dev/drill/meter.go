@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"sync"
 	"syscall"
 	"time"
@@ -197,41 +195,4 @@ func (m *meter) diskBytes() (total measure.Value) {
 		})
 	}
 	return total
-}
-
-// saveProfiles writes a CPU profile of timed traffic for every node, and one for the drill itself.
-func (r *run) saveProfiles(ctx context.Context) {
-	save := func(name string, write func(io.Writer) error) {
-		file, err := os.Create(filepath.Join(r.Profiles, name+".pprof"))
-		if err == nil {
-			err = errors.Join(write(file), file.Close())
-		}
-		if err != nil {
-			r.Log.Warn("no profile", "of", name, "error", err)
-		}
-	}
-	r.rec.SleepUntil(ctx, r.rec.Start)
-	var saving sync.WaitGroup
-	defer saving.Wait()
-	path := fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(int(r.w.Duration), 1))
-	for _, node := range r.file.Nodes {
-		saving.Go(func() {
-			save(node.Name, func(file io.Writer) error {
-				ctx, cancel := context.WithTimeout(ctx, r.w.Duration.Duration()+connectTimeout)
-				defer cancel()
-				return r.get(ctx, node, path, func(body io.Reader) error {
-					_, err := io.Copy(file, body)
-					return err
-				})
-			})
-		})
-	}
-	save("drill", func(file io.Writer) error {
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
-		r.rec.SleepUntil(ctx, r.rec.End)
-		return nil
-	})
 }

@@ -34,6 +34,7 @@ type Report struct {
 	Counts     map[string]int64         `json:"counts"`
 	Runs       []RunInfo                `json:"runs"`
 	Faults     []FaultInfo              `json:"faults"`
+	Upgrade    *FaultInfo               `json:"upgrade,omitempty"`
 	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
 	Groups   []measure.Group   `json:"groups"`
 	Refusals []measure.Refusal `json:"refusals"`
@@ -75,7 +76,7 @@ func (r *run) report(samples *measure.Samples) *Report {
 	}
 	report := &Report{
 		Workload: r.w.Name, Violations: r.rec.Complaints.List(), Limits: r.w.Limits,
-		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(),
+		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(), Upgrade: r.upgraded,
 	}
 	if r.Cluster != "" && (r.w.Machines > 1 || r.w.RoundTrip > 0 || r.w.SinksPerService > 3) {
 		report.Notes = append(report.Notes,

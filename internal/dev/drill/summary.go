@@ -60,6 +60,9 @@ func (s *summary) writeTraffic() {
 		s.line("certified", "p50 %v ms, p99 %v ms (net %v), max %v ms",
 			m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_net_p99_ms"], m["certificate_max_ms"])
 	}
+	if paced := m["paced_certificate_net_p99_ms"]; paced > 0 && paced != m["certificate_net_p99_ms"] {
+		s.line("", "net p99 %v ms without the roots that were all due at once", paced)
+	}
 }
 
 func (s *summary) writeEvents() {
@@ -82,6 +85,9 @@ func (s *summary) writeEvents() {
 	if len(s.Faults) > 0 {
 		s.line("faults", "%d; longest outage %v ms, slowest recovery %v ms",
 			len(s.Faults), m["live_outage_ms"], m["recovery_ms"])
+	}
+	if u := s.Upgrade; u != nil {
+		s.line("upgraded", "%s, between %.0f and %.0f s", u.What, u.Start, u.End)
 	}
 	if len(s.Outages) > 0 {
 		s.line("outages", "%d listed; a partition was silent for up to %v ms", len(s.Outages), m["partition_outage_ms"])

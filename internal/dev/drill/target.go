@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,10 +37,16 @@ func (o *Options) suit(w *workload.Workload) error {
 		"--shards, --partitions and --in-flight cannot be negative")
 	refuse(!o.StartAt.IsZero() && time.Until(o.StartAt) < 0,
 		"--start-at is in the past; choose a time after set-up will have ended")
+	refuse(o.UpgradeAt != 0 && o.Program == "", "--upgrade-at needs a release to upgrade from; name it with --program")
+	refuse(o.UpgradeAt < 0 || o.UpgradeAt > w.Duration, "--upgrade-at is outside timed traffic; choose a time within it")
+	refuse(o.UpgradeAt != 0 && len(w.ProcessFaults()) > 0,
+		"a rolling upgrade waits for every node to be well, and the workload has faults; leave out either")
+	refuse(o.Profiles.At < 0 || o.Profiles.At > w.Duration || o.Profiles.For < 0,
+		"--profile-at or --profile-for is outside timed traffic; choose a time within it")
 	if o.Cluster != "" {
-		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate,
-			"--dir, --shards, --partitions and --colocate shape a new cluster, and --cluster names a running one; "+
-				"leave them out")
+		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate || o.Program != "",
+			"--dir, --shards, --partitions, --colocate and --program shape a new cluster, "+
+				"and --cluster names a running one; leave them out")
 		refuse(len(w.ProcessFaults()) > 0,
 			"faults touch only processes that the run started, and --cluster names others; "+
 				"leave out --cluster, or every fault but those of workers")
@@ -54,7 +61,7 @@ func (o *Options) suit(w *workload.Workload) error {
 		"--colocate runs three processes, and sinks_per_service asks for more; drop either")
 	refuse(o.Dir != "" && local.Exists(o.Dir),
 		"--dir already holds a cluster, and the drill starts a fresh one; choose an empty directory")
-	return errors.Join(append(problems, fault.Supported(w.ProcessFaults(), o.Binary))...)
+	return errors.Join(append(problems, fault.Supported(w.ProcessFaults(), cmp.Or(o.Program, o.Binary)))...)
 }
 
 // target is the cluster that a drill runs against.
@@ -123,7 +130,8 @@ func (t *target) start(ctx context.Context, w *workload.Workload, o Options) (er
 		}
 	}
 	spec := local.Spec{
-		Dir: t.dir, Binary: o.Binary, Log: o.Log, Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate,
+		Dir: t.dir, Binary: o.Binary, Release: o.Program, Log: o.Log,
+		Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate,
 	}
 	if !o.Colocate {
 		spec.SinksPerService = w.SinksPerService

@@ -99,7 +99,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		node := &c.File.Nodes[i]
 		command := c.spec.service(node.Service).Command
 		if command == nil {
-			command = []string{c.spec.Binary, "serve", "--config"}
+			command = []string{c.spec.nodeProgram(), "serve", "--config"}
 		}
 		node.Argv = append(slices.Clip(command), node.Config)
 		if err := c.run(node.Name, node.Argv); err != nil {
@@ -201,13 +201,29 @@ func (c *Cluster) Restart(name string) error {
 	if err := c.Kill(name); err != nil {
 		return err
 	}
+	return c.runAgain(name, "")
+}
+
+// Upgrade shuts a node down, and starts it with Spec.Binary in place of Spec.Release.
+// It does not wait for it to be ready.
+func (c *Cluster) Upgrade(name string) error {
+	if err := c.Terminate(name); err != nil {
+		return err
+	}
+	return c.runAgain(name, c.spec.Binary)
+}
+
+// runAgain starts a process that has ended, with another program if one is named.
+func (c *Cluster) runAgain(name, program string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.processes[name]
 	if c.held == nil || old.running() {
 		return fmt.Errorf("%s was restarted, or the cluster stopped, at the same time", name)
 	}
-	if err := c.run(name, old.command.Args); err != nil {
+	argv := slices.Clone(old.command.Args)
+	argv[0] = cmp.Or(program, argv[0])
+	if err := c.run(name, argv); err != nil {
 		return err
 	}
 	return config.WriteJSON(c.Path, c.currentFile())

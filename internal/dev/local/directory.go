@@ -19,11 +19,12 @@ import (
 
 // What a local cluster adds to the directory that its plan is written to.
 const (
-	dataDir      = "data"
-	logsDir      = "logs"
-	upstreamsDir = "upstreams"
-	recordFile   = "local.json"
-	lockFile     = "lock"
+	dataDir         = "data"
+	logsDir         = "logs"
+	upstreamsDir    = "upstreams"
+	recordFile      = "local.json"
+	descriptionFile = "description.json"
+	lockFile        = "lock"
 )
 
 // record is what only a local cluster needs to remember.
@@ -105,7 +106,12 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 	if err := config.WriteJSON(c.path(recordFile), r); err != nil {
 		return nil, nil, err
 	}
-	if err := plan.Write(c.spec.Dir); err != nil {
+	if c.spec.Release == "" {
+		err = plan.Write(c.spec.Dir)
+	} else {
+		plan, err = c.layOutByRelease(ctx, description)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	if err := c.bootstrap(ctx, plan); err != nil {
@@ -115,12 +121,29 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 	return plan, r, config.WriteJSON(c.path(recordFile), r)
 }
 
+// layOutByRelease has the other program's own init write the cluster's files.
+func (c *Cluster) layOutByRelease(ctx context.Context, description config.Description) (*config.Plan, error) {
+	description.Version = config.Version
+	if err := config.WriteJSON(c.path(descriptionFile), description); err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, c.spec.Release, "init", c.path(descriptionFile), "--out", c.spec.Dir)
+	if output, err := command.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("laying out the cluster with %s: %w: %s", c.spec.Release, err, output)
+	}
+	// cluster.json appears only when the cluster is ready.
+	if err := removeIfPresent(c.Path); err != nil {
+		return nil, err
+	}
+	return config.ReadPlan(c.spec.Dir)
+}
+
 func (c *Cluster) bootstrap(ctx context.Context, plan *config.Plan) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, node := range plan.Nodes {
 		group.Go(func() error {
-			command := exec.CommandContext(ctx, c.spec.Binary, "bootstrap", "--config",
+			command := exec.CommandContext(ctx, c.spec.nodeProgram(), "bootstrap", "--config",
 				config.SettingsPath(c.spec.Dir, node.Name))
 			command.Env = append(os.Environ(), c.spec.Env...)
 			if output, err := command.CombinedOutput(); err != nil {

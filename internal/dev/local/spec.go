@@ -22,6 +22,9 @@ type Spec struct {
 	Dir string
 	// Binary is the rootfence program. The default is this executable.
 	Binary string
+	// Release, if set, is another release's program. It lays out a new cluster, with its own version and
+	// defaults, and runs each node until Upgrade. The upstreams run Binary.
+	Release string
 	// Env is added to the environment of every process.
 	Env []string
 	// Log hears of processes that end by themselves.
@@ -86,6 +89,9 @@ func (s *Spec) ports() int {
 	authority := (perNode + len(s.Services)) * max(config.Replicas, s.AuthorityNodes)
 	return authority + len(s.Services)*(1+perNode*max(config.Replicas, s.SinksPerService))
 }
+
+// nodeProgram returns the program that nodes start with.
+func (s *Spec) nodeProgram() string { return cmp.Or(s.Release, s.Binary) }
 
 // describe returns the cluster, and the address of each upstream that is started with it.
 func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 
@@ -127,7 +128,8 @@ func (g *Generator) startOverload(n int, o workload.Overload) {
 			g.unplaced.Add(1)
 			return
 		}
-		id, e := g.newEffect(rng, record.Excess, r, g.worker(rng, r), due)
+		service := g.serviceRanks.Draw(rng, cmp.Or(o.Services, len(g.services)))
+		id, e := g.newEffectAt(service, rng, record.Excess, r, g.worker(rng, r), due)
 		g.deliverVia(via, id, &e.Reply, once, "", nil)
 	})
 	offer(streamOverloadSpawns, o.SpawnsPerSecond, func(rng *rand.Rand, via *client.Client, _ record.Time) {

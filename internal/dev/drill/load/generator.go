@@ -146,6 +146,9 @@ func (g *Generator) Shortfalls() (notes []string) {
 		notes = append(notes,
 			fmt.Sprintf("%d effects were not offered, because no root that could send them was live", n))
 	}
+	if g.moves.singly.Load() {
+		notes = append(notes, "the nodes do not know RebindBatch, so each rebind was a call of its own")
+	}
 	if n := g.unpicked.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d revokes were not made, because no live root fitted the storm's pick", n))
 	}
@@ -164,6 +167,7 @@ const (
 	streamAudit
 	streamOverloadEffects
 	streamOverloadSpawns
+	streamPeak
 )
 
 func (g *Generator) random(stream, n int) *rand.Rand {
@@ -176,6 +180,7 @@ func (g *Generator) random(stream, n int) *rand.Rand {
 // the same time, and returns when both are over and every request has ended.
 func (g *Generator) Run(alongside func(context.Context) error) error {
 	g.startLive()
+	g.startPeaks()
 	for i, s := range g.surges {
 		g.startSurge(i, s)
 	}

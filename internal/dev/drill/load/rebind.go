@@ -2,9 +2,11 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -31,6 +33,8 @@ type moves struct {
 	mu      sync.Mutex
 	waiting []*move
 	sending bool
+	// singly is set once the cluster has turned out not to know RebindBatch.
+	singly atomic.Bool
 }
 
 func (g *Generator) rebind(m *move) {
@@ -72,13 +76,13 @@ func (g *Generator) askRebinds(open []*move) {
 				Carriers: []string{g.rec.Address(m.carrier)}, ToRoot: g.rec.RootName(m.to.id), ToEpoch: record.Epoch,
 			})
 		}
-		response, failure := g.Client.RebindBatch(ctx, request)
+		answers, failure := g.callRebinds(ctx, request)
 		if failure != nil {
 			return failure
 		}
 		var left []*move
 		for i, m := range open {
-			err := reason.FromProto(response.Answers[i].Error)
+			err := answers[i]
 			if why := reason.Of(err); why.Temporary() || why.Uncertain() {
 				left, failure = append(left, m), err
 			} else {
@@ -91,6 +95,27 @@ func (g *Generator) askRebinds(open []*move) {
 	for _, m := range open {
 		g.concludeRebind(m, err)
 	}
+}
+
+// callRebinds returns the answer to each rebind. The first release takes no batches, and gets a call for each.
+func (g *Generator) callRebinds(ctx context.Context, batch *apiv1.RebindBatchRequest) ([]error, error) {
+	answers := make([]error, len(batch.Rebinds))
+	if !g.moves.singly.Load() {
+		response, err := g.Client.RebindBatch(ctx, batch)
+		for i, answer := range response.GetAnswers() {
+			answers[i] = reason.FromProto(answer.Error)
+		}
+		if !errors.Is(err, reason.NotFound) || g.Client.Map().ClusterVersion != 0 {
+			return answers, err
+		}
+		g.moves.singly.Store(true)
+	}
+	var calls sync.WaitGroup
+	for i, request := range batch.Rebinds {
+		calls.Go(func() { _, answers[i] = g.Client.Rebind(ctx, request) })
+	}
+	calls.Wait()
+	return answers, nil
 }
 
 // concludeRebind has a rebound carrier try its old token once the old root's revoke is acknowledged.

@@ -126,6 +126,16 @@ func (g *Generator) startLive() {
 	})
 }
 
+func (g *Generator) startPeaks() {
+	for n, p := range g.w.Peaks {
+		from := g.rec.Start + p.At.Duration()
+		until := min(from+p.For.Duration(), g.rec.End)
+		g.poisson(streamPeak, n, p.EffectsPerSecond, from, until, func(rng *rand.Rand, due record.Time) {
+			g.sendLive(rng, nobody, due, nil)
+		})
+	}
+}
+
 // sendLive offers one live effect, from the sender if that has been drawn. If no root is live, it waits for one.
 // Then may be nil.
 func (g *Generator) sendLive(rng *rand.Rand, s sender, due record.Time, then func()) {

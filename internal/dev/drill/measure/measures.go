@@ -59,6 +59,7 @@ func (s *Samples) Measures() map[string]Value {
 	} {
 		m[name] = s.Peaks[name]
 	}
+	m["paced_certificate_net_p99_ms"] = s.Waits[pacedNet].Percentile(99)
 	s.addGroups(m)
 	s.addExcess(m, max(calmP99, calmFloor))
 	return m

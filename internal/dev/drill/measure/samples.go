@@ -61,6 +61,7 @@ func sum(seconds []Second) Second {
 const (
 	ackNet         = "ack_net"
 	certificateNet = "certificate_net"
+	pacedNet       = "paced_certificate_net"
 	firstReport    = "first_report"
 	calm           = "live_calm"
 	stormy         = "live_storm"
@@ -118,7 +119,7 @@ func newSamples(seconds int) *Samples {
 		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
 		Confirmations: map[string]map[int]activity{}, Refused: map[string]Refusal{},
 	}
-	for _, name := range []string{ackNet, certificateNet, firstReport, calm, stormy, flooded, refusal} {
+	for _, name := range []string{ackNet, certificateNet, pacedNet, firstReport, calm, stormy, flooded, refusal} {
 		s.Waits[name] = Histogram{}
 	}
 	s.extend(seconds)

@@ -220,6 +220,9 @@ func (t *taker) takeRevokes(s *Samples) {
 		}
 		s.Waits[ackNet].Add(since(unobstructed, v.Acked))
 		s.Waits[certificateNet].Add(since(unobstructed, v.Certified))
+		if v.Storm == record.NoStorm || t.w.Storms[v.Storm].Over > 0 {
+			s.Waits[pacedNet].Add(since(unobstructed, v.Certified))
+		}
 		s.Peaks[certificateBytes] = max(s.Peaks[certificateBytes], Value(len(v.Final)))
 		if v.Storm != record.NoStorm {
 			if t.w.Storms[v.Storm].Pick == workload.Surging {

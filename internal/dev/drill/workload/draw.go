@@ -37,11 +37,26 @@ func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
 // Draw returns the workload that a seed stands for. docs/drill.md lists the ranges.
 //
 // Figures are published by their seeds, so a change to the order of the draws changes what those mean.
-func Draw(seed int64) *Workload {
+func Draw(seed int64) *Workload { return draw(seed, drawnServices, func(*Workload) {}) }
+
+// DrawWide is Draw with the storm, the number of services, peaks and a history drawn too. Those have dice of their
+// own, so that a seed's narrow draw stays what it was.
+func DrawWide(seed int64) *Workload {
+	d := dice{rand.New(rand.NewPCG(uint64(seed), 1))}
+	return draw(seed, d.count(6, 18), func(w *Workload) {
+		w.Name = fmt.Sprintf("wide-%d", seed)
+		w.Limits["live_p99_ms"], w.Limits["leader_busy_share"], w.Limits["follower_busy_share"] = 40, 0.5, 0.5
+		w.widenStorm(d)
+		w.drawPeaks(d)
+		w.drawHistory(d)
+	})
+}
+
+func draw(seed int64, services int, widen func(*Workload)) *Workload {
 	d := dice{rand.New(rand.NewPCG(uint64(seed), 0))}
 	w := &Workload{
 		Name: fmt.Sprintf("draw-%d", seed), Seed: seed,
-		Services: drawnServices, Duration: 90, EffectsPerSecond: drawnRate,
+		Services: services, Duration: 90, EffectsPerSecond: drawnRate,
 		ReplayDelay: Pair[Seconds]{0, 20}, RaceWindow: 5, RebindWindow: 100, ZombieRetry: 1000,
 		Limits: map[string]float64{
 			"certificate_net_p99_ms": 30, "live_p99_ms": 25, "live_failed_fraction": 0, "duplicate_commits": 0,
@@ -51,6 +66,7 @@ func Draw(seed int64) *Workload {
 	w.drawTraffic(d)
 	w.drawServices(d)
 	w.drawEvents(d)
+	widen(w)
 	w.drawPayloads(d)
 	w.fillDefaults()
 	return w
@@ -107,6 +123,36 @@ func (w *Workload) drawEvents(d dice) {
 	}
 }
 
+func (w *Workload) widenStorm(d dice) {
+	storm := w.Storms[0]
+	w.Storms[0].Roots = d.count(80, 400) * int(storm.Over)
+	if d.oneIn(4) {
+		// A fleet of 4,000 has no 10,000 roots to revoke at once.
+		storm.At, storm.Over, storm.Roots = Seconds(d.count(30, 70)), 0, d.count(1, min(10_000, w.Roots/4))
+		w.Storms = append(w.Storms, storm)
+	}
+}
+
+func (w *Workload) drawPeaks(d dice) {
+	if !d.oneIn(3) {
+		return
+	}
+	count, rate := d.count(2, 3), math.Round(w.EffectsPerSecond*d.number(0, 0.6))
+	first, every := d.count(15, 25), d.count(20, 25)
+	for n := range count {
+		w.Peaks = append(w.Peaks, Peak{At: Seconds(first + n*every), For: 10, EffectsPerSecond: rate})
+	}
+}
+
+func (w *Workload) drawHistory(d dice) {
+	switch d.IntN(8) {
+	case 0:
+		w.DeadRoots = d.count(1, 1_000_000)
+	case 1:
+		w.HistoryEffects = d.count(1, 50_000_000)
+	}
+}
+
 func (w *Workload) drawPayloads(d dice) {
 	median, spread := d.count(64, 512), d.count(4, 16)
 	for {
@@ -118,9 +164,13 @@ func (w *Workload) drawPayloads(d dice) {
 	}
 }
 
-// payloadRate returns the bytes a second of live effects, their replays and every surge together.
+// payloadRate returns the bytes a second of live effects at their peak, their replays and every surge together.
 func (w *Workload) payloadRate() float64 {
-	effects := w.EffectsPerSecond * (1 + w.ReplayFraction)
+	effects := w.EffectsPerSecond
+	for _, p := range w.Peaks {
+		effects = max(effects, w.EffectsPerSecond+p.EffectsPerSecond)
+	}
+	effects *= 1 + w.ReplayFraction
 	for _, s := range w.Surges {
 		effects += s.EffectsPerSecond
 	}

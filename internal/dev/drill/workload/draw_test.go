@@ -8,8 +8,9 @@ import (
 )
 
 func TestADrawCanBeSavedAndRunAgain(t *testing.T) {
-	for seed := range int64(100) {
-		text, err := json.Marshal(Draw(seed))
+	for seed := range int64(400) {
+		draw := []func(int64) *Workload{Draw, DrawWide}[seed%2]
+		text, err := json.Marshal(draw(seed))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -17,7 +18,7 @@ func TestADrawCanBeSavedAndRunAgain(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", text, err)
 		}
-		if !reflect.DeepEqual(saved, Draw(seed)) {
+		if !reflect.DeepEqual(saved, draw(seed)) {
 			t.Errorf("%s was read as %+v", text, saved)
 		}
 	}
@@ -76,5 +77,34 @@ func TestDrawsFillTheirRanges(t *testing.T) {
 		if math.Abs(n/draws-test.share) > 0.03 {
 			t.Errorf("%v of %d draws have %s", n, draws, name)
 		}
+	}
+}
+
+func TestWideDrawsFillTheirRanges(t *testing.T) {
+	const draws = 4000
+	services, revokes := map[int]bool{}, map[int]bool{}
+	var atOnce, peaks, history float64
+	for seed := range int64(draws) {
+		w := DrawWide(seed)
+		rate := w.Storms[0].Roots / int(w.Storms[0].Over)
+		services[w.Services], revokes[rate] = true, true
+		if w.Services < 6 || w.Services > 18 || rate < 80 || rate > 400 || w.payloadRate() > maxDrawnPayloadRate ||
+			w.DeadRoots > 1e6 || w.HistoryEffects > 50e6 || len(w.Peaks) == 1 {
+			t.Fatalf("out of range: %+v", w)
+		}
+		if len(w.Storms) > 2 && w.Storms[2].Roots <= 10_000 {
+			atOnce++
+		}
+		if len(w.Peaks) > 0 && w.Peaks[0].EffectsPerSecond <= 0.6*w.EffectsPerSecond {
+			peaks++
+		}
+		if w.DeadRoots+w.HistoryEffects > 0 {
+			history++
+		}
+	}
+	near := func(n, share float64) bool { return math.Abs(n/draws-share) < 0.03 }
+	if len(services) != 13 || len(revokes) != 321 || !near(atOnce, 0.25) || !near(peaks, 1.0/3) || !near(history, 0.25) {
+		t.Errorf("%d numbers of services and %d rates; %v revoke at once, %v have peaks and %v a history",
+			len(services), len(revokes), atOnce, peaks, history)
 	}
 }

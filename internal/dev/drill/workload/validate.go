@@ -63,6 +63,12 @@ func (w *Workload) Validate() error {
 	w.validateFleet(p)
 	w.validateTraffic(p)
 	w.validateRevokes(p)
+	for i, peak := range w.Peaks {
+		key := fmt.Sprintf("peaks[%d].", i)
+		within(p, key+"at_s", peak.At, 0, w.Duration)
+		within(p, key+"for_s", peak.For, 0, maxSeconds)
+		within(p, key+"effects_per_second", peak.EffectsPerSecond, 0, maxEffects/max(float64(peak.For), 1))
+	}
 	for i, s := range w.Storms {
 		w.validateStorm(p, fmt.Sprintf("storms[%d].", i), s)
 	}
@@ -186,6 +192,7 @@ func (w *Workload) validateOverload(p *problems, key string, o Overload) {
 	within(p, key+"at_s", o.At, 0, w.Duration)
 	within(p, key+"ramp_s", o.Ramp, 0, w.Duration)
 	within(p, key+"for_s", o.For, 0, maxSeconds)
+	within(p, key+"services", o.Services, 0, w.Services)
 	seconds := max(float64(o.Ramp+o.For), 1)
 	within(p, key+"effects_per_second", o.EffectsPerSecond, 0, maxEffects/seconds)
 	within(p, key+"spawns_per_second", o.SpawnsPerSecond, 0, maxCarriers/seconds)

@@ -61,6 +61,7 @@ type Workload struct {
 	RebindFraction float64 `json:"rebind_fraction"`
 	RebindWindow   Millis  `json:"rebind_window_ms"`
 
+	Peaks     []Peak             `json:"peaks,omitempty"`
 	Storms    []Storm            `json:"storms,omitempty"`
 	Surges    []Surge            `json:"surges,omitempty"`
 	Floods    []Flood            `json:"floods,omitempty"`
@@ -68,6 +69,13 @@ type Workload struct {
 	Faults    []Fault            `json:"faults,omitempty"`
 	Hostile   []Hostile          `json:"hostile,omitempty"`
 	Limits    map[string]float64 `json:"limits,omitempty"`
+}
+
+// Peak is more live traffic for a while, from the whole fleet.
+type Peak struct {
+	At               Seconds `json:"at_s"`
+	For              Seconds `json:"for_s"`
+	EffectsPerSecond float64 `json:"effects_per_second"`
 }
 
 // Pick says which roots a storm revokes.
@@ -132,6 +140,8 @@ type Overload struct {
 	For              Seconds `json:"for_s"`
 	EffectsPerSecond float64 `json:"effects_per_second"`
 	SpawnsPerSecond  float64 `json:"spawns_per_second"`
+	// Services, when set, confines the effects to that many of the busiest.
+	Services int `json:"services"`
 }
 
 // Hostile is clients with no token that try to use up the client port of every node of the target.
@@ -196,7 +206,7 @@ var LimitNames = []string{
 	"first_report_p99_ms", "storm_drain_ms", "recovery_ms", "indeterminate_fraction", "live_p99_ms", "live_p99_ratio",
 	"live_failed_fraction", "live_outage_ms", "duplicate_commits", "certificate_bytes", "memory_gib",
 	"flood_p99_ratio", "flooder_ack_max_ms", "overload_loss_fraction", "refusal_p99_ms", "back_to_normal_ms",
-	"leader_changes", "ack_max_ms", "list_max_ms",
+	"leader_changes", "ack_max_ms", "list_max_ms", "leader_busy_share", "follower_busy_share",
 }
 
 // Slow reports whether the service's stand-in takes time.
@@ -218,6 +228,9 @@ func (w *Workload) LongestEffect(service int) time.Duration {
 // FirstEvent returns when the first storm, extra load or fault starts, or the duration if there is none.
 func (w *Workload) FirstEvent() time.Duration {
 	first := w.Duration
+	for _, p := range w.Peaks {
+		first = min(first, p.At)
+	}
 	for _, s := range w.Storms {
 		first = min(first, s.At)
 	}
@@ -262,6 +275,10 @@ func (w *Workload) Share(i, n int) *Workload {
 	part.Roots, part.HistoryEffects = of(w.Roots), of(w.HistoryEffects)
 	part.DeadRoots = of(w.DeadRoots)
 	part.EffectsPerSecond /= float64(n)
+	part.Peaks = slices.Clone(w.Peaks)
+	for k := range part.Peaks {
+		part.Peaks[k].EffectsPerSecond /= float64(n)
+	}
 	part.Storms, part.Surges = slices.Clone(w.Storms), slices.Clone(w.Surges)
 	for k := range part.Storms {
 		part.Storms[k].Roots = of(w.Storms[k].Roots)

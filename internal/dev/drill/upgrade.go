@@ -1,0 +1,92 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const upgradePoll = 100 * time.Millisecond
+
+// upgrade does what the manual tells an operator to: it restarts each node with the new program once that is safe,
+// and waits for the version to rise. The record gets no fault, so no wait or failure is excused by it.
+func (r *run) upgrade(ctx context.Context) {
+	if r.UpgradeAt == 0 || !r.rec.SleepUntil(ctx, r.rec.Start+r.UpgradeAt.Duration()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.rec.End-r.rec.Now())
+	defer cancel()
+	from := max(topology.LowestVersion, topology.Version(r.client.Map().ClusterVersion))
+	if err := r.upgradeNodes(ctx); err != nil {
+		r.rec.Complaints.Add(record.Progress, "the upgrade did not end in timed traffic", err.Error)
+		return
+	}
+	r.upgraded = &FaultInfo{
+		What:  fmt.Sprintf("a rolling upgrade from version %d to %d", from, topology.HighestVersion),
+		Start: float64(r.UpgradeAt), End: (r.rec.Now() - r.rec.Start).Seconds(),
+	}
+	r.Log.Info("the version has risen", "to", topology.HighestVersion)
+}
+
+func (r *run) upgradeNodes(ctx context.Context) error {
+	for _, node := range r.file.Nodes {
+		if err := r.await(ctx, func() error { return r.safeToRestart(ctx, node.Name) }); err != nil {
+			return err
+		}
+		r.Log.Info("upgrading", "node", node.Name)
+		if err := r.local.Upgrade(node.Name); err != nil {
+			return err
+		}
+	}
+	return r.await(ctx, func() error { return r.versionHasRisen(ctx) })
+}
+
+// await returns nil as soon as try does. If a process crashes or ctx ends first, it says what was awaited.
+func (r *run) await(ctx context.Context, try func() error) (last error) {
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if crashes := r.crashes(); crashes != nil || !r.rec.SleepUntil(ctx, r.rec.Now()+upgradePoll) {
+			return errors.Join(last, crashes)
+		}
+	}
+}
+
+func (r *run) safeToRestart(ctx context.Context, node string) error {
+	answer, err := r.client.Cluster(client.Options{}).CheckRestart(ctx, &apiv1.CheckRestartRequest{Node: node})
+	if err == nil && !answer.Safe {
+		return fmt.Errorf("%s is not safe to restart: %v", node, answer.Obstacles)
+	}
+	return err
+}
+
+func (r *run) versionHasRisen(ctx context.Context) error {
+	health, err := r.client.Cluster(client.Options{}).GetHealth(ctx, &apiv1.GetHealthRequest{})
+	if err != nil {
+		return err
+	}
+	for _, group := range health.Groups {
+		risen := 0
+		for _, replica := range group.Replicas {
+			if replica.Ready && topology.Version(replica.Version) == topology.HighestVersion {
+				risen++
+			}
+		}
+		if risen < len(group.Members) {
+			return fmt.Errorf("%d replicas of %s are ready at version %d, and the cluster is at %d: %v",
+				risen, group.Name, topology.HighestVersion, health.ClusterVersion, health.Problems)
+		}
+	}
+	return nil
+}
