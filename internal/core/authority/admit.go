@@ -98,7 +98,7 @@ func (r *admitter) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
 		r.lowUntil[partition] = r.leader.Now() + lowMemory
 	}
 	r.leader.Read(func() {
-		reserve := uint64(copies * r.reserve.FenceBytes[partition])
+		reserve := uint64(withSpare(r.reserve.FenceBytes[partition], spareFenceBytes))
 		reply(&pb.Renewed{Length: r.feeds.of(partition).length(), ReserveBytes: reserve}, nil)
 	})
 }

@@ -58,6 +58,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
 	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
 	r.revoker.resume()
+	l.after(filingAfter, l.keepFiling)
 	return r
 }
 

@@ -71,6 +71,7 @@ type machine struct {
 	// reserve goes into reserves at each checkpoint.
 	reserve  *pb.Reserve
 	reserves *store.Table[*pb.Reserve]
+	history  historyIndex
 	signatures
 
 	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
@@ -96,6 +97,7 @@ func Open(config Config) replica.Open {
 			feeds:          openFeeds(state, 'f'),
 			reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 			audit:          audit.Open(state),
+			history:        openHistoryIndex(state),
 			signatures:     openSignatures(state),
 		}
 		m.openReserve()
@@ -108,10 +110,10 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [12]table {
+func (m *machine) tables() [14]table {
 	return [...]table{
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
-		m.revisions, m.unsigned, m.signing,
+		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing,
 	}
 }
 
@@ -192,6 +194,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_StoreRevisions:
 		return result{unsigned: m.storeRevisions(c.StoreRevisions)}
+	case *pb.ShardEntry_FileOlderRoots:
+		m.fileOlderRoots()
+		return result{}
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)
 	}

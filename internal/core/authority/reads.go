@@ -21,10 +21,7 @@ const (
 	pageEvidenceReads = 32
 )
 
-var (
-	pendingStates    = []string{"cut", "fenced"}
-	unfinishedStates = []string{"live", "cut", "fenced"}
-)
+var unfinishedStates = []string{"live", "cut", "fenced"}
 
 // read answers a request that changes nothing, once the leadership is confirmed.
 func (r reporter) read(request proto.Message, reply replica.Reply) {
@@ -53,16 +50,23 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 	}
 }
 
-// candidates returns the next roots of the smallest set that has all in the filter's states,
-// so that only a list of acknowledged roots reads the shard's history.
+// candidates returns the next roots of the smallest set that has all that match the filter.
+// Only a list of acknowledged roots by no label and no issuer reads all of the shard's history.
 func (r reporter) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.Root {
-	switch states := filter.GetStates(); {
-	case len(states) == 0 || slices.Contains(states, "acknowledged"):
-		return r.storedRootsAfter(after)
-	case all(states, func(state string) bool { return slices.Contains(pendingStates, state) }):
-		return r.pending.after(ident.Root(after), pageReads)
+	states, unfinished := filter.GetStates(), r.unacknowledged
+	if len(states) > 0 && !slices.Contains(states, "live") && !slices.Contains(states, "forced") {
+		unfinished = r.pending
 	}
-	return r.unacknowledged.after(ident.Root(after), pageReads)
+	roots := unfinished.after(ident.Root(after), pageReads)
+	if len(states) > 0 && !slices.Contains(states, "acknowledged") {
+		return roots
+	}
+	final, indexed := r.history.finalRoots(filter, ident.Root(after), pageReads)
+	if !indexed {
+		return r.storedRootsAfter(after)
+	}
+	roots = slices.Compact(slices.Sorted(slices.Values(append(roots, final...))))
+	return roots[:min(len(roots), pageReads)]
 }
 
 func (r reporter) storedRootsAfter(after []byte) []ident.Root {
@@ -81,7 +85,7 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 	}
 	page, evidenceReads := &pb.RootPage{}, 0
 	for i, root := range candidates {
-		if record := r.root(root); r.matches(root, record, filter) {
+		if record := r.root(root); record != nil && r.matches(root, record, filter) {
 			page.Roots = append(page.Roots, r.describe(root, record))
 			if mustReadEvidence(record) {
 				evidenceReads++

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // finish cuts a root that has carriers, and gives its shard the partition's closed leaf.
@@ -127,4 +128,58 @@ func TestPagesOfLiveRootsHaveEachOnce(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("the pages have %d of %d roots", len(got), len(want))
 	}
+}
+
+func TestAListByLabelOrIssuerReadsOnlyThoseRoots(t *testing.T) {
+	g := newRig(t)
+	create := func(by key, prefix string, labels map[string]string) ident.Root {
+		root := g.nameIn(prefix, 0)
+		_, err := g.ask(root, &pb.Authorize{Root: root.Name(), Services: mail, Labels: labels, Actor: by.name})
+		g.want(err, "")
+		return root
+	}
+	common, rare := map[string]string{"env": "prod"}, map[string]string{"env": "prod", "run": "7"}
+	g.version = topology.SecondVersion
+	g.restart()
+	for i := range 2 * pageReads {
+		g.want(g.cut(create(issuer, fmt.Sprint("dead", i), common)), "")
+	}
+	older := create(operator, "older", rare)
+	g.want(g.cut(older), "")
+
+	g.version = topology.ThirdVersion
+	g.restart()
+	newer, live := create(operator, "newer", rare), create(operator, "live", rare)
+	g.want(g.cut(newer), "")
+	list := func(filter *apiv1.ListRootsRequest, want ...ident.Root) {
+		t.Helper()
+		var got []ident.Root
+		for request := (&pb.ListRoots{Filter: filter}); ; {
+			reply, err := g.ask(live, request)
+			g.want(err, "")
+			for _, root := range reply.(*pb.RootPage).Roots {
+				got = append(got, ident.NewRoot(root.Root, root.Epoch))
+			}
+			if request.After = reply.(*pb.RootPage).Next; len(request.After) == 0 {
+				break
+			}
+		}
+		if slices.Sort(want); !slices.Equal(got, want) {
+			t.Errorf("%v found %v, want %v", filter, got, want)
+		}
+	}
+	list(&apiv1.ListRootsRequest{Labels: rare}, older, newer, live)
+
+	for !g.shardOf(live).machine.history.complete() {
+		g.now += filingPause
+		g.listed(live, inStates("live"))
+	}
+	g.restart()
+	g.reads = 0
+	list(&apiv1.ListRootsRequest{Labels: map[string]string{"run": "7"}}, older, newer, live)
+	list(&apiv1.ListRootsRequest{Issuer: operator.name, States: []string{"acknowledged"}}, older, newer)
+	if g.reads > 20 {
+		t.Errorf("two lists of three roots took %d reads", g.reads)
+	}
+	list(&apiv1.ListRootsRequest{Labels: rare, PageSize: 1}, older, newer, live)
 }

@@ -17,18 +17,25 @@ const reserveKey = "1"
 
 // What a revoke stores, in bytes, besides names and labels.
 const (
-	// cutBytes covers the cut, its audit event and the certificate's signature.
+	// cutBytes covers the cut, its audit event, its keys in the index and the certificate's signature.
 	cutBytes     = 512
 	leafBytes    = 512
 	tallyBytes   = 8
 	releaseBytes = 64
 	fenceBytes   = 192
-	// copies allows for the log, which holds it all until a checkpoint, or for a compaction of the store.
-	copies = 2
 )
 
+// A compaction needs room for a second copy of what it rewrites, which is a small part of a large store. The log
+// needs none, since it has a bound of its own. These are for a shard, and for one shard's fences at a partition.
+const (
+	spareEvidenceBytes = 128 << 20
+	spareFenceBytes    = 2 << 20
+)
+
+func withSpare(bytes, spare int64) int64 { return bytes + min(bytes, spare) }
+
 // Reserve implements replica.Reserver.
-func (m *machine) Reserve() int64 { return copies * m.reserve.EvidenceBytes }
+func (m *machine) Reserve() int64 { return withSpare(m.reserve.EvidenceBytes, spareEvidenceBytes) }
 
 // openReserve adds up the roots if the store has no total, as one of version 1 has not.
 func (m *machine) openReserve() {

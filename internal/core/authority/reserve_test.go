@@ -72,3 +72,12 @@ func TestAPartitionThatIsLowOnDiskGetsNoNewRoot(t *testing.T) {
 	report(false)
 	g.want(g.authorize(issuer, nextEpoch(dead)), "")
 }
+
+func TestALargeReserveHasNoWholeSecondCopy(t *testing.T) {
+	g := newRig(t)
+	m := g.shardOf(g.root(issuer, "r", 0)).machine
+	m.reserve.EvidenceBytes = 4 << 30
+	if got := m.Reserve(); got <= 4<<30 || got > 4<<30+256<<20 {
+		t.Errorf("4 GiB of evidence reserve %d bytes", got)
+	}
+}

@@ -116,6 +116,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		record.Version = uint32(m.version)
 	}
 	m.save(root, record)
+	m.startHistory()
 	m.manifests.create(root)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})

@@ -67,18 +67,6 @@ func (a *Server) newestCertificate(
 	return a.render(detail, authority.NewestRevision(detail))
 }
 
-// reviseCertificate makes an amendment show in the epoch's status at once. If that fails, or the epoch
-// has no final certificate yet, the next request for its certificate does so.
-func (a *Server) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
-	detail, err := a.read(ctx, inspectAll(epoch))
-	if err == nil {
-		_, err = a.withAmendments(ctx, detail)
-	}
-	if err != nil {
-		a.config.Log.Warn("an amendment is not in its certificate yet", "root", epoch.Root, "error", err)
-	}
-}
-
 // withAmendments has the shard store a revision for the amendments that the RootDetail lacks, and reads it again.
 func (a *Server) withAmendments(ctx context.Context, detail *pb.RootDetail) (*pb.RootDetail, error) {
 	for {

@@ -40,6 +40,9 @@ func (a *Server) confirmedState(ctx context.Context, state *apiv1.Revocation) (*
 	if state.GetUnconfirmed() {
 		return nil, reason.Unavailable.Errorf("%s; try again", spellWaits(state))
 	}
+	if isFinal(state) && state.Indeterminate > 0 {
+		return cmp.Or(a.revise(ctx, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch}), state), nil
+	}
 	return a.explainWaits(ctx, state)[0], nil
 }
 

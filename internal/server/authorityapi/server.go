@@ -47,6 +47,7 @@ type Server struct {
 	config   Config
 	cluster  string
 	unstored unstoredSignatures
+	amended  amendedRoots
 	spawned  prometheus.Counter
 }
 

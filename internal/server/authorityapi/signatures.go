@@ -46,12 +46,15 @@ func (u *unstoredSignatures) take() []*pb.RootRevision {
 }
 
 // KeepSignatures has every final certificate's signature stored, after which its private key is not needed.
-// On an authority node it runs until ctx ends.
+// It also makes the revisions that amendments have left to it. On an authority node it runs until ctx ends.
 func (a *Server) KeepSignatures(ctx context.Context) {
 	if !a.config.Authority {
 		return
 	}
 	pause.Every(ctx, storeSignaturesEvery, func() {
+		for _, root := range a.amended.tick() {
+			a.revise(ctx, epochOf(root))
+		}
 		if err := a.signUnasked(ctx); err != nil && ctx.Err() == nil {
 			a.config.Log.Debug("signatures of certificates will be stored later", "error", err)
 		}

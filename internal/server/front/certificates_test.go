@@ -3,6 +3,7 @@ package front_test
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -74,4 +75,28 @@ func groundsAndAmendments(u *user) {
 	report := got(certificate.CheckLedger(bytes.NewReader(export), c)).ok(u)
 	equal(u, "the export", report, certificate.LedgerReport{Matched: 5})
 	equal(u, "a replay's answer", string(u.admit(busy.Token, "a", "7").ok(u).Receipt.Result), "a secret")
+}
+
+func manyAmendments(u *user) {
+	const rows = 40
+	root := u.create("root", "a", "custom")
+	agent := u.child(root.Token, "agent", "custom")
+	for i := range rows {
+		permit := u.admit(agent.Token, fmt.Sprint(i), fmt.Sprint("holder", i)).ok(u).Permit
+		got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: permit, Outcome: "unknown", UpstreamFinished: true})).ok(u)
+	}
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root.Root)}).ok(u)
+	began := time.Now()
+	for i := range rows {
+		got(u.authority.AmendOutcome(u.ctx, &apiv1.AmendOutcomeRequest{
+			Service: "custom", Carrier: agent.Id, Key: fmt.Sprint(i), Outcome: "committed", Note: "in the provider's log",
+		})).ok(u)
+	}
+	equal(u, "indeterminate in the status",
+		got(u.authority.GetRevocation(u.ctx, epochs(1, root.Root)[0])).ok(u).Indeterminate, 0)
+	_, c := u.certificate(root.Root)
+	equal(u, "the amendments", len(c.Amendments), rows)
+	if most := 3 + int(time.Since(began).Seconds()); c.Revision > most {
+		u.Errorf("%d amendments made %d revisions, where one a second would be %d", rows, c.Revision, most)
+	}
 }

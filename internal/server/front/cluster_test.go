@@ -138,6 +138,7 @@ func TestOnRealProcesses(t *testing.T) {
 		{"a revoke waits for a permit", revokeWaitsForPermit},
 		{"abandoning", abandoning},
 		{"what a certificate stands on", groundsAndAmendments},
+		{"many amendments", manyAmendments},
 		{"request ids", requestIDs},
 		{"bulk revokes", bulkRevokes},
 		{"rebinding", rebinding},

@@ -44,6 +44,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Pin
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
+	//	*ShardEntry_FileOlderRoots
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,6 +207,15 @@ func (x *ShardEntry) GetBatch() *Batch {
 	return nil
 }
 
+func (x *ShardEntry) GetFileOlderRoots() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_FileOlderRoots); ok {
+			return x.FileOlderRoots
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -254,6 +264,10 @@ type ShardEntry_Batch struct {
 	Batch *Batch `protobuf:"bytes,26,opt,name=batch,proto3,oneof"`
 }
 
+type ShardEntry_FileOlderRoots struct {
+	FileOlderRoots *Empty `protobuf:"bytes,85,opt,name=file_older_roots,json=fileOlderRoots,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -275,6 +289,8 @@ func (*ShardEntry_Pin) isShardEntry_Command() {}
 func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
 func (*ShardEntry_Batch) isShardEntry_Command() {}
+
+func (*ShardEntry_FileOlderRoots) isShardEntry_Command() {}
 
 // Commands that are applied in order. Their time and manifest limit are those of the entry around them.
 type Batch struct {
@@ -1281,6 +1297,59 @@ func (x *Reserve) GetFenceBytes() map[uint32]int64 {
 	return nil
 }
 
+// How far the roots that became final before version 3 have been filed under their labels and issuers.
+type Filing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         []byte                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Done          bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filing) Reset() {
+	*x = Filing{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filing) ProtoMessage() {}
+
+func (x *Filing) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filing.ProtoReflect.Descriptor instead.
+func (*Filing) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Filing) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Filing) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 type Counter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Value         uint64                 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
@@ -1290,7 +1359,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1371,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1384,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1342,7 +1411,7 @@ type SinkRoot struct {
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1423,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1436,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1416,7 +1485,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1497,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1510,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -1474,7 +1543,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1555,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1568,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -1552,7 +1621,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1633,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1646,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -1619,7 +1688,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x90\x06\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xda\x06\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1636,7 +1705,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	" \x01(\v2\x1f.rootfence.internal.v1.ProgressH\x00R\bprogress\x12.\n" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
-	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batchB\t\n" +
+	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12H\n" +
+	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRootsB\t\n" +
 	"\acommand\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.rootfence.internal.v1.ShardEntryR\aentries\"h\n" +
@@ -1734,7 +1804,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"fenceBytes\x1a=\n" +
 	"\x0fFenceBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x1f\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"2\n" +
+	"\x06Filing\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\fR\x05after\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xb8\x02\n" +
 	"\bSinkRoot\x12\x1f\n" +
@@ -1782,7 +1855,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
@@ -1799,75 +1872,78 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Holding)(nil),           // 12: rootfence.internal.v1.Holding
 	(*Feed)(nil),              // 13: rootfence.internal.v1.Feed
 	(*Reserve)(nil),           // 14: rootfence.internal.v1.Reserve
-	(*Counter)(nil),           // 15: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 16: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 17: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 18: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 19: rootfence.internal.v1.PermitRecord
-	nil,                       // 20: rootfence.internal.v1.Child.LayoutsEntry
-	nil,                       // 21: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 22: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 23: rootfence.internal.v1.RootRecord.LayoutsEntry
-	nil,                       // 24: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 25: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 26: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 27: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 28: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 29: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 30: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 31: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 32: rootfence.internal.v1.Pin
-	(*StoreRevisions)(nil),    // 33: rootfence.internal.v1.StoreRevisions
-	(*apiv1.CarrierSpec)(nil), // 34: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 35: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 36: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 37: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 38: rootfence.internal.v1.CutRecord
-	(*commonv1.Survivor)(nil), // 39: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 40: rootfence.internal.v1.FeedItem
+	(*Filing)(nil),            // 15: rootfence.internal.v1.Filing
+	(*Counter)(nil),           // 16: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 17: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 18: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 19: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 20: rootfence.internal.v1.PermitRecord
+	nil,                       // 21: rootfence.internal.v1.Child.LayoutsEntry
+	nil,                       // 22: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 23: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 24: rootfence.internal.v1.RootRecord.LayoutsEntry
+	nil,                       // 25: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 26: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 27: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 28: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 29: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 30: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 31: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 32: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 33: rootfence.internal.v1.Pin
+	(*StoreRevisions)(nil),    // 34: rootfence.internal.v1.StoreRevisions
+	(*Empty)(nil),             // 35: rootfence.internal.v1.Empty
+	(*apiv1.CarrierSpec)(nil), // 36: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 37: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 38: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 39: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 40: rootfence.internal.v1.CutRecord
+	(*commonv1.Survivor)(nil), // 41: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 42: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	28, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	29, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	29, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	30, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	30, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	31, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	31, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	32, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	9,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	32, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	33, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	33, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	34, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
 	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	0,  // 12: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 13: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 14: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 15: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	34, // 16: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	20, // 17: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	35, // 18: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	36, // 19: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	21, // 20: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	22, // 21: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	37, // 22: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	12, // 23: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	23, // 24: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	38, // 25: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	11, // 26: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	39, // 27: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	36, // 28: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	40, // 29: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	24, // 30: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	25, // 31: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	26, // 32: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	19, // 33: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	27, // 34: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	17, // 35: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	35, // 12: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	0,  // 13: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 14: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 15: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 16: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	36, // 17: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	21, // 18: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	37, // 19: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	38, // 20: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	22, // 21: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	23, // 22: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	39, // 23: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	12, // 24: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	24, // 25: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	40, // 26: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	11, // 27: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	41, // 28: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	38, // 29: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	42, // 30: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	25, // 31: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	26, // 32: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	27, // 33: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	20, // 34: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	28, // 35: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	18, // 36: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1890,6 +1966,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Pin)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
+		(*ShardEntry_FileOlderRoots)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1897,7 +1974,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,131 @@
+package authority
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// Since version 3 a final root is filed under each of its labels and issuers, so that a list by one of
+// those reads only the roots that have it. A key is a term's hash and then the root. The index only names
+// candidates: a list checks each one's record.
+
+const (
+	termBytes = 8
+	// progressKey is no term's.
+	progressKey = "progress"
+	// Roots that became final before version 3 are filed a few at a time, from a while after an election.
+	rootsPerFiling = 128
+	filingPause    = 10 * time.Millisecond
+	filingAfter    = 5 * time.Second
+)
+
+type historyIndex struct {
+	terms  *store.Table[[]byte]
+	filing *store.Table[*pb.Filing]
+}
+
+func openHistoryIndex(state store.Reader) historyIndex {
+	return historyIndex{store.NewBytesTable(state, 'l', 0), store.NewTable[pb.Filing](state, 'k', 1).Immutable()}
+}
+
+// termsOf returns the hashes of the labels, and of the issuers that are not empty.
+func termsOf(labels map[string]string, issuers ...string) (terms []string) {
+	add := func(name, value string) {
+		hash := sha256.Sum256(append(codec.AppendBytes(make([]byte, 0, 128), name), value...))
+		terms = append(terms, string(hash[:termBytes]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		add(name, labels[name])
+	}
+	for _, issuer := range issuers {
+		if issuer != "" {
+			add("", issuer) // No label has an empty name.
+		}
+	}
+	return terms
+}
+
+// file indexes a final root.
+func (m *machine) file(root ident.Root, record *pb.RootRecord) {
+	if m.version < topology.ThirdVersion {
+		return
+	}
+	for _, term := range termsOf(record.Labels, append([]string{record.Issuer}, record.OtherIssuers...)...) {
+		m.history.terms.Put(term+string(root), member)
+	}
+}
+
+// fileOlderRoots looks at the next few roots for those that became final before version 3.
+func (m *machine) fileOlderRoots() {
+	next, seen := &pb.Filing{After: m.history.filing.Get(progressKey).GetAfter()}, 0
+	m.roots.Scan(string(next.After), func(key string, record *pb.RootRecord) bool {
+		if record.Final {
+			m.file(ident.Root(key), record)
+		}
+		next.After, seen = []byte(key), seen+1
+		return seen < rootsPerFiling
+	})
+	next.Done = seen < rootsPerFiling
+	m.history.filing.Put(progressKey, next)
+}
+
+func (m *machine) neverHadARoot() bool { return m.counters.Get(liveRootsKey) == nil }
+
+// startHistory runs before a root is created. A shard that gets its first at version 3 has no older one to file.
+func (m *machine) startHistory() {
+	if m.version >= topology.ThirdVersion && m.neverHadARoot() {
+		m.history.filing.Put(progressKey, &pb.Filing{Done: true})
+	}
+}
+
+func (h historyIndex) complete() bool { return h.filing.Get(progressKey).GetDone() }
+
+// keepFiling runs until the index is complete. The disk's reserve does not cover that, so it waits for room.
+func (r *leadership) keepFiling() {
+	switch {
+	case r.version < topology.ThirdVersion || r.history.complete() || r.neverHadARoot():
+	case r.leader.LowOnDisk():
+		r.after(filingAfter, r.keepFiling)
+	default:
+		entry := &pb.ShardEntry{Command: &pb.ShardEntry_FileOlderRoots{FileOlderRoots: &pb.Empty{}}}
+		r.submit(entry, rootsPerFiling, filingPause, func(result) { r.after(filingPause, r.keepFiling) })
+	}
+}
+
+// finalRoots returns up to limit roots that follow the given one, among which are all final ones that
+// match the filter up to the last of them. It reports false if the index cannot say.
+func (h historyIndex) finalRoots(filter *apiv1.ListRootsRequest, after ident.Root, limit int) ([]ident.Root, bool) {
+	terms := termsOf(filter.GetLabels(), filter.GetIssuer())
+	if len(terms) == 0 || !h.complete() {
+		return nil, false
+	}
+	// The rarest term is the one whose roots end, or else reach furthest.
+	var best []ident.Root
+	for _, term := range terms {
+		var roots []ident.Root
+		h.terms.Scan(term+string(after), func(key string, _ []byte) bool {
+			root, hasTerm := strings.CutPrefix(key, term)
+			if hasTerm {
+				roots = append(roots, ident.Root(root))
+			}
+			return hasTerm && len(roots) < limit
+		})
+		if len(roots) < limit {
+			return roots, true
+		}
+		if best == nil || roots[limit-1] > best[limit-1] {
+			best = roots
+		}
+	}
+	return best, true
+}

@@ -1,0 +1,66 @@
+package authorityapi
+
+import (
+	"context"
+	"sync"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+)
+
+// A revision is a whole certificate, so one for each of a root's amendments would cost their number squared.
+// Amendments that come in quick succession therefore share one. A request for the root's certificate or
+// status makes it at once, and otherwise the next tick does.
+
+// amendedRoots has the epochs that were amended through this node since the tick before last.
+type amendedRoots struct {
+	mu sync.Mutex
+	// behind says of each whether it has an amendment for which no revision has been asked.
+	behind map[ident.Root]bool
+}
+
+// note reports whether the amendment is the first in a while.
+func (s *amendedRoots) note(root ident.Root) (first bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.behind == nil {
+		s.behind = map[ident.Root]bool{}
+	}
+	_, recent := s.behind[root]
+	s.behind[root] = recent
+	return !recent
+}
+
+// tick returns the epochs that are behind, and forgets the others.
+func (s *amendedRoots) tick() (behind []ident.Root) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for root, isBehind := range s.behind {
+		if isBehind {
+			behind, s.behind[root] = append(behind, root), false
+		} else {
+			delete(s.behind, root)
+		}
+	}
+	return behind
+}
+
+// reviseCertificate makes an amendment show in lists of roots, now or at the next tick.
+func (a *Server) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
+	if a.amended.note(ident.NewRoot(epoch.Root, epoch.Epoch)) {
+		a.revise(ctx, epoch)
+	}
+}
+
+// revise returns the epoch's status with all its amendments, or nil. If it fails, or the epoch has
+// no final certificate yet, the next request for its certificate makes the revision.
+func (a *Server) revise(ctx context.Context, epoch *apiv1.RootEpoch) *apiv1.Revocation {
+	detail, err := a.read(ctx, inspectAll(epoch))
+	if err == nil {
+		detail, err = a.withAmendments(ctx, detail)
+	}
+	if err != nil {
+		a.config.Log.Warn("an amendment may not be in its certificate yet", "root", epoch.Root, "error", err)
+	}
+	return detail.GetRoot().GetRevocation()
+}
