@@ -1,0 +1,81 @@
+//go:build integration
+
+// Package rolling upgrades a cluster of the last release to this tree, one node at a time and under load.
+package rolling
+
+import (
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+)
+
+// lastRelease is the commit that was released as version 2.
+const lastRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
+
+func run(t *testing.T, dir string, argv ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", argv, err, output)
+	}
+}
+
+func buildLastRelease(t *testing.T) (program string) {
+	t.Helper()
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease+"^{commit}").Run(); err != nil {
+		t.Fatalf("this test builds the last release from commit %s, and git does not have that here (%v); "+
+			"run it in a full clone, or run `git fetch --unshallow`", lastRelease, err)
+	}
+	source := t.TempDir()
+	archive, program := filepath.Join(t.TempDir(), "source.tar"), filepath.Join(t.TempDir(), "rootfence")
+	run(t, "../../..", "git", "archive", "--output", archive, lastRelease)
+	run(t, source, "tar", "-xf", archive)
+	run(t, source, "go", "build", "-trimpath", "-buildvcs=false", "-o", program, "./cmd/rootfence")
+	return program
+}
+
+// Every kind of traffic and of revoke goes on before the upgrade, through it, and after the version has risen.
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	old := buildLastRelease(t)
+	for name, options := range map[string]drill.Options{
+		"a process for each replica": {Shards: 2},
+		"three processes":            {Shards: 2, Partitions: 2, Colocate: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, err := workload.Read("../../../workloads/small/upgrade.json")
+			if err != nil {
+				t.Fatal(err)
+			}
+			options.Binary, options.Program, options.UpgradeAt = localtest.Binary(t), old, 4
+			options.Dir, options.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
+			report, err := drill.Run(t.Context(), w, options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := report.WriteSummary(t.Output()); err != nil {
+				t.Fatal(err)
+			}
+			if !report.Passed || report.Upgrade == nil {
+				t.Fatalf("violations: %+v; limits missed: %v", report.Violations, report.Missed)
+			}
+			var during, after int64
+			for _, second := range report.Series {
+				if at := float64(second.AtS); at >= report.Upgrade.End {
+					after += second.Revokes
+				} else if at >= report.Upgrade.Start {
+					during += second.Revokes
+				}
+			}
+			if during == 0 || after == 0 || report.Counts["rebinds_confirmed"] == 0 {
+				t.Errorf("%d revokes were made during the upgrade and %d after it, with %d rebinds",
+					during, after, report.Counts["rebinds_confirmed"])
+			}
+		})
+	}
+}
