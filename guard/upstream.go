@@ -76,10 +76,18 @@ type Result struct {
 	ExternalRef string
 	// Body has at most MaxResult bytes. For a longer one, Do and each replay return ANSWER_UNAVAILABLE.
 	Body []byte
-	// Kind is what sort of answer it is. It counts only if Act returns no error, and is Done when empty.
+	// Kind is what sort of answer it is. It counts only if Act returns no error. See AnswerKind.
 	Kind Kind
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
 	Status int
+}
+
+// AnswerKind returns Kind. If that is empty it returns the kind of Status, or Done if there is no status.
+func (r Result) AnswerKind() Kind {
+	if r.Kind == "" && r.Status != 0 {
+		return KindOfStatus(r.Status)
+	}
+	return cmp.Or(r.Kind, Done)
 }
 
 // Upstream does the effects of an external service. It may also be a Resolver.
@@ -150,7 +158,7 @@ func mark(err error, kind Kind) error {
 // where a mark speaks for one part only.
 func observe(result Result, err error, read bool) Observation {
 	if err == nil {
-		return Observation{Kind: cmp.Or(result.Kind, Done), Status: result.Status, Read: read}
+		return Observation{Kind: result.AnswerKind(), Status: result.Status, Read: read}
 	}
 	for ; err != nil; err = errors.Unwrap(err) {
 		if m, ok := err.(*marked); ok { //nolint:errorlint // errors.As would descend into joined errors.
