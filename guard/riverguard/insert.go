@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/riverqueue/river/rivertype"
@@ -38,6 +39,7 @@ func WithParent(ctx context.Context, token, key string) context.Context {
 
 // InsertMany spawns a carrier for each job, and puts it into the job's metadata.
 // If a spawn is refused no job is inserted, and the error has the reason.
+// A unique job is unique among the jobs of its root.
 func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertParams,
 	insert func(context.Context) ([]*rivertype.JobInsertResult, error),
 ) ([]*rivertype.JobInsertResult, error) {
@@ -69,6 +71,12 @@ func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertP
 		}
 		if job.Metadata, err = json.Marshal(metadata[i]); err != nil {
 			return nil, err
+		}
+		if job.UniqueKey != nil {
+			// Another root's job cannot stand in for this one: it ends with that root, and holds that root's token.
+			rootAndEpoch := carriers[i].Id[:strings.LastIndexByte(carriers[i].Id, '/')]
+			key := sha256.Sum256(fmt.Appendf(nil, "%s%s", job.UniqueKey, rootAndEpoch))
+			job.UniqueKey = key[:]
 		}
 	}
 	return insert(ctx)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
+
+	"github.com/riverqueue/river"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -14,18 +14,19 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// firstKey is the same for every job, since each has a carrier of its own.
-	// A job's id would not do: an insert that is repeated makes two rows.
-	firstKey = "work"
-)
+// firstKey is the same for every job, since each has a carrier of its own.
+// A job's id would not do: an insert that is repeated makes two rows, which are twins.
+const firstKey = "work"
 
 // keys runs a job's effect under its carrier's first key that has not ended in a worker's error.
-// Every row of one carrier goes through the same keys in the same order, so all of them stop at one success.
+// All twins go through the same keys in the same order, and only the one whose run failed may act under the next.
 type keys struct {
 	guard  *guard.Guard
 	effect guard.Effect
-	used   uint64
+	// job names this row in the receipt of a run that fails.
+	job string
+	// used counts the keys that this row's own runs have used up.
+	used uint64
 }
 
 // ending is what guard.Guard.Do returned.
@@ -36,28 +37,39 @@ type ending struct {
 
 // do calls act at most once. It admits the attempt as it would for the upstream like, which may be nil.
 func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) ending {
-	for {
+	var notOurs error
+	for n := k.used; ; n++ {
 		effect := k.effect.For(like)
 		effect.Key = firstKey
-		if k.used > 0 {
-			effect.Key = fmt.Sprintf("%s#%d", firstKey, k.used+1)
+		if n > 0 {
+			effect.Key = fmt.Sprintf("%s#%d", firstKey, n+1)
 		}
 		done, err := k.guard.Do(ctx, effect, act)
 		if errors.Is(err, reason.AnswerUnavailable) && done != nil {
 			err = nil // A job needs only the outcome.
 		}
-		if !isWorkerFailure(done.GetReceipt()) {
-			return ending{done.GetReceipt(), err}
-		}
-		k.used++
-		if !done.Replayed {
-			return ending{receipt: done.Receipt}
+		switch receipt := done.GetReceipt(); {
+		case notOurs != nil && errors.Is(err, notOurs):
+			return ending{err: notOurs}
+		case !isWorkerFailure(receipt):
+			return ending{receipt, err}
+		case !done.Replayed:
+			k.used = n + 1
+			return ending{receipt: receipt}
+		case string(receipt.Result) != k.job:
+			// The later keys are still asked for, since one of them may have succeeded.
+			notOurs = river.JobCancel(fmt.Errorf("a twin has run and failed, and only that one is retried: %s",
+				receipt.Result))
+			act = func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+				return guard.Result{}, guard.NotDone(notOurs)
+			}
 		}
 	}
 }
 
 func isWorkerFailure(receipt *apiv1.Receipt) bool {
-	return receipt.GetOutcome() == ident.Unknown.String() && receipt.GetExternalRef() == externalref.WorkerFailed
+	outcome := ident.ParseOutcome(receipt.GetOutcome())
+	return (outcome == ident.Unknown || outcome == ident.Open) && receipt.ExternalRef == externalref.WorkerFailed
 }
 
 // answer is what an upstream's Act returned.
@@ -66,34 +78,13 @@ type answer struct {
 	err    error
 }
 
-// lastWord returns the answer of a worker that has returned. An error that it did not mark is its own last word,
-// and ends the permit, unless it shows a request that may still land.
-func lastWord(err error) answer {
-	if guard.KindOfError(err) != guard.NoAnswer {
-		return answer{err: err}
-	}
-	if !showsUnansweredRequest(err) {
-		err = guard.ResultLost(err)
-	}
-	return answer{guard.Result{ExternalRef: externalref.WorkerFailed}, err}
-}
-
-// showsUnansweredRequest reports whether the error is from a network call that may have been sent.
-func showsUnansweredRequest(err error) bool {
-	if operation, ok := errors.AsType[*net.OpError](err); ok {
-		return operation.Op != "dial"
-	}
-	request, ok := errors.AsType[*url.Error](err)
-	return ok && request.Op != "parse"
-}
-
-// leftOpen reports whether this is a worker's last word that keeps its permit open.
-func (a answer) leftOpen() bool {
-	return a.result.ExternalRef == externalref.WorkerFailed && guard.KindOfError(a.err) == guard.NoAnswer
+// failed returns the answer that uses up a key. With the kind guard.Started, its permit stays open.
+func (k *keys) failed(kind guard.Kind) answer {
+	return answer{result: guard.Result{Kind: kind, ExternalRef: externalref.WorkerFailed, Body: []byte(k.job)}}
 }
 
 // permit is an open permit that no resolver may void. A goroutine keeps it,
-// so that a worker can give it back in the middle of its own call.
+// so that a worker's panic settles it and still reaches River.
 type permit struct {
 	attempt guard.Attempt
 	answers chan answer

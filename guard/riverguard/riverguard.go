@@ -5,8 +5,8 @@
 // error may have done part of its work, so it uses up its key, and the next run has another.
 // A job with no carrier is neither inserted nor worked, unless its kind is exempt.
 //
-// A permit is admitted as voidable only for an upstream that its resolver can stop,
-// never for a worker as a whole.
+// A worker holds its permit from its start to its return, and no resolver may void that.
+// Only a kind in OnlyAct has a permit for the upstream of Act alone.
 package riverguard
 
 import (
@@ -28,7 +28,7 @@ const (
 	CarrierKey = "rootfence_carrier"
 	// ReceiptKey has the receipt as the JSON API spells it, once the job has one.
 	ReceiptKey = "rootfence_receipt"
-	// usedKeysKey has how many of the carrier's keys ended in a worker's error. It only saves asking about them again.
+	// usedKeysKey has how many of the carrier's keys this row's runs have used up. It saves asking about them again.
 	usedKeysKey = "rootfence_used_keys"
 )
 
@@ -46,8 +46,8 @@ type Middleware struct {
 	Guard *guard.Guard
 	// Exempt lists the kinds of job that act for no agent, such as periodic housekeeping. They are not fenced.
 	Exempt []string
-	// OnlyAct lists the kinds whose workers have no effect outside Act. They take their permit in Act and hold none
-	// before it, so one that dies there leaves no permit for a person to settle. Their other code is not fenced.
+	// OnlyAct lists the kinds whose workers have no effect outside Act. They hold a permit only in Act, where
+	// a resolver can decide it if the process stops or dies. Their other code is not fenced.
 	OnlyAct []string
 }
 

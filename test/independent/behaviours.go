@@ -66,10 +66,10 @@ const (
 	startsTask   = "a task"
 	resultIsLost = "a worker that lost its result"
 	// Jobs with these names call Act.
-	actsPrefix        = "Act: "
-	transaction       = actsPrefix + "a transaction"
-	exchangedForOne   = actsPrefix + "a transaction in exchange for the worker's permit"
-	transactionsError = actsPrefix + "a transaction that is rolled back"
+	actsPrefix         = "Act: "
+	transaction        = actsPrefix + "a transaction"
+	workersTransaction = actsPrefix + "a transaction under the worker's permit"
+	transactionsError  = actsPrefix + "a transaction that is rolled back"
 )
 
 var (
@@ -156,7 +156,7 @@ var (
 			{name: actsPrefix + "202", status: 202, lands: landsLate, outcome: open},
 			{name: actsPrefix + "502", status: 502, lands: landsLate, outcome: open},
 			{name: transaction, outcome: committed},
-			{name: exchangedForOne, outcome: committed},
+			{name: workersTransaction, outcome: committed},
 			{name: transactionsError, outcome: failed},
 		},
 	}

@@ -89,7 +89,7 @@ func (s *adapterStory) enqueue(ctx context.Context, parent *carrier, b behaviour
 	s.locked(func() { child.services, child.firstSent = []string{jobs}, now() })
 	s.upstream.locked(func() { s.upstream.requests[r.id] = r })
 	var args river.JobArgs = plainJob{jobArgs{r.id, b.name}}
-	if strings.HasPrefix(b.name, actsPrefix) && b.name != exchangedForOne {
+	if strings.HasPrefix(b.name, actsPrefix) && b.name != workersTransaction {
 		args = actJob{jobArgs{r.id, b.name}}
 	}
 	options := &river.InsertOpts{MaxAttempts: 3}
@@ -189,7 +189,7 @@ func runWorker(clusterFile, databaseURL, upstreamURL string) error {
 
 func (w *worker) work(ctx context.Context, job jobArgs) error {
 	switch {
-	case job.Behaviour == transaction || job.Behaviour == exchangedForOne || job.Behaviour == transactionsError:
+	case job.Behaviour == transaction || job.Behaviour == workersTransaction || job.Behaviour == transactionsError:
 		return riverguard.Act(ctx, w.db.Transaction(pgx.TxOptions{}, job.transact))
 	case strings.HasPrefix(job.Behaviour, actsPrefix):
 		return riverguard.Act(ctx, jobsCall{w.url + "/do/" + job.Request})
@@ -204,7 +204,7 @@ func (w *worker) work(ctx context.Context, job jobArgs) error {
 	case result.Status == http.StatusTooManyRequests:
 		return guard.NotDone(failure)
 	case result.Status == http.StatusInternalServerError:
-		return failure
+		return riverguard.Finished(failure)
 	}
 	return guard.ResultLost(failure)
 }

@@ -34,7 +34,7 @@ func BenchmarkJob(b *testing.B) {
 	}
 	roots := 0
 	for _, size := range []int{1, 1000} {
-		for _, way := range []string{"alone", "whole", "exchange", "OnlyAct"} {
+		for _, way := range []string{"alone", "whole", "Act", "OnlyAct"} {
 			b.Run(fmt.Sprintf("batch=%d/%s", size, way), func(b *testing.B) {
 				var working sync.WaitGroup
 				middleware := []rivertype.Middleware{
@@ -52,7 +52,7 @@ func BenchmarkJob(b *testing.B) {
 				if way != "alone" {
 					middleware = append(middleware, fence)
 				}
-				if way == "exchange" || way == "OnlyAct" {
+				if way == "Act" || way == "OnlyAct" {
 					work = func(ctx context.Context, _ *river.Job[invoice]) error {
 						return riverguard.Act(ctx, nothing{})
 					}

@@ -31,11 +31,14 @@ func TestAWorkerThatNeverCallsActIsNotVoidedByTheDatabasesResolver(t *testing.T)
 	agent := r.agent("run")
 	mail := r.enqueue(agent, "mail", nil)
 	running, release := make(chan struct{}), make(chan struct{})
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()},
+	m := &riverguard.Middleware{Service: service, Guard: db.Guard()}
+	r.worker(m,
 		func(ctx context.Context, job *river.Job[invoice]) error {
 			if job.ID != mail {
 				return issue(db)(ctx, job)
 			}
+			// The next job's kind only acts.
+			m.OnlyAct = []string{"invoice"}
 			close(running)
 			select {
 			case <-release:
@@ -78,16 +81,17 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 	closed := httptest.NewServer(nil)
 	closed.Close()
 	firstRuns := map[string]func(context.Context) error{
-		"error":  func(context.Context) error { return errors.New("it broke") },
-		"snooze": func(context.Context) error { return river.JobSnooze(0) },
-		"panic":  func(context.Context) error { panic("a bug") },
+		"error":    func(context.Context) error { return errors.New("it broke") },
+		"snooze":   func(context.Context) error { return river.JobSnooze(0) },
+		"panic":    func(context.Context) error { panic("a bug") },
+		"finished": func(context.Context) error { return riverguard.Finished(errors.New("it broke")) },
 		"timeout": func(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
 		},
 		"nobody listens": func(ctx context.Context) error { return post(ctx, closed.URL) },
 		"snooze in Act": func(ctx context.Context) error {
-			return riverguard.Act(ctx, answer(guard.Result{}, river.JobSnooze(0)))
+			return riverguard.Act(ctx, answer(guard.Result{}, riverguard.Finished(river.JobSnooze(0))))
 		},
 	}
 	agent, jobs := r.agent("run"), map[string]int64{}
@@ -109,13 +113,23 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 		r.reaches(twin, "state = 'completed' AND "+receiptID+" = '"+r.field(job, receiptID)+"'")
 	}
 	r.ran(2 * int64(len(jobs)))
+	r.Pending(fleet.Revocation("run"))
+	r.declareATime()
 	r.Acknowledge("run")
 	for name, job := range jobs {
 		r.Certified("run", r.carrier(job), certificate.Indeterminate, 1)
-		if got := r.keysOf(job); !slices.Equal(got, []string{"work unknown", "work#2 committed"}) {
+		if got := r.keysOf(job); !slices.Equal(slices.Sorted(slices.Values(got)),
+			[]string{"work unknown", "work#2 committed"}) {
 			t.Errorf("%s: the ledger has %q", name, got)
 		}
 	}
+}
+
+// declareATime ends the permits that workers have left open.
+func (r *rig) declareATime() {
+	_, err := r.Client.Cluster(client.Options{}).Declare(r.Ctx,
+		&apiv1.DeclareRequest{Service: service, Declarations: &apiv1.Declarations{FinishedWithinMs: 100}})
+	r.Must(err)
 }
 
 func post(ctx context.Context, url string) error {
@@ -157,9 +171,7 @@ func TestAWorkerWhoseRequestMayStillLandRunsAgainAndHoldsTheRevoke(t *testing.T)
 		t.Errorf("freeing the first key gave %v", err)
 	}
 
-	_, err = r.Client.Cluster(client.Options{}).Declare(r.Ctx,
-		&apiv1.DeclareRequest{Service: service, Declarations: &apiv1.Declarations{FinishedWithinMs: 100}})
-	r.Must(err)
+	r.declareATime()
 	r.Acknowledge("run")
 	r.Certified("run", r.carrier(job), certificate.Indeterminate, 1)
 }
@@ -169,7 +181,7 @@ func TestACancelledWorkerHoldsNoRevokeAndCanBeRetriedUntilThen(t *testing.T) {
 	job := r.enqueue(r.agent("run"), "acme", nil)
 	q := r.plainWorker(func(ctx context.Context, _ *river.Job[invoice]) error {
 		<-ctx.Done()
-		return ctx.Err()
+		return riverguard.Finished(ctx.Err())
 	})
 	for run := range int64(2) {
 		r.Until("the worker runs", func() bool { return r.runs.Load() > run })

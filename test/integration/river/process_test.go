@@ -22,18 +22,6 @@ const (
 	defaultWorker = "github.com/rootfence/rootfence/test/integration/river/worker"
 )
 
-// withEachWorker runs a test on a worker whose kind is in OnlyAct, and on one whose permit Act exchanges.
-func withEachWorker(t *testing.T, test func(*rig)) {
-	t.Parallel()
-	for name, program := range map[string]string{"OnlyAct": onlyActWorker, "default": defaultWorker} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t)
-			r.program = program
-			test(r)
-		})
-	}
-}
-
 func (r *rig) process() *pgtest.Program {
 	program := r.pg.Run(r.Cluster, cmp.Or(r.program, onlyActWorker), "work")
 	program.Printed("working")
@@ -52,44 +40,69 @@ func (r *rig) inMidEffect(table, condition string, strike func(*pgtest.Program))
 }
 
 func TestAJobWhoseWorkerDiedAfterActingGetsItsFirstReceipt(t *testing.T) {
-	withEachWorker(t, func(r *rig) {
-		job, _ := r.inMidEffect("rootfence.attempts_v1", "NEW.committed", (*pgtest.Program).Kill)
-		r.Acknowledge("run")
-		r.Certified("run", r.carrier(job), certificate.AcceptedBeforeCut, 1)
-		r.reaches(
-			job,
-			"state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'invoice 1'",
-		)
-		for first, err := range r.Client.Acceptances(r.Ctx, fleet.First("run")) {
-			r.Must(err)
-			r.pg.Want(first.Id, "SELECT "+receiptID+" FROM river_job")
-		}
-		r.pg.Want("1", "SELECT count(*) FROM invoices")
-	})
+	r := start(t)
+	job, _ := r.inMidEffect("rootfence.attempts_v1", "NEW.committed", (*pgtest.Program).Kill)
+	r.Acknowledge("run")
+	r.Certified("run", r.carrier(job), certificate.AcceptedBeforeCut, 1)
+	r.reaches(
+		job,
+		"state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'invoice 1'",
+	)
+	for first, err := range r.Client.Acceptances(r.Ctx, fleet.First("run")) {
+		r.Must(err)
+		r.pg.Want(first.Id, "SELECT "+receiptID+" FROM river_job")
+	}
+	r.pg.Want("1", "SELECT count(*) FROM invoices")
 }
 
 func TestAJobWhoseWorkerDiedBeforeActingActsOnce(t *testing.T) {
-	withEachWorker(t, func(r *rig) {
-		job, _ := r.inMidEffect("invoices", "true", (*pgtest.Program).Kill)
-		r.reaches(job, "state = 'completed' AND attempt = 2")
-		r.pg.Want("1", "SELECT count(*) FROM invoices")
-		r.Acknowledge("run")
-		r.Certified("run", r.carrier(job), certificate.AcceptedBeforeCut, 1)
-	})
+	r := start(t)
+	job, _ := r.inMidEffect("invoices", "true", (*pgtest.Program).Kill)
+	r.reaches(job, "state = 'completed' AND attempt = 2")
+	r.pg.Want("1", "SELECT count(*) FROM invoices")
+	r.Acknowledge("run")
+	r.Certified("run", r.carrier(job), certificate.AcceptedBeforeCut, 1)
 }
 
 func TestAStoppedWorkerIsFencedAndItsJobCancelled(t *testing.T) {
-	withEachWorker(t, func(r *rig) {
-		job, worker := r.inMidEffect("invoices", "true", (*pgtest.Program).Pause)
-		began := time.Now()
-		r.Acknowledge("run")
-		r.Logf("acknowledged in %v", time.Since(began).Round(time.Millisecond))
-		r.Certified("run", r.carrier(job), certificate.Rejected, 0)
-		worker.Resume()
-		r.reaches(job, cancelledAsRevoked)
-		r.pg.Await("0", "SELECT count(*) FROM pg_locks WHERE relation = 'invoices'::regclass")
-		r.pg.Want("0", "SELECT count(*) FROM invoices")
-	})
+	r := start(t)
+	job, worker := r.inMidEffect("invoices", "true", (*pgtest.Program).Pause)
+	began := time.Now()
+	r.Acknowledge("run")
+	r.Logf("acknowledged in %v", time.Since(began).Round(time.Millisecond))
+	r.Certified("run", r.carrier(job), certificate.Rejected, 0)
+	worker.Resume()
+	r.reaches(job, cancelledAsRevoked)
+	r.pg.Await("0", "SELECT count(*) FROM pg_locks WHERE relation = 'invoices'::regclass")
+	r.pg.Want("0", "SELECT count(*) FROM invoices")
+}
+
+// A worker that is not in OnlyAct may do anything after its transaction, so no resolver speaks for it.
+func TestAStoppedWholeWorkerHoldsTheRevokeUntilItHasEnded(t *testing.T) {
+	r := start(t)
+	r.program = defaultWorker
+	job, worker := r.inMidEffect("invoices", "true", (*pgtest.Program).Pause)
+	r.Pending(fleet.Revocation("run"))
+	r.pg.Want("0", "SELECT count(*) FROM rootfence.attempts_v1")
+	worker.Resume()
+	r.Acknowledge("run")
+	r.pg.Want("1", "SELECT count(*) FROM invoices")
+	r.Certified("run", r.carrier(job), certificate.AcceptedBeforeCut, 1)
+	r.reaches(job, "state = 'completed'")
+}
+
+func TestAKilledWholeWorkerHoldsTheRevokeAndDoesNotActAgain(t *testing.T) {
+	t.Parallel()
+	for table, invoices := range map[string]string{"invoices": "0", "rootfence.attempts_v1": "1"} {
+		t.Run(table, func(t *testing.T) {
+			r := start(t)
+			r.program = defaultWorker
+			job, _ := r.inMidEffect(table, "true", (*pgtest.Program).Kill)
+			r.reaches(job, snoozed)
+			r.Pending(fleet.Revocation("run"))
+			r.pg.Want(invoices, "SELECT count(*) FROM invoices")
+		})
+	}
 }
 
 func TestRevokesRaceABusyQueueWhileWorkersStopAndDie(t *testing.T) {

@@ -75,7 +75,7 @@ func TestAJobReboundInMidEffectActsOnceUnderItsNewRoot(t *testing.T) {
 	r.agent("heir")
 	job, gate := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1}), r.pg.Gate("invoices", "true")
 	db := r.openDB()
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()}, issue(db))
+	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}}, issue(db))
 	gate.Reached()
 	r.Must(r.Rebind(r.carrier(job), "heir"))
 	r.Acknowledge("run")
@@ -97,20 +97,40 @@ func issue(db *pgguard.DB) func(context.Context, *river.Job[invoice]) error {
 	}
 }
 
+// firstRun is how a job's first run ends, and what follows. A later one succeeds.
+type firstRun struct {
+	first     func(context.Context) error
+	job       string
+	runs      int64
+	bucket    certificate.Bucket
+	committed uint64
+}
+
+var failure = errors.New("it broke")
+
+func answers(result guard.Result, err error) func(context.Context) error {
+	return func(ctx context.Context) error { return riverguard.Act(ctx, answer(result, err)) }
+}
+
+func swallowsAFailure(ctx context.Context) error {
+	_ = riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(failure)))
+	return nil
+}
+
+func TestTheAnswerOfActAloneDecidesAKindThatOnlyActs(t *testing.T) {
+	const retried = "state = 'completed' AND attempt = 2"
+	checkFirstRuns(start(t), []string{"invoice"}, map[string]firstRun{
+		"a refusal": {answers(guard.Result{Kind: guard.Refusal, Status: 404}, nil),
+			"state = 'cancelled' AND errors::text LIKE '%upstream refused%'", 1, certificate.AcceptedBeforeCut, 0},
+		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
+			retried, 2, certificate.AcceptedBeforeCut, 1},
+		"a swallowed failure": {swallowsAFailure, retried, 2, certificate.AcceptedBeforeCut, 1},
+		"finished":            {answers(guard.Result{}, riverguard.Finished(failure)), retried, 2, certificate.Indeterminate, 1},
+	})
+}
+
 func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
-	r := start(t)
-	failure := errors.New("it broke")
-	answers := func(result guard.Result, err error) func(context.Context) error {
-		return func(ctx context.Context) error { return riverguard.Act(ctx, answer(result, err)) }
-	}
-	cases := map[string]struct {
-		// first is the job's first run. A later one succeeds.
-		first     func(context.Context) error
-		job       string
-		runs      int64
-		bucket    certificate.Bucket
-		committed uint64
-	}{
+	checkFirstRuns(start(t), nil, map[string]firstRun{
 		"not done": {func(context.Context) error { return guard.NotDone(failure) },
 			"state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
 		"cancelled": {func(context.Context) error { return guard.NotDone(river.JobCancel(failure)) },
@@ -129,27 +149,33 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'",
 			1, certificate.AcceptedBeforeCut, 1},
 		"a refusal": {answers(guard.Result{Kind: guard.Refusal, Status: 404}, nil),
-			"state = 'cancelled' AND errors::text LIKE '%upstream refused%'", 1, certificate.AcceptedBeforeCut, 0},
+			"state = 'cancelled'", 1, certificate.Indeterminate, 0},
 		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
-			"state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
-		"a swallowed failure": {func(ctx context.Context) error {
-			_ = riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(failure)))
-			return nil
+			"state = 'completed' AND attempt = 2", 2, certificate.Indeterminate, 1},
+		"a swallowed failure": {swallowsAFailure,
+			"state = 'completed' AND attempt = 2", 2, certificate.Indeterminate, 1},
+		"a failure that the worker calls its only one": {func(ctx context.Context) error {
+			return guard.NotDone(riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(failure))))
 		}, "state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
 		"two effects": {func(ctx context.Context) error {
-			return errors.Join(riverguard.Act(ctx, answer(guard.Result{}, nil)), riverguard.Act(ctx, nil))
+			return riverguard.Finished(
+				errors.Join(riverguard.Act(ctx, answer(guard.Result{}, nil)), riverguard.Act(ctx, nil)))
 		}, "state = 'completed' AND errors::text LIKE '%called twice%'", 1, certificate.AcceptedBeforeCut, 1},
-	}
+	})
+}
+
+func checkFirstRuns(r *rig, onlyAct []string, cases map[string]firstRun) {
 	agent, jobs, runs := r.agent("run"), map[string]int64{}, int64(0)
 	for name := range cases {
 		jobs[name] = r.enqueue(agent, name, nil)
 	}
-	r.plainWorker(func(ctx context.Context, job *river.Job[invoice]) error {
-		if job.Attempt > 1 {
-			return nil
-		}
-		return cases[job.Args.Customer].first(ctx)
-	})
+	r.worker(&riverguard.Middleware{Service: service, Guard: r.openDB().Guard(), OnlyAct: onlyAct},
+		func(ctx context.Context, job *river.Job[invoice]) error {
+			if job.Attempt > 1 {
+				return riverguard.Act(ctx, answer(guard.Result{}, nil))
+			}
+			return cases[job.Args.Customer].first(ctx)
+		})
 	for name, c := range cases {
 		r.reaches(jobs[name], c.job)
 		runs += c.runs

@@ -1,5 +1,5 @@
 // Command worker works invoices as examples/river does, but with the middleware's defaults: its kind is not in
-// OnlyAct, so each job starts under a permit that Act exchanges. The tests kill and pause it.
+// OnlyAct, so each job runs whole under one permit. The tests kill and pause it.
 package main
 
 import (

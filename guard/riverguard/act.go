@@ -1,0 +1,92 @@
+package riverguard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/rootfence/rootfence/guard"
+)
+
+// Act lets a worker name its effect, at most once, from its own goroutine. The upstream gets the attempt and the
+// job's arguments, and its result is kept in the receipt. The worker should return Act's error.
+//
+// For a kind in OnlyAct, the upstream's answer alone settles the permit, which is voidable if the upstream is
+// a guard.Resolver too. For any other kind the worker's own permit stays open until the worker returns.
+func Act(ctx context.Context, upstream guard.Upstream) error {
+	d, ok := ctx.Value(deliveryKey{}).(*delivery)
+	switch {
+	case !ok:
+		return errors.New("riverguard.Act was called outside a fenced job; " +
+			"add riverguard.Middleware to the client that works it")
+	case d.calledAct:
+		return errors.New("riverguard.Act was called twice; a job is one effect, so insert another for the next")
+	}
+	d.calledAct = true
+	if d.permit != nil {
+		return d.actUnderPermit(ctx, upstream)
+	}
+	// If the worker recovers from the upstream's panic, this stands.
+	d.end = ending{err: errPanicked}
+	d.end = d.keys.do(ctx, upstream, func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+		d.try(ctx, upstream, attempt)
+		if isFinished(d.acted.err) {
+			return d.keys.failed(guard.FinalFailure).result, nil
+		}
+		return d.acted.result, d.acted.err
+	})
+	if d.acted == nil {
+		return d.end.unlessDone()
+	}
+	return d.acted.err
+}
+
+// actUnderPermit never lets "nothing was done" pass for the whole run, since the worker's other code has run.
+func (d *delivery) actUnderPermit(ctx context.Context, upstream guard.Upstream) error {
+	// The permit makes acting safe. The check only saves starting what a revoke would have to wait for.
+	if err := d.keys.guard.CheckToken(ctx, d.keys.effect.Token); guard.IsFenced(err) {
+		d.acted = &answer{err: Finished(refused(err))}
+		return d.acted.err
+	}
+	d.try(ctx, upstream, d.permit.attempt)
+	kind := d.acted.result.AnswerKind()
+	if d.acted.err != nil {
+		kind = guard.KindOfError(d.acted.err)
+	}
+	if kind == guard.NotSent || kind == guard.SendAgain {
+		d.acted.err = Finished(cmp.Or(d.acted.err, errSendAgain))
+	}
+	return d.acted.err
+}
+
+func (d *delivery) try(ctx context.Context, upstream guard.Upstream, attempt guard.Attempt) {
+	// A worker that recovers from the upstream's panic must not commit the permit.
+	d.acted = &answer{err: errPanicked}
+	d.acted.result, d.acted.err = upstream.Act(ctx, attempt, d.keys.effect.Payload)
+}
+
+// Finished marks a worker's error: the run may have done part of its work, and nothing that it started is still
+// under way. Its permit settles as unknown, and River may run the job again. A timeout is no such error.
+// Finished(nil) is nil.
+func Finished(err error) error {
+	if err == nil {
+		return nil
+	}
+	return finished{err}
+}
+
+// finished has no Unwrap, so that it overrides any mark of its cause.
+type finished struct{ error }
+
+func (f finished) Is(target error) bool { return errors.Is(f.error, target) }
+func (f finished) As(target any) bool   { return errors.As(f.error, target) }
+
+// isFinished reports whether Finished is the error's outermost mark. It never looks inside joined errors.
+func isFinished(err error) bool {
+	for ; guard.KindOfError(err) == guard.NoAnswer; err = errors.Unwrap(err) {
+		if _, ok := err.(finished); ok { //nolint:errorlint // errors.As would descend into joined errors.
+			return true
+		}
+	}
+	return false
+}
