@@ -1,6 +1,7 @@
 package pgguard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,25 +22,40 @@ const finishTimeout = 10 * time.Second
 const durably = `SELECT set_config('synchronous_commit', 'on', true)
 	WHERE current_setting('synchronous_commit') <> 'remote_apply';`
 
+// begin keeps the work's own SQL from committing. At COMMIT the server runs a held cursor's query,
+// and this one fails. The savepoint is lost with the transaction, so it shows whether that is still the same.
+const begin = `;
+DECLARE rootfence_no_commit CURSOR WITH HOLD FOR
+	SELECT pg_catalog.current_setting('rootfence: the work must not commit its transaction');
+SAVEPOINT rootfence_work`
+
 // recordAndCommit must travel as one message. Deferred constraints go first,
 // because they can wait for the locks of another process that is stopped.
 // Outside the attempt's scope the column committed is null, which the table refuses.
-const recordAndCommit = `SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
+const recordAndCommit = `RELEASE rootfence_work; CLOSE rootfence_no_commit; SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
 INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
 	(%s, %s, CASE WHEN %s = ` + currentScope + ` THEN true END, %s, %s);
 COMMIT`
 
-// notNullViolation is an SQLSTATE.
-const notNullViolation = "23502"
+// SQLSTATEs.
+const (
+	notNullViolation = "23502"
+	noSuchSavepoint  = "3B001"
+)
 
-// idle is the protocol's status of a session outside any transaction.
-const idle = 'I'
+// The protocol's statuses of a session.
+const (
+	idle    = 'I'
+	aborted = 'E'
+)
 
 var errEndedByWork = errors.New("the work must not end its transaction; " +
 	"return nil to commit it, or an error to roll it back")
 
+var errSwallowed = errors.New("a statement of the work failed, and the work did not return its error")
+
 // Work is an effect. All that it does must be in tx, which commits if it returns
-// nil and is rolled back if not. It may use savepoints, and must not end tx.
+// nil and is rolled back if not. It may use savepoints, and must not end tx: a COMMIT in its SQL fails.
 type Work func(ctx context.Context, tx pgx.Tx) (guard.Result, error)
 
 // Transaction returns the upstream that runs work and records the attempt, in one transaction.
@@ -77,6 +93,7 @@ func (db *DB) transact(
 ) (result guard.Result, commitErr, err error) {
 	// After recordAndCommit, tx.Commit only has to retire the handle and return its connection.
 	options.CommitQuery = ";"
+	options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + begin
 	tx, err := db.pool.BeginTx(ctx, options)
 	if err != nil {
 		return result, nil, guard.NotDone(err)
@@ -84,11 +101,14 @@ func (db *DB) transact(
 	defer finish(ctx, tx.Rollback) //nolint:errcheck // pgx closes the connection if this fails, which rolls back too.
 
 	result, err = work(ctx, lentTx{tx})
-	if tx.Conn().PgConn().TxStatus() == idle {
-		return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))
-	}
-	if err != nil {
-		return result, nil, guard.NotDone(err)
+	if status := tx.Conn().PgConn().TxStatus(); err != nil || status == idle || status == aborted {
+		if status == idle || lostSavepoint(finish(ctx, func(ctx context.Context) error {
+			_, err := tx.Exec(ctx, "ROLLBACK TO rootfence_work")
+			return err
+		})) {
+			return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))
+		}
+		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
 	}
 	return result, finish(ctx, func(ctx context.Context) error {
 		_, err := tx.Exec(ctx, fmt.Sprintf(recordAndCommit, textLiteral(attempt.ID), textLiteral(db.service),
@@ -104,8 +124,23 @@ func (db *DB) transact(
 	}), nil
 }
 
+func beginQuery(options pgx.TxOptions) string {
+	if options.IsoLevel != "" {
+		options.IsoLevel = "ISOLATION LEVEL " + options.IsoLevel
+	}
+	return fmt.Sprintf("BEGIN %s %s %s", options.IsoLevel, options.AccessMode, options.DeferrableMode)
+}
+
+func lostSavepoint(err error) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refusal.Code == noSuchSavepoint
+}
+
 // afterFailedCommit asks the table, since an error does not always mean that nothing was committed.
 func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, commitErr error) (guard.Result, error) {
+	if lostSavepoint(commitErr) {
+		return guard.Result{}, guard.ResultLost(errEndedByWork)
+	}
 	var refusal *pgconn.PgError
 	if errors.As(commitErr, &refusal) && refusal.SchemaName == "rootfence" {
 		if refusal.Code == notNullViolation && refusal.ColumnName == "committed" {
