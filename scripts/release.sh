@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Builds the release archives and their checksums into a directory, by default dist. Needs Go, git, tar and gzip.
-# The version is the one that Go derives from the checkout: its tag or else its commit, with +dirty if it has changes.
 set -euo pipefail
 
 checkout=$(cd "$(dirname "$0")/.." && pwd)
@@ -9,6 +8,13 @@ out=$(cd "${1:-$checkout/dist}" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$checkout"
+
+version=v$(sed -n 's/^const Version = "\(.*\)"$/\1/p' internal/base/release/release.go)
+tags=$(git tag --list 'v[0-9]*' --points-at HEAD)
+if [[ $tags != "$version" && -n $tags$(git tag --list "$version") ]]; then
+  echo "The code says $version, and the tags disagree. Give each release its own number in internal/base/release." >&2
+  exit 1
+fi
 
 # The licences of the libraries in the program ask to travel with it.
 collect_licences() {
@@ -24,11 +30,6 @@ archives=()
 for target in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64; do
   export CGO_ENABLED=0 GOOS=${target%/*} GOARCH=${target#*/}
   go build -buildvcs=true -trimpath -ldflags='-s -w' -o "$work/rootfence" ./cmd/rootfence
-  version=$(go version -m "$work/rootfence" | awk '$1 == "mod" { print $3 }')
-  if [[ $version != v* ]]; then
-    echo "Go found no version for the program. Build from a git clone." >&2
-    exit 1
-  fi
   name=rootfence_${version}_${GOOS}_${GOARCH}
   mkdir "$work/$name"
   mv "$work/rootfence" "$work/$name"

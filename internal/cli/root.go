@@ -11,13 +11,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/release"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
@@ -67,9 +67,7 @@ func newRootCommand() *cobra.Command {
 		Short:         "Revoke a fleet of delegated agents, and get a certificate that it has stopped",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = build.Main.Version
+		Version:       release.Version,
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())

@@ -10,12 +10,13 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/rootfence/rootfence/internal/base/release"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/guides"
 	"github.com/rootfence/rootfence/test/integration/sdksuite"
 )
 
-const version = "v0.999.0"
+const version = "v" + release.Version
 
 // taggedClone returns a new repository whose HEAD is the checkout's, with the version as its tag.
 func taggedClone(t *testing.T) string {
@@ -31,7 +32,7 @@ func runsAlone(t *testing.T, program string) {
 		env -i "$1" --version | tee output
 		grep -qxF "rootfence version $2" output
 		env -i TMPDIR="$PWD" "$1" demo | tee output
-		grep -Eq 'verdict +quiescent \(final\)' output`, program, version)
+		grep -Eq 'verdict +quiescent \(final\)' output`, program, release.Version)
 }
 
 func TestArchives(t *testing.T) {
@@ -55,8 +56,17 @@ func TestArchives(t *testing.T) {
 	runsAlone(t, filepath.Join(unpacked, "rootfence_"+version+"_"+runtime.GOOS+"_"+runtime.GOARCH, "rootfence"))
 }
 
+func TestAReleaseNeedsANumberOfItsOwn(t *testing.T) {
+	sdksuite.Shell(t, taggedClone(t), `
+		refused() { if scripts/release.sh 2>output; then exit 1; fi; grep -q 'its own number' output; }
+		git -c user.name=test -c user.email=test@example.com commit --quiet --allow-empty --message later
+		refused
+		git tag --delete "$1" && git tag v999.0.0
+		refused`, version)
+}
+
 // The module comes from a local git URL, and its dependencies from the module cache. A cache
-// of its own keeps the made-up version out of the real one.
+// of its own keeps this build out of the real one.
 func TestGoInstall(t *testing.T) {
 	dir := t.TempDir()
 	sdksuite.Shell(t, dir, `
