@@ -81,12 +81,32 @@ func (n *node) lastOpinion() opinion {
 	return n.opinion
 }
 
-func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
+// parseURL accepts only a URL that a key or a token may be sent to.
+func parseURL(nodeURL string) (*url.URL, error) {
 	u, err := url.Parse(nodeURL)
 	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil ||
 		u.Path != "" && u.Path != "/" {
 		return nil, reason.Invalid.Errorf("%.200q is not a node's URL; use https://HOST:PORT, or http://127.0.0.1:PORT",
 			nodeURL)
+	}
+	if ip, _ := netip.ParseAddr(u.Hostname()); u.Scheme == "http" && !ip.IsLoopback() && u.Hostname() != "localhost" {
+		return nil, reason.Invalid.Errorf("%s would send keys and tokens over the network in plain text; use https",
+			nodeURL)
+	}
+	return u, nil
+}
+
+func addressOf(u *url.URL) string {
+	if u.Scheme == "https" {
+		return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443"))
+	}
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
+}
+
+func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
+	u, err := parseURL(nodeURL)
+	if err != nil {
+		return nil, err
 	}
 	options := append(rpc.DialOptions(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
@@ -96,19 +116,13 @@ func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
 			},
 			MinConnectTimeout: 5 * time.Second,
 		}))
-	port := cmp.Or(u.Port(), "443")
 	if u.Scheme == "https" {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config)))
 	} else {
-		if ip, _ := netip.ParseAddr(u.Hostname()); !ip.IsLoopback() && u.Hostname() != "localhost" {
-			return nil, reason.Invalid.Errorf("%s would send keys and tokens over the network in plain text; use https",
-				nodeURL)
-		}
-		port = cmp.Or(u.Port(), "80")
 		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithContextDialer(dialLoopback))
 	}
-	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), port), options...)
+	conn, err := grpc.NewClient("passthrough:///"+addressOf(u), options...)
 	if err != nil {
 		return nil, reason.Invalid.Errorf("%.200q cannot be dialed (%v); check the URL", nodeURL, err)
 	}

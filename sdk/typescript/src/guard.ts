@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { classify, type Declarations, freesKey, kindOfStatus, type Observation } from "./classify.js";
 import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn } from "./errors.js";
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
-import { payloadOf, readReceipt, settlement, unreadable, upstreamKey, withResult } from "./messages.js";
+import { isResult, payloadOf, readReceipt, settlement, unreadable, upstreamKey, withResult } from "./messages.js";
 import { type Resolve, Resolver } from "./resolver.js";
 import { narrow, parseToken } from "./token.js";
 
@@ -70,7 +70,7 @@ export class Guard {
    * Admits the effect, checks its permit, calls `act` and settles. A replay gets the first receipt, and does not act.
    *
    * What `act` throws is the cause of the error, which is UNAVAILABLE for NotDone. Anything else but ResultLost gives
-   * OUTCOME_UNKNOWN, and leaves the permit open.
+   * OUTCOME_UNKNOWN, and leaves the permit open. So does any returned value but a plain Result.
    */
   async run(effect: GuardedEffect, act: Act): Promise<Receipt> {
     const { key, operation = "", read = false, voidable = this.#hasResolver, voidScope = "" } = effect;
@@ -175,6 +175,14 @@ export class Guard {
       thrown = { error };
     }
     stopPulse();
+    const staysOpen = `the upstream gave no certain answer, so attempt ${attempt.id} stays open`;
+    if (result !== undefined && !isResult(result)) {
+      // A stream may send at any time, so the sink is not told that the holder has stopped.
+      const advice =
+        "act returned a value that is no Result, and does not show that its effect has finished; " +
+        "wait for the whole answer, and return { body, status } with the body as bytes or text";
+      throw failure("OUTCOME_UNKNOWN", staysOpen, new TypeError(advice));
+    }
 
     const seen = thrown ? observeError(thrown.error) : observeResult(result);
     const verdict = classify({ ...seen, read }, declarations);
@@ -183,8 +191,7 @@ export class Guard {
     const settled = this.#settle(request, `attempt ${attempt.id}`);
     if (verdict.holds && thrown) {
       await settled.catch(() => {});
-      const what = `the upstream gave no certain answer, so attempt ${attempt.id} stays open`;
-      throw failure("OUTCOME_UNKNOWN", what, thrown.error);
+      throw failure("OUTCOME_UNKNOWN", staysOpen, thrown.error);
     }
     // The first settlement wins, whoever made it.
     const receipt = await settled;

@@ -104,6 +104,13 @@ function isData(value: unknown): value is Uint8Array | string {
   return typeof value === "string" || value instanceof Uint8Array;
 }
 
+/** Refuses what only looks like a Result, such as a Response, whose other fields may say that the work goes on. */
+export function isResult(value: object): boolean {
+  const { body, externalRef: _ref, status: _status, kind: _kind, ...others } = value as Result;
+  const plain = [Object.prototype, null].includes(Object.getPrototypeOf(value));
+  return plain && Object.keys(others).length === 0 && isData(body ?? "");
+}
+
 export function unreadable(what: string): RootfenceError {
   return new RootfenceError("OUTCOME_UNKNOWN", `the node's answer has no readable ${what}; check its URL and version`);
 }
@@ -130,7 +137,6 @@ export function readReceipt(reply: Json): Receipt {
 
 /** Builds a request that the sink cannot refuse for its size: a permit must settle whatever its result. */
 export function settlement(permit: string, outcome: string, result?: Result, declaration = ""): Json {
-  if (isData(result)) warn("settling a permit without its result; return it as { body }");
   let body = result?.body ?? "";
   let externalRef = result?.externalRef ?? "";
   if (!isData(body) || Buffer.byteLength(body) > maxResult) {

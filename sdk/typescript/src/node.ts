@@ -19,19 +19,8 @@ export class Node {
   readonly #agent: http.Agent;
 
   constructor(url: string, tls: SecureContextOptions) {
-    const parsed = URL.canParse(url) ? new URL(url) : undefined;
-    if (!parsed || !/^https?:$/.test(parsed.protocol) || parsed.href !== `${parsed.origin}/`) {
-      // The URL stays out of the message, since it may hold a password.
-      throw new RootfenceError("INVALID", "a node's URL is malformed; use https://HOST:PORT, or http://127.0.0.1:PORT");
-    }
-    this.url = parsed.origin;
-    this.#secure = parsed.protocol === "https:";
-    if (!this.#secure && parsed.hostname !== "localhost" && !isLoopback(parsed.hostname)) {
-      throw new RootfenceError(
-        "INVALID",
-        `${url} would send keys and tokens over the network in plain text; use https`,
-      );
-    }
+    this.url = originOf(url);
+    this.#secure = this.url.startsWith("https:");
     this.#agent = this.#secure
       ? new https.Agent({ ...tls, keepAlive: true, rejectUnauthorized: true })
       : new http.Agent({ keepAlive: true });
@@ -112,6 +101,19 @@ function parseObject(text: string): Json | undefined {
   } catch {
     return undefined;
   }
+}
+
+/** Accepts only a URL that a key or a token may be sent to. */
+export function originOf(url: string): string {
+  const parsed = URL.canParse(url) ? new URL(url) : undefined;
+  if (!parsed || !/^https?:$/.test(parsed.protocol) || parsed.href !== `${parsed.origin}/`) {
+    // The URL stays out of the message, since it may hold a password.
+    throw new RootfenceError("INVALID", "a URL is malformed; use https://HOST:PORT, or http://127.0.0.1:PORT");
+  }
+  if (parsed.protocol === "http:" && parsed.hostname !== "localhost" && !isLoopback(parsed.hostname)) {
+    throw new RootfenceError("INVALID", `${url} would send keys and tokens over the network in plain text; use https`);
+  }
+  return parsed.origin;
 }
 
 function isLoopback(host: string): boolean {

@@ -30,7 +30,8 @@ test("statuses and methods", () => {
 for (const { name, seen, declarations, want } of cases) {
   test(name, async () => {
     assert.deepEqual(classify(seen, declarations), want);
-    const settled = await settlementOf({ body: "ok", externalRef: "ref", ...seen }, seen.read, declarations);
+    const { read, ...answer } = seen;
+    const settled = await settlementOf({ body: "ok", externalRef: "ref", ...answer }, read, declarations);
     assert.deepEqual(
       [settled.outcome, settled.declaration, settled.externalRef, settled.result],
       [want.outcome, want.reliesOn || want.wouldEnd, "ref", want.sameKey === "first_answer" ? "b2s=" : ""],

@@ -22,6 +22,7 @@ from rootfence import (
     Revocation,
     RootEpoch,
     protected_headers,
+    protected_opener,
 )
 
 url, upstream, ca_file = sys.argv[1:]
@@ -64,6 +65,12 @@ def guard_answer(request: Any) -> dict[str, object]:
     return {**vars(receipt), "id": request["id"], "result": receipt.result.decode(), "upstreamKey": upstream_key}
 
 
+def foreign(attempt: Attempt) -> Any:
+    with opener.open(upstream + "/before", b"{}") as response:
+        values = {"response": response, "text": "queued", "other fields": {"status_code": 202}}
+        return values.get(attempt.key, Result(response))
+
+
 def summary(r: Revocation) -> dict[str, object]:
     survivors = [f"{s.carrier} {s.bucket} {s.rebound_to.root if s.rebound_to else ''}".strip() for s in r.survivors]
     counts = {"rebound": r.rebound, "indeterminate": r.indeterminate, "openPermits": r.open_permits}
@@ -82,6 +89,12 @@ def perform(request: Any) -> dict[str, object]:
     match request["op"]:
         case "answer":
             return guard_answer(request)
+        case "foreign":
+            return {"outcome": guard.run(request["token"], request["key"], "", foreign).outcome}
+        case "post":
+            api = protected_opener(request["token"], request["service"], request["proxy"])
+            with api.open(request["key"], b"{}") as response:
+                return {"result": response.read().decode()}
         case "create":
             return vars(client.create_root(root.root, [request["service"]], labels={"made by": "a driver"}))
         case "reauthorize":

@@ -30,6 +30,8 @@ type request struct {
 	ID int `json:"id"`
 	// Op is "spawn", "commit", "guard", "headers" or "resolve", which starts the resolver.
 	// "answer" guards an act that only returns Status, or fails if that is 0.
+	// "foreign" guards an act that returns the kind of value that Key names.
+	// "post" sends to the URL in Key, with the client for a protected API whose proxy is Proxy.
 	// "create", "reauthorize", "rebind", "revoke" and "certificate" are for the root named Key, and Epoch.
 	Op      string `json:"op"`
 	Token   string `json:"token"`
@@ -39,6 +41,7 @@ type request struct {
 	// Times repeats the call in a row, with new keys and an act that does nothing.
 	Times int `json:"times"`
 
+	Proxy    string   `json:"proxy"`
 	Status   int      `json:"status"`
 	Read     bool     `json:"read"`
 	Voidable bool     `json:"voidable"`

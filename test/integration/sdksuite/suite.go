@@ -30,6 +30,8 @@ func Run(t *testing.T, driver Driver) {
 	run("killed after its effect", small, killedAfterItsEffect)
 	run("slow but alive", small, slowButAlive)
 	run("outside answers", small, outsideAnswers)
+	run("answers of other types", small, foreignAnswers)
+	run("the token goes only to the proxy", small, tokenOnlyToTheProxy)
 	run("declared answers", small, declaredAnswers)
 	run("an attempt that cannot be voided", small, unvoidable)
 	run("the life of a root", small, lifeOfARoot)

@@ -7,6 +7,7 @@ import {
   NotAcknowledged,
   NotDone,
   PartlyRebound,
+  protectedFetch,
   protectedHeaders,
   type Resolution,
   type Revocation,
@@ -26,6 +27,7 @@ interface Request {
   epoch: number;
   carriers: string[];
   once: boolean;
+  proxy: string;
 }
 
 const [url, upstream, caFile] = process.argv.slice(2);
@@ -54,6 +56,12 @@ async function guardAnswer({ token, key, status, read, voidable }: Request): Pro
   return { outcome, replayed, declaration, upstreamKey, result: new TextDecoder().decode(result) };
 }
 
+async function foreign({ key }: Attempt): Promise<object> {
+  const response = await fetch(`${upstream}/before`, { method: "POST", body: "{}" });
+  const values: Record<string, unknown> = { response, text: "queued", "other fields": { statusCode: 202 } };
+  return values[key] ?? { body: response.body };
+}
+
 function summary(r: Revocation): object {
   return { ...r, survivors: r.survivors.map((s) => `${s.carrier} ${s.bucket} ${s.reboundTo?.root ?? ""}`.trim()) };
 }
@@ -71,6 +79,11 @@ async function revoke(root: string, once: boolean): Promise<object> {
 async function perform(request: Request): Promise<object> {
   const { op, key: root, epoch } = request;
   if (op === "answer") return guardAnswer(request);
+  if (op === "foreign") return { outcome: (await guard.run({ token: request.token, key: root }, foreign)).outcome };
+  if (op === "post") {
+    const send = protectedFetch(request.token, request.service, request.proxy);
+    return { result: await (await send(request.key, { method: "POST", body: "{}" })).text() };
+  }
   if (op === "create")
     return client.createRoot({ root, services: [request.service], labels: { "made by": "a driver" } });
   if (op === "reauthorize") return client.reauthorize({ root, epoch });

@@ -9,6 +9,7 @@ from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
 from ._guard import Guard, NotDone, ResultLost
 from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
+from ._protected import protected_opener
 from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, RootEpoch, RootGrant, Survivor, Wait
 from ._token import Token, narrow, parse_token, protected_headers
 
@@ -41,4 +42,5 @@ __all__ = [
     "narrow",
     "parse_token",
     "protected_headers",
+    "protected_opener",
 ]

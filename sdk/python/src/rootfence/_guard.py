@@ -8,7 +8,6 @@ revoke waits for a resolver. It never reports "this did nothing" about a call th
 import contextlib
 import dataclasses
 import hashlib
-import inspect
 import secrets
 import threading
 from collections.abc import Callable
@@ -75,7 +74,8 @@ class Guard:
 
         The sink sees only the payload's digest, and refuses the key with any other. `act` must not resend, and must
         send nothing once it has ended. Its exception is the __cause__ of the Error, which is UNAVAILABLE for NotDone.
-        Any other but ResultLost gives OUTCOME_UNKNOWN, and leaves the permit open.
+        Any other but ResultLost gives OUTCOME_UNKNOWN, and leaves the permit open. So does any value but a Result
+        or None.
 
         `read` says that the request only reads, which counts if the service declares that reads have no effects.
         `voidable` says whether the service's resolver can stop the attempt. By default it can only if run_resolver has
@@ -187,13 +187,16 @@ class Guard:
         except Exception as error:
             raised = error
         stays_open = f"the upstream gave no certain answer, so attempt {attempt.id} stays open"
-        if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
-            # It may send at any time, so the sink is not told that it has stopped.
-            early = TypeError("act returned before its effect had finished; pass a plain, blocking function")
-            raise _failure("OUTCOME_UNKNOWN", stays_open, early) from early
+        if not _is_understood(result):
+            # A future or a stream may send at any time, so the sink is not told that the holder has stopped.
+            foreign = TypeError(
+                f"act returned a {type(result).__name__} that does not show that its effect has finished; "
+                "wait for the whole answer, and return Result(body, status=...) with the body as bytes or text"
+            )
+            raise _failure("OUTCOME_UNKNOWN", stays_open, foreign) from foreign
 
         verdict = classify(*_observe(result, raised), read, admitted.get("declarations") or {})
-        if isinstance(result, Result) and verdict.same_key != "first_answer":
+        if result and verdict.same_key != "first_answer":
             result = Result(external_ref=result.external_ref)
         request = settlement(admitted["permit"], verdict.outcome, result, verdict.relies_on or verdict.would_end)
         if verdict.holds and raised is not None:
@@ -230,7 +233,11 @@ class Guard:
             raise _failure("OUTCOME_UNKNOWN", what, error) from error
 
 
-def _observe(result: object, raised: Exception | None) -> tuple[str, int]:
+def _is_understood(result: object) -> bool:
+    return result is None or (isinstance(result, Result) and isinstance(result.body, bytes | bytearray | str))
+
+
+def _observe(result: Result | None, raised: Exception | None) -> tuple[str, int]:
     """Return the kind and the status of what an act returned or raised."""
     if isinstance(raised, NotDone):
         return "not_sent", 0
@@ -238,7 +245,7 @@ def _observe(result: object, raised: Exception | None) -> tuple[str, int]:
         return "final_failure", 0
     if raised is not None:
         return "no_answer", 0
-    if not isinstance(result, Result):
+    if result is None:
         return "done", 0
     if not isinstance(result.status, int):
         return "no_answer", 0

@@ -26,7 +26,7 @@ class Node:
     def __init__(self, url: str, tls: Callable[[], ssl.SSLContext]) -> None:
         self.url = url
         self.failed_at = 0.0
-        self._host, self._port, secure = _parse_url(url)
+        self._host, self._port, secure = parse_url(url)
         self._tls = tls if secure else None
         self._idle: deque[http.client.HTTPConnection] = deque()
         self._pid = os.getpid()
@@ -118,9 +118,9 @@ def _refusal(reason: str, answer: Json) -> Error:
     return Error(reason, message)
 
 
-def _parse_url(url: str) -> tuple[str, int, bool]:
+def parse_url(url: str) -> tuple[str, int, bool]:
     # The URL stays out of the message, since it may hold a password.
-    malformed = Error("INVALID", "a node's URL is malformed; use https://HOST:PORT, or http://127.0.0.1:PORT")
+    malformed = Error("INVALID", "a URL is malformed; use https://HOST:PORT, or http://127.0.0.1:PORT")
     try:
         parts = urlsplit(url)
         host, port = parts.hostname, parts.port

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestProtectedHTTPSendsTheTokenOnlyToTheProxy(t *testing.T) {
+	cluster := localtest.Start(t, local.Spec{Services: []local.Service{{Name: "crm", External: true}}, Shards: 1})
+	token := localtest.Carrier(t, localtest.Connect(t, cluster.File), "run", "crm")
+	echo := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			http.Redirect(w, r, r.URL.RawQuery, http.StatusSeeOther)
+		} else {
+			fmt.Fprint(w, r.Header.Get("Rootfence-Token"))
+		}
+	})
+	proxy, other := httptest.NewServer(echo), httptest.NewServer(echo)
+	defer proxy.Close()
+	defer other.Close()
+	api, narrowed := must.Get(client.ProtectedHTTP(nil, token, "crm", proxy.URL)), must.Get(client.Narrow(token, "crm"))
+	for url, want := range map[string]string{
+		proxy.URL + "/a":                      narrowed,
+		proxy.URL + "/?/b":                    narrowed,
+		other.URL + "/a":                      "",
+		proxy.URL + "/?" + other.URL:          "",
+		other.URL + "/?" + proxy.URL:          "",
+		other.URL + "/?" + proxy.URL + "/?/b": "",
+	} {
+		response := must.Get(api.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil))))
+		if got := string(must.Get(io.ReadAll(response.Body))); got != want {
+			t.Errorf("%s got the token %q, want %q", url, got, want)
+		}
+		response.Body.Close()
+	}
+	for _, proxies := range [][]string{nil, {"http://proxy.invalid"}, {"proxy:80"}} {
+		if _, err := client.ProtectedHTTP(nil, token, "crm", proxies...); reason.Of(err) != reason.Invalid {
+			t.Errorf("the proxies %q gave %v", proxies, err)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+// An HTTP client for a protected API, which sends the token only to the proxy.
+import { RootfenceError } from "./errors.js";
+import { originOf } from "./node.js";
+import { narrow } from "./token.js";
+
+const maxRedirects = 20;
+const redirects = [301, 302, 303, 307, 308];
+const bodyHeaders = ["Content-Type", "Content-Length", "Content-Encoding", "Content-Language", "Content-Location"];
+
+/**
+ * Returns a `fetch` that sends the service's part of the token only to the proxies at these URLs. Any other request
+ * goes without it, and so does one that was redirected from elsewhere.
+ */
+export function protectedFetch(token: string, service: string, ...proxyUrls: string[]): typeof fetch {
+  const narrowed = narrow(token, service);
+  const origins = proxyUrls.map(originOf);
+  if (origins.length === 0) throw new RootfenceError("INVALID", "no proxy is named; give the URL of at least one");
+
+  async function send(input: string | URL | Request, init: RequestInit | undefined, hops: number): Promise<Response> {
+    const request = new Request(input, init);
+    if (!origins.includes(new URL(request.url).origin)) return fetch(request);
+    const headers = new Headers(request.headers);
+    const hasBody = request.body !== null;
+    request.headers.set("Rootfence-Token", narrowed);
+    if (request.redirect !== "follow") return fetch(request);
+
+    // If fetch followed a redirect, it would take the token along.
+    const response = await fetch(request, { redirect: "manual" });
+    const location = response.headers.get("Location");
+    if (location === null || !redirects.includes(response.status)) return response;
+    await response.body?.cancel();
+    if (hops === maxRedirects) throw new TypeError(`the proxy redirected ${maxRedirects} times in a row`);
+    const target = new URL(location, request.url);
+    const next = { ...init, method: request.method, headers, signal: request.signal };
+    if (response.status === 303 ? next.method !== "HEAD" : response.status < 303 && next.method === "POST") {
+      Object.assign(next, { method: "GET", body: null });
+      for (const name of bodyHeaders) headers.delete(name);
+    } else if (hasBody && !next.body) {
+      throw new TypeError("the redirect needs the body again; give it in the options of fetch, not in a Request");
+    }
+    if (!origins.includes(target.origin)) for (const name of ["Authorization", "Cookie"]) headers.delete(name);
+    return send(target, next, hops + 1);
+  }
+  return (input, init) => send(input, init, 0);
+}
