@@ -13,7 +13,7 @@ func TestARootGetsAQuarterAndCloseWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		places := New(32)
 		var entered []ident.Carrier
-		for root, want := range []int{8, 8, 8, 4, 2, 1, 0} {
+		for root, want := range []int{8, 8, 8, 4, 1, 1, 1, 1, 0} {
 			carrier, err := ident.ParseCarrier(fmt.Sprintf("root-%d/1/1", root))
 			before := len(entered)
 			for err == nil {
