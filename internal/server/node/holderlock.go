@@ -15,8 +15,7 @@ import (
 // holderLockFile is in the data directory. Unlike the directory's own lock, it is held until the process dies.
 const holderLockFile = "HOLDER"
 
-// TakeHolderLock returns a lock that proves the file's earlier holders dead. Its name has the machine's, the
-// file's inode and a random text from the file, so a copy of the directory proves nothing about the original.
+// TakeHolderLock returns a lock that proves the file's earlier holders dead.
 func TakeHolderLock(path string) (*guard.Lock, error) {
 	// An os.File would be closed by the garbage collector.
 	fd, err := unix.Open(path, unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
@@ -32,12 +31,20 @@ func TakeHolderLock(path string) (*guard.Lock, error) {
 		_, err = unix.Write(fd, text)
 		err = errors.Join(err, unix.Fsync(fd))
 	}
-	machine, nameErr := os.Hostname()
-	var file unix.Stat_t
-	if err := errors.Join(err, nameErr, unix.Fstat(fd, &file)); err != nil {
+	name, nameErr := lockName(fd, text)
+	if err := errors.Join(err, nameErr); err != nil {
 		return nil, err
 	}
-	return guard.HeldLock(fmt.Sprintf("%s %d %s", machine, file.Ino, text)), nil
+	return guard.HeldLock(name), nil
+}
+
+// lockName differs for a copy, which can have the same content and inode and must prove nothing about the original.
+// A copy of a whole file system is on another device, and no other copy can keep the time of the file's last change.
+func lockName(fd int, text []byte) (string, error) {
+	machine, err := os.Hostname()
+	var file unix.Stat_t
+	err = errors.Join(err, unix.Fstat(fd, &file))
+	return fmt.Sprintf("%s %d %d %v %s", machine, file.Dev, file.Ino, file.Ctim, text), err
 }
 
 // holderLock returns nil if the node holds no permits itself, or cannot have the lock.
