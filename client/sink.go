@@ -174,7 +174,7 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 	a, err := s.call(ctx, seatOfToken(t, s.service), rpc.FieldAdmit, &apiv1.AdmitRequest{
 		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
 		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
-		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope,
+		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope, Exclusive: request.Exclusive,
 	})
 	if err != nil {
 		return nil, err

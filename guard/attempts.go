@@ -35,8 +35,8 @@ func (g *Guard) OpenAttempts(ctx context.Context, root string) (attempts []Attem
 func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 	carrier, err := ident.ParseCarrier(permit.Carrier)
 	return Attempt{
-		ID: permit.AttemptId, Carrier: carrier, Key: permit.Key, Operation: permit.Operation,
-		PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope, ExternalRef: permit.ExternalRef,
-		HolderState: permit.HolderState,
+		ID: permit.AttemptId, Service: permit.Service, Carrier: carrier, Key: permit.Key,
+		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
+		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState,
 	}, err
 }

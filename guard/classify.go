@@ -15,12 +15,12 @@ type Kind string
 const (
 	// NotSent means that the request provably never left, or that the upstream has voided the attempt.
 	NotSent Kind = "not_sent"
-	// Done means that the upstream did the request.
+	// Done means that the upstream did the request. A 301, 302 or 303 is how many APIs answer once they have.
 	Done Kind = "done"
-	// Refusal is a 3xx, a 4xx or a tool's error.
+	// Refusal is another 3xx, a 4xx or a tool's error.
 	Refusal Kind = "refusal"
 	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 425, 429,
-	// a 409 for an idempotency key that is still in use, and MCP's input_required and lost session.
+	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.
 	SendAgain Kind = "send_again"
 	// FinalFailure is surely the handler's own last word: 501, 505, a stdio server's JSON-RPC error
 	// for this call, or the error that a worker returned.
@@ -34,11 +34,24 @@ const (
 	NoAnswer Kind = "no_answer"
 )
 
-// KindOfStatus returns the kind of a whole HTTP answer from an API.
+// KindOfAnswer returns the kind of a whole HTTP answer from an API. Only its status and headers count, never its body.
+func KindOfAnswer(status int, header http.Header) Kind {
+	kind := KindOfStatus(status)
+	asksForRetry := header.Get("Retry-After") != "" ||
+		header.Get("Stripe-Should-Retry") == "true" || header.Get("X-Should-Retry") == "true"
+	if kind == Refusal && status >= http.StatusBadRequest && asksForRetry {
+		return SendAgain
+	}
+	return kind
+}
+
+// KindOfStatus is KindOfAnswer for an answer with no header that asks for a retry.
 func KindOfStatus(status int) Kind {
 	switch status {
 	case http.StatusAccepted:
 		return Started
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther:
+		return Done
 	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusTooEarly, http.StatusTooManyRequests:
 		return SendAgain
 	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:

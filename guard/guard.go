@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -39,6 +40,8 @@ type Guard struct {
 	leftovers *leftovers
 	heartbeat *heartbeat
 	watches   watches
+	// service is the name that the first permit gave.
+	service atomic.Pointer[string]
 	// lock and stopSweeping are set by NewUnderLock.
 	lock         *Lock
 	stopSweeping func()
@@ -72,6 +75,9 @@ type Effect struct {
 	VoidScope string
 	// Read says that the request only reads. That counts only if the service declares that reads have no effects.
 	Read bool
+	// Exclusive is for an upstream that is sent Attempt.UpstreamKey. While another carrier's request with the
+	// same one has no answer, Do returns IN_PROGRESS, so the upstream never has to refuse a key that is in use.
+	Exclusive bool
 }
 
 func (e *Effect) digest() []byte {
@@ -124,15 +130,21 @@ func (t *task) admission(holder string) *apiv1.AdmitRequest {
 	e := &t.effect
 	return &apiv1.AdmitRequest{
 		Token: e.Token, Key: e.Key, PayloadDigest: e.PayloadDigest, Holder: holder,
-		Operation: e.Operation, Voidable: e.Voidable, Read: e.Read, VoidScope: e.VoidScope,
+		Operation: e.Operation, Voidable: e.Voidable, Read: e.Read, VoidScope: e.VoidScope, Exclusive: e.Exclusive,
 	}
 }
 
-func (t *task) attempt(admitted *apiv1.AdmitResponse) Attempt {
-	e := &t.effect
+// begin returns the attempt, and keeps its holder alive until heartbeat.remove.
+func (g *Guard) begin(t *task, admitted *apiv1.AdmitResponse) Attempt {
+	e, service := &t.effect, g.service.Load()
+	if service == nil {
+		service = new(permitid.Service(admitted.Permit))
+		g.service.Store(service)
+	}
 	return Attempt{
-		ID: admitted.AttemptId, Carrier: t.carrier, Key: e.Key,
+		ID: admitted.AttemptId, Service: *service, Carrier: t.carrier, Key: e.Key,
 		Operation: e.Operation, PayloadDigest: e.PayloadDigest, VoidScope: e.VoidScope,
+		running: g.heartbeat.add(admitted.Permit),
 	}
 }
 
@@ -248,8 +260,7 @@ func (g *Guard) actAndSettle(
 }
 
 func (g *Guard) act(ctx context.Context, t *task, admitted *apiv1.AdmitResponse) (Result, error) {
-	attempt := t.attempt(admitted)
-	attempt.running = g.heartbeat.add(admitted.Permit)
+	attempt := g.begin(t, admitted)
 	defer g.heartbeat.remove(attempt.running)
 	return t.upstream.Act(ctx, attempt, t.effect.Payload)
 }

@@ -117,8 +117,7 @@ func (p *Pipeline) takeAdmission(j *job, request *apiv1.AdmitRequest, a *apiv1.S
 	j.admitted = rpc.AdmitResponse(a)
 	switch {
 	case err == nil && mayActAtOnce(ctx, j.admitted):
-		j.act = Act{Attempt: j.attempt(j.admitted), Payload: j.effect.Payload, job: j}
-		j.act.running = g.heartbeat.add(a.Permit)
+		j.act = Act{Attempt: g.begin(&j.task, j.admitted), Payload: j.effect.Payload, job: j}
 		return true
 	case err != nil && reason.Of(err) != reason.OutcomeUnknown:
 		finished.add(j, nil, err)

@@ -33,6 +33,7 @@ type Sink interface {
 type Attempt struct {
 	// ID is shared with no other attempt. Give it to the upstream as a unique key.
 	ID        string
+	Service   string
 	Carrier   ident.Carrier
 	Key       string
 	Operation string
@@ -59,12 +60,12 @@ func (a Attempt) Fenced() context.Context {
 }
 
 // UpstreamKey returns an idempotency key for the upstream, in the form of a UUID. It depends only on the
-// id of the carrier's birth root, the agent's key and the payload, so the upstream's own deduplication
-// holds across a retry, a sibling and a new epoch. A call without a key needs a random Effect.Key.
+// service, the id of the carrier's birth root, the agent's key and the payload, so the upstream's own deduplication
+// holds across a retry, a sibling and a new epoch. Set Effect.Exclusive, and give a call without a key a random one.
 func (a Attempt) UpstreamKey() string {
-	// Neither a root's id nor a key holds a zero byte.
-	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence upstream key\x00%s\x00%s\x00%s",
-		a.Carrier.Birth.Name(), a.Key, a.PayloadDigest))
+	// No name and no key holds a zero byte.
+	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence upstream key\x00%s\x00%s\x00%s\x00%s",
+		a.Service, a.Carrier.Birth.Name(), a.Key, a.PayloadDigest))
 	sum[6], sum[8] = sum[6]&0x0f|0x40, sum[8]&0x3f|0x80
 	return fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16])
 }

@@ -150,7 +150,10 @@ type AdmitRequest struct {
 	// The request only reads. That changes nothing unless the service declares that reads have no effects.
 	Read bool `protobuf:"varint,8,opt,name=read,proto3" json:"read,omitempty"`
 	// For the resolver: where the attempt can be voided, in at most 128 bytes of text.
-	VoidScope     string `protobuf:"bytes,9,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
+	VoidScope string `protobuf:"bytes,9,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
+	// The upstream gets one idempotency key for every carrier of the birth root's id that has this key and payload.
+	// So refuse with IN_PROGRESS while another exclusive attempt of theirs is open and has no answer.
+	Exclusive     bool `protobuf:"varint,30,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +249,13 @@ func (x *AdmitRequest) GetVoidScope() string {
 		return x.VoidScope
 	}
 	return ""
+}
+
+func (x *AdmitRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 // Either a permit and its attempt id, or a receipt.
@@ -878,7 +888,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\"]\n" +
 	"\x0eCommitResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xfb\x01\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\"\x99\x02\n" +
 	"\fAdmitRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
@@ -889,7 +899,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\bvoidable\x18\a \x01(\bR\bvoidable\x12\x12\n" +
 	"\x04read\x18\b \x01(\bR\x04read\x12\x1d\n" +
 	"\n" +
-	"void_scope\x18\t \x01(\tR\tvoidScope\"\xed\x01\n" +
+	"void_scope\x18\t \x01(\tR\tvoidScope\x12\x1c\n" +
+	"\texclusive\x18\x1e \x01(\bR\texclusive\"\xed\x01\n" +
 	"\rAdmitResponse\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +

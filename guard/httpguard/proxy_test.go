@@ -131,7 +131,7 @@ func (m mirrored) replays(t *testing.T) {
 	root.Revoke()
 	replay()
 	m.take(t, len(firsts))
-	root.CheckCertified(3)
+	root.CheckCertified(4)
 }
 
 func (m mirrored) refusesReuse(t *testing.T) {

@@ -27,8 +27,8 @@ type classifyVectors struct {
 		}
 	}
 	UpstreamKeys []struct {
-		BirthRoot, Key, Want string
-		PayloadDigest        []byte
+		Service, BirthRoot, Key, Want string
+		PayloadDigest                 []byte
 	}
 }
 
@@ -70,7 +70,7 @@ func TestUpstreamKeyHoldsAcrossSiblingsAndEpochs(t *testing.T) {
 	for _, v := range vectors.UpstreamKeys {
 		for n := uint32(1); n <= 2; n++ {
 			carrier := ident.Carrier{Birth: ident.NewRoot(v.BirthRoot, n), Ordinal: n}
-			attempt := guard.Attempt{Carrier: carrier, Key: v.Key, PayloadDigest: v.PayloadDigest}
+			attempt := guard.Attempt{Service: v.Service, Carrier: carrier, Key: v.Key, PayloadDigest: v.PayloadDigest}
 			if got := attempt.UpstreamKey(); got != v.Want {
 				t.Errorf("%s, key %s: got %s, want %s", carrier, v.Key, got, v.Want)
 			}

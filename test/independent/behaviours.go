@@ -81,7 +81,7 @@ var (
 		{name: "a slow 200", status: 200, lands: landsSlowly, outcome: committed},
 		{name: "a read", status: 200, outcome: committed, isRead: true, declaration: declaredReads, declared: read},
 		{name: "a failed read", status: 502, outcome: open, isRead: true, declaration: declaredReads, declared: read},
-		{name: "303", status: 303, lands: landsAtOnce, outcome: refused},
+		{name: "303", status: 303, lands: landsAtOnce, outcome: committed},
 		{name: "404", status: 404, outcome: refused},
 		{name: "409", status: 409, outcome: refused},
 		{name: keyInUse, status: 409, outcome: notProcessed},

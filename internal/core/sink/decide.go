@@ -125,6 +125,9 @@ func (m *machine) run(op *Op, at stamp, out *applied) Status {
 		return refusal
 	}
 	if op.Kind == Admit {
+		if m.permits.awaitsTwin(op) {
+			return inProgress
+		}
 		m.record.Attempts++
 		m.permits.open(op, root, m.record.Attempts, at.timeMs)
 		m.result.Row.Attempt = m.record.Attempts

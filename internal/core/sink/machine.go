@@ -93,6 +93,11 @@ func Open(config Config) replica.Open {
 		}
 		m.permits = loadPermits(m.record.Permits)
 		m.record.Permits = nil
+		for root := range m.permits.byRoot {
+			if m.fenced(root) {
+				m.permits.noteFence(root)
+			}
+		}
 		return m
 	}
 }

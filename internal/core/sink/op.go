@@ -37,6 +37,7 @@ const (
 const (
 	flagVoidable = 1 << iota
 	flagRead
+	flagExclusive
 	knownFlags = 1<<iota - 1
 )
 
@@ -61,6 +62,8 @@ type Op struct {
 	VoidScope       []byte
 	Declaration     []byte
 	SettledBy, Note []byte
+	// Exclusive makes an Admit wait for its twins. Nodes before the third version refuse it.
+	Exclusive bool
 }
 
 func (o *Op) flags() (flags byte) {
@@ -69,6 +72,9 @@ func (o *Op) flags() (flags byte) {
 	}
 	if o.Read {
 		flags |= flagRead
+	}
+	if o.Exclusive {
+		flags |= flagExclusive
 	}
 	return flags
 }
@@ -113,7 +119,7 @@ func (o *Op) decode(r *codec.Reader) bool {
 	}
 	if kind&extended != 0 {
 		flags := r.Byte()
-		o.Voidable, o.Read = flags&flagVoidable != 0, flags&flagRead != 0
+		o.Voidable, o.Read, o.Exclusive = flags&flagVoidable != 0, flags&flagRead != 0, flags&flagExclusive != 0
 		o.VoidScope, o.Declaration, o.SettledBy, o.Note = r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
 		if flags&^knownFlags != 0 || o.Kind == Commit {
 			return false

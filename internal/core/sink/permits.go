@@ -29,6 +29,8 @@ type permit struct {
 	encodedStop []byte
 	// status is the one whose being final would have ended the attempt, or 0.
 	status int
+	// fencedBytes is what it adds to permits.fencedBytes.
+	fencedBytes int
 
 	// Hints for resolvers, which are not replicated and decide no outcome: when the
 	// holder last checked the permit, and whether another holder is waiting for its key.
@@ -66,7 +68,10 @@ type effectID struct {
 type permits struct {
 	byEffect map[effectID]*permit
 	byRoot   map[ident.Root][]*permit
-	bytes    int
+	// fencedBytes is the part of bytes that fenced roots hold.
+	bytes, fencedBytes int
+	// unanswered has the exclusive permits that their twins wait for.
+	unanswered map[twinID]*permit
 	// stopped has, by attempt, those whose holder has stopped sending.
 	stopped map[uint64]*permit
 	// kept and keptByRoot are the bytes of their answers, which bytes leaves out.
@@ -79,7 +84,7 @@ type permits struct {
 func loadPermits(records []*pb.PermitRecord) permits {
 	ps := permits{
 		byEffect: map[effectID]*permit{}, byRoot: map[ident.Root][]*permit{},
-		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{},
+		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{}, unanswered: map[twinID]*permit{},
 	}
 	for _, r := range records {
 		p := &permit{attempt: r.Attempt, root: ident.Root(r.Root), timeMs: r.TimeMs, encoded: r.Admit}
@@ -122,6 +127,9 @@ func (ps *permits) add(p *permit) {
 		panic("sink: a permit holds a malformed operation")
 	}
 	ps.byEffect[effectOf(p.admit.Carrier, p.admit.Key)] = p
+	if p.admit.Exclusive {
+		ps.unanswered[twinOf(&p.admit)] = p
+	}
 	ps.bytes += len(p.root) + len(p.encoded)
 	open := ps.byRoot[p.root]
 	p.position = len(open)
@@ -147,6 +155,9 @@ func (ps *permits) setStop(p *permit, encoded []byte) {
 	}
 	p.status = declared.StatusOf(string(p.stop.Declaration))
 	ps.stopped[p.attempt] = p
+	if len(p.stop.Payload) > 0 {
+		ps.admitTwins(p)
+	}
 	ps.countStop(p, 1)
 }
 
@@ -161,16 +172,26 @@ func (ps *permits) countStop(p *permit, sign int) {
 	}
 }
 
+// noteFence takes the root's permits out of what live roots share. It may be repeated.
 func (ps *permits) noteFence(root ident.Root) {
-	ps.newlyFenced = ps.newlyFenced || slices.ContainsFunc(ps.byRoot[root], func(p *permit) bool {
-		return p.admit.Voidable
-	})
+	for _, p := range ps.byRoot[root] {
+		ps.newlyFenced = ps.newlyFenced || p.admit.Voidable
+		if p.fencedBytes == 0 {
+			p.fencedBytes = len(p.root) + len(p.encoded)
+			if p.stop != nil {
+				p.fencedBytes += len(p.encodedStop) - len(p.stop.Payload)
+			}
+			ps.fencedBytes += p.fencedBytes
+		}
+	}
 }
 
 // close removes the permit, and reports whether it was its root's last.
 func (ps *permits) close(p *permit) (last bool) {
 	delete(ps.byEffect, effectOf(p.admit.Carrier, p.admit.Key))
+	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)
+	ps.fencedBytes -= p.fencedBytes
 	if p.stop != nil {
 		delete(ps.stopped, p.attempt)
 		ps.countStop(p, -1)

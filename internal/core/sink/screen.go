@@ -7,7 +7,8 @@ import (
 
 const (
 	// Open permits are stored as one value, which a snapshot must be able to carry.
-	maxPermitBytes     = 16 << 20
+	// Live roots share half of it, so that a fence frees its root's share.
+	maxPermitBytes     = 32 << 20
 	maxOpenPermitsRoot = 1 << 13
 )
 
@@ -65,7 +66,9 @@ func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.
 func (r *role) hasRoomForPermit(root ident.Root, size int) bool {
 	own := len(r.permits.byRoot[root]) + r.reserved.byRoot[root]
-	return own < maxOpenPermitsRoot && share.Fits(size, own*size, r.permits.bytes+r.reserved.bytes, maxPermitBytes)
+	used := r.permits.bytes + r.reserved.bytes
+	return own < maxOpenPermitsRoot && share.Fits(size, own*size, used, maxPermitBytes) &&
+		share.Fits(size, own*size, used-r.permits.fencedBytes, maxPermitBytes/2)
 }
 
 // reservations counts the permits that are on their way into the log.

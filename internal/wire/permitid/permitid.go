@@ -44,7 +44,21 @@ func (p ID) String() string {
 
 // Parse reads a permit of the given cluster.
 func Parse(text, cluster string) (ID, error) {
-	var p ID
+	p, err := decode(text)
+	if err != nil || p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
+		return ID{}, reason.Invalid.Errorf(
+			"%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
+	}
+	return p, nil
+}
+
+// Service returns the service of a permit that a sink has issued.
+func Service(text string) string {
+	p, _ := decode(text)
+	return p.Service
+}
+
+func decode(text string) (p ID, err error) {
 	if encoded, ok := strings.CutPrefix(text, permitPrefix); ok && len(text) <= maxPermitLen {
 		if raw, err := base64.RawURLEncoding.DecodeString(encoded); err == nil {
 			r := codec.Reader{Rest: raw}
@@ -52,15 +66,10 @@ func Parse(text, cluster string) (ID, error) {
 			p.Carrier = ident.CarrierFromKey(codec.View(r.Rest))
 		}
 	}
-	var err error
 	if service, number, named := strings.Cut(p.Service, "~"); named {
 		var layout uint64
 		layout, err = strconv.ParseUint(number, 10, 32)
 		p.Service, p.Layout = service, ident.Layout(layout)
 	}
-	if err != nil || p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
-		return ID{}, reason.Invalid.Errorf(
-			"%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
-	}
-	return p, nil
+	return p, err
 }

@@ -56,5 +56,6 @@ class ClassifyTest(unittest.TestCase):
     def test_upstream_keys(self) -> None:
         for v in VECTORS["upstreamKeys"]:
             for place in ("1/1", "2/7"):
-                got = upstream_key(f"{v['birthRoot']}/{place}", v["key"], base64.b64decode(v["payloadDigest"]))
+                digest = base64.b64decode(v["payloadDigest"])
+                got = upstream_key(v["service"], f"{v['birthRoot']}/{place}", v["key"], digest)
                 self.assertEqual(got, v["want"])

@@ -38,7 +38,7 @@ export function kindOfStatus(status: number): AnswerKind {
   if ([307, 308, 425, 429].includes(status)) return "send_again";
   if ([501, 505].includes(status)) return "final_failure";
   if (canBeFinal(status)) return "doubtful_failure";
-  if (status >= 200 && status < 300) return "done";
+  if ((status >= 200 && status < 300) || [301, 302, 303].includes(status)) return "done";
   return status >= 300 && status < 500 ? "refusal" : "no_answer";
 }
 

@@ -82,7 +82,7 @@ export class Guard {
       carrier,
       key,
       operation,
-      upstreamKey: upstreamKey(carrier, key, payloadDigest),
+      upstreamKey: upstreamKey(this.#service, carrier, key, payloadDigest),
       voidScope,
     };
     for (let round = 0; round < maxRounds; round++) {

@@ -82,11 +82,11 @@ export interface Resolution extends Pick<Result, "body" | "externalRef"> {
 }
 
 /** `payloadDigest` is in base64. The key has the form of a UUID. */
-export function upstreamKey(carrier: string, key: string, payloadDigest: string): string {
+export function upstreamKey(service: string, carrier: string, key: string, payloadDigest: string): string {
   const birthRoot = carrier.split("/").slice(0, -2).join("/");
-  // Neither a root's id nor a key holds a zero byte.
+  // No name and no key holds a zero byte.
   const sum = createHash("sha256")
-    .update(`rootfence upstream key\0${birthRoot}\0${key}\0`)
+    .update(`rootfence upstream key\0${service}\0${birthRoot}\0${key}\0`)
     .update(payloadDigest, "base64")
     .digest();
   sum.writeUInt8((sum.readUInt8(6) & 0x0f) | 0x40, 6);

@@ -107,7 +107,7 @@ export class Resolver {
     // A resolver that ignores the signal must not hold its place for ever.
     const timedOut = once(signal, "abort").then(() => Promise.reject(signal.reason));
     timedOut.catch(() => {});
-    const found = await Promise.race([this.#resolve(attemptOf(permit), signal), timedOut]);
+    const found = await Promise.race([this.#resolve(attemptOf(this.#service, permit), signal), timedOut]);
     if (found?.outcome === "open") {
       this.#setBack(permit.attemptId);
       return;
@@ -127,9 +127,9 @@ export class Resolver {
   }
 }
 
-function attemptOf(permit: Permit): Attempt {
+function attemptOf(service: string, permit: Permit): Attempt {
   const { attemptId, carrier, key, operation = "", payloadDigest = "", voidScope = "", externalRef = "" } = permit;
-  const derived = upstreamKey(carrier, key, payloadDigest);
+  const derived = upstreamKey(service, carrier, key, payloadDigest);
   return {
     id: attemptId,
     carrier,

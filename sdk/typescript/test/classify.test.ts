@@ -48,7 +48,7 @@ test("a status alone gives the kind", async () => {
 test("upstream keys", () => {
   for (const v of upstreamKeys) {
     for (const place of ["1/1", "2/7"]) {
-      assert.equal(upstreamKey(`${v.birthRoot}/${place}`, v.key, v.payloadDigest), v.want);
+      assert.equal(upstreamKey(v.service, `${v.birthRoot}/${place}`, v.key, v.payloadDigest), v.want);
     }
   }
 });

@@ -46,7 +46,9 @@ func outsideAnswers(w *world) {
 	} {
 		key := fmt.Sprint(status)
 		first := w.expect(a.begin(w.answered(key, status))(), want.first)
-		inGo := guard.Attempt{Carrier: parsed.Carrier, Key: key, PayloadDigest: digest[:]}.UpstreamKey()
+		inGo := guard.Attempt{
+			Service: externalService, Carrier: parsed.Carrier, Key: key, PayloadDigest: digest[:],
+		}.UpstreamKey()
 		if first.Reason == "" && first.UpstreamKey != inGo {
 			w.t.Errorf("%d: the upstream's key is %s, and in Go %s", status, first.UpstreamKey, inGo)
 		}

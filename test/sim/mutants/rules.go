@@ -135,6 +135,12 @@ var mutants = []mutant{
 	{"forgotten-stop", []edit{
 		{sink + "permits.go", "len(r.Stop) > 0", "false"},
 	}},
+	{"twins-fly-together", []edit{
+		{sink + "twins.go", "return twin != nil", "return false"},
+	}},
+	{"live-carrier-evicted", []edit{
+		{sink + "eviction.go", "case refusal == staleView:", "case false:"},
+	}},
 	{"admission-not-checked", []edit{
 		{sink + "holders.go", "	r.check(&op, view)\n", "	r.result.Proceed = true\n"},
 	}},

@@ -37,7 +37,7 @@ def kind_of_status(status: int) -> AnswerKind:
         return "final_failure"
     if _can_be_final(status):
         return "doubtful_failure"
-    if 200 <= status < 300:
+    if 200 <= status < 300 or status in (301, 302, 303):
         return "done"
     return "refusal" if 300 <= status < 500 else "no_answer"
 

@@ -100,7 +100,7 @@ class Guard:
             elif admitted.get("proceed") is not True and (unused := self._check(admitted["permit"])):
                 receipt = unused
             else:
-                derived = upstream_key(carrier, key, digest)
+                derived = upstream_key(self._service, carrier, key, digest)
                 attempt = Attempt(admitted["attemptId"], carrier, key, operation, derived, void_scope)
                 return self._act(admitted, attempt, act, read)
             if not frees_key(receipt.outcome):

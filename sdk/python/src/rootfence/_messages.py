@@ -83,10 +83,11 @@ class Resolution:
     result: Result | None = None
 
 
-def upstream_key(carrier: str, key: str, payload_digest: bytes) -> str:
+def upstream_key(service: str, carrier: str, key: str, payload_digest: bytes) -> str:
     birth_root = carrier.rsplit("/", 2)[0]
-    # Neither a root's id nor a key holds a zero byte.
-    digest = hashlib.sha256(f"rootfence upstream key\0{birth_root}\0{key}\0".encode() + payload_digest).digest()
+    # No name and no key holds a zero byte.
+    names = f"rootfence upstream key\0{service}\0{birth_root}\0{key}\0"
+    digest = hashlib.sha256(names.encode() + payload_digest).digest()
     return str(uuid.UUID(bytes=digest[:16], version=4))
 
 

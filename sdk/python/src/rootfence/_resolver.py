@@ -74,7 +74,7 @@ class Resolver:
         return [due[name] for name in taken]
 
     def _settle(self, permit: Json) -> None:
-        attempt = _attempt_of(permit)
+        attempt = _attempt_of(self._service, permit)
         try:
             found = self._resolve(attempt)
             if found.outcome == "open":
@@ -100,13 +100,14 @@ class Resolver:
         return failures
 
 
-def _attempt_of(permit: Json) -> Attempt:
+def _attempt_of(service: str, permit: Json) -> Attempt:
+    digest = base64.b64decode(permit.get("payloadDigest", ""))
     return Attempt(
         id=permit["attemptId"],
         carrier=permit["carrier"],
         key=permit["key"],
         operation=permit.get("operation", ""),
-        upstream_key=upstream_key(permit["carrier"], permit["key"], base64.b64decode(permit.get("payloadDigest", ""))),
+        upstream_key=upstream_key(service, permit["carrier"], permit["key"], digest),
         void_scope=permit.get("voidScope", ""),
         external_ref=permit.get("externalRef", ""),
         holder_state=permit.get("holderState", ""),
