@@ -16,6 +16,14 @@ type Atomic interface {
 	Apply(state State, effect Effect) (result []byte, err error)
 }
 
+// Partitionable is an atomic service whose roots share no state: no effect depends on one by a carrier that was
+// born under another root's id. A service with one partition can be given more only if its code says so.
+type Partitionable interface {
+	Atomic
+	// RootsShareNoState marks the type, and is never called.
+	RootsShareNoState()
+}
+
 // Effect is one call. Its key and payload are valid only during Apply.
 type Effect struct {
 	Carrier ident.Carrier

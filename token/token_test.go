@@ -2,6 +2,8 @@ package token_test
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"strings"
 	"testing"
 
@@ -116,6 +118,26 @@ func BenchmarkVerify(b *testing.B) {
 	for b.Loop() {
 		if err := verify(keys, text, "pay"); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestALayoutIsPassedOnAndCannotBeChanged(t *testing.T) {
+	whole, _ := token.Parse(authorityKeys().MintIn(ident.Layouts{"pay": 17}, carrier, []string{"mail", "pay"}))
+	text, _ := whole.Narrow("pay")
+	narrowed, _ := token.Parse(text)
+	if err := verify(sinkKeys("pay"), text, "pay"); err != nil || narrowed.Layout("pay") != 17 || whole.Layout("mail") != 0 {
+		t.Fatalf("%s has the layout %d: %v", text, narrowed.Layout("pay"), err)
+	}
+	body := text[:strings.LastIndexByte(text, '~')]
+	for _, layout := range []string{"", "~", "~0", "~16", "~017", "~+17", "-17", "~17~17", "~4294967313"} {
+		altered := fmt.Sprintf("%s%s.%08x", body, layout, crc32.ChecksumIEEE([]byte(body+layout)))
+		parsed, err := token.Parse(altered)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := sinkKeys("pay").Verify(parsed, "pay"); reason.Of(err) != reason.Unauthenticated {
+			t.Errorf("with %q in place of its layout: %v", layout, err)
 		}
 	}
 }

@@ -480,7 +480,10 @@ type Group struct {
 	// Nodes that were moved out. They may still be handing the group over.
 	FormerMembers []uint64 `protobuf:"varint,20,rep,packed,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
 	// It is a partition that was added to a running service. It has every slot, for the tokens that name its id.
-	Added         bool `protobuf:"varint,70,opt,name=added,proto3" json:"added,omitempty"`
+	Added bool `protobuf:"varint,70,opt,name=added,proto3" json:"added,omitempty"`
+	// Until an added partition has had a leader: its first members, which start it from empty disks.
+	// No root is put in it before this list is gone, since from then on an empty disk is a lost one.
+	Founders      []uint64 `protobuf:"varint,71,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +579,13 @@ func (x *Group) GetAdded() bool {
 		return x.Added
 	}
 	return false
+}
+
+func (x *Group) GetFounders() []uint64 {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
 }
 
 // One thing that a key's holder did.
@@ -848,10 +858,12 @@ type NodeStatus struct {
 	// What else it knows to need attention, in words.
 	Problems []string `protobuf:"bytes,21,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The id of the key that it uses for new tokens, and the digest of its certificate's CA.
-	TokenKey      uint32 `protobuf:"varint,22,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
-	Issuer        string `protobuf:"bytes,23,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenKey uint32 `protobuf:"varint,22,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	Issuer   string `protobuf:"bytes,23,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Those of its atomic services whose code says that their roots share no state.
+	PartitionableServices []string `protobuf:"bytes,70,rep,name=partitionable_services,json=partitionableServices,proto3" json:"partitionable_services,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -987,6 +999,13 @@ func (x *NodeStatus) GetIssuer() string {
 		return x.Issuer
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetPartitionableServices() []string {
+	if x != nil {
+		return x.PartitionableServices
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1311,7 +1330,9 @@ type GroupHealth struct {
 	// Empty if no node that answered leads it.
 	Leader string `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Its voters are not yet its members.
-	Moving   bool             `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
+	// It was added to its service, and takes no roots yet.
+	Starting bool             `protobuf:"varint,70,opt,name=starting,proto3" json:"starting,omitempty"`
 	Replicas []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The leader answered with the gauges below.
 	Measured bool `protobuf:"varint,9,opt,name=measured,proto3" json:"measured,omitempty"`
@@ -1408,6 +1429,13 @@ func (x *GroupHealth) GetLeader() string {
 func (x *GroupHealth) GetMoving() bool {
 	if x != nil {
 		return x.Moving
+	}
+	return false
+}
+
+func (x *GroupHealth) GetStarting() bool {
+	if x != nil {
+		return x.Starting
 	}
 	return false
 }
@@ -2082,6 +2110,69 @@ func (x *AddServiceRequest) GetNewNodes() bool {
 	return false
 }
 
+// Adds partitions to a service. They take only roots that are created afterwards.
+type GrowServiceRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// How many it should have in all.
+	Partitions uint32 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// None, or at least three. Each new partition gets three of them, or of the nodes that hold the service.
+	Nodes         []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrowServiceRequest) Reset() {
+	*x = GrowServiceRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrowServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrowServiceRequest) ProtoMessage() {}
+
+func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
+func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GrowServiceRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *GrowServiceRequest) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *GrowServiceRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Changes the declarations of an external service.
 type DeclareRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2095,7 +2186,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2198,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2211,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -2156,7 +2247,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2259,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2272,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -2216,7 +2307,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2319,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2332,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Key) GetName() string {
@@ -2299,7 +2390,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2402,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2415,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -2361,7 +2452,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2464,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2477,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -2418,7 +2509,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2521,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2534,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 type ListKeysResponse struct {
@@ -2455,7 +2546,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2558,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2571,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2499,7 +2590,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2602,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2615,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -2577,7 +2668,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
-	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xec\x01\n" +
+	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\x88\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2588,7 +2679,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\tlast_slot\x18\x06 \x01(\rR\blastSlot\x12\x18\n" +
 	"\amembers\x18\a \x03(\x04R\amembers\x12%\n" +
 	"\x0eformer_members\x18\x14 \x03(\x04R\rformerMembers\x12\x14\n" +
-	"\x05added\x18F \x01(\bR\x05added\"\x83\x01\n" +
+	"\x05added\x18F \x01(\bR\x05added\x12\x1a\n" +
+	"\bfounders\x18G \x03(\x04R\bfounders\"\x83\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
@@ -2606,7 +2698,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf0\x03\n" +
+	"\x14GetNodeStatusRequest\"\xa7\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -2624,7 +2716,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0fhighest_version\x18\x14 \x01(\rR\x0ehighestVersion\x12\x1a\n" +
 	"\bproblems\x18\x15 \x03(\tR\bproblems\x12\x1b\n" +
 	"\ttoken_key\x18\x16 \x01(\rR\btokenKey\x12\x16\n" +
-	"\x06issuer\x18\x17 \x01(\tR\x06issuer\"\xaa\x02\n" +
+	"\x06issuer\x18\x17 \x01(\tR\x06issuer\x125\n" +
+	"\x16partitionable_services\x18F \x03(\tR\x15partitionableServices\"\xaa\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2653,7 +2746,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xaa\x05\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xc6\x05\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2661,7 +2754,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x16\n" +
-	"\x06moving\x18\a \x01(\bR\x06moving\x127\n" +
+	"\x06moving\x18\a \x01(\bR\x06moving\x12\x1a\n" +
+	"\bstarting\x18F \x01(\bR\bstarting\x127\n" +
 	"\breplicas\x18\b \x03(\v2\x1b.rootfence.v1.ReplicaStatusR\breplicas\x12\x1a\n" +
 	"\bmeasured\x18\t \x01(\bR\bmeasured\x12!\n" +
 	"\fview_current\x18\n" +
@@ -2713,7 +2807,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
-	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"|\n" +
+	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"d\n" +
+	"\x12GrowServiceRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x01(\rR\n" +
+	"partitions\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"|\n" +
 	"\x0eDeclareRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12>\n" +
 	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x10\n" +
@@ -2744,7 +2844,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xee\t\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xb8\n" +
+	"\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -2762,7 +2863,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"SetAddress\x12\x1f.rootfence.v1.SetAddressRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
 	"\rRetireSecrets\x12\".rootfence.v1.RetireSecretsRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
-	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
+	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12H\n" +
+	"\vGrowService\x12 .rootfence.v1.GrowServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
 	"\aDeclare\x12\x1c.rootfence.v1.DeclareRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
 	"\tCreateKey\x12\x1e.rootfence.v1.CreateKeyRequest\x1a\x17.rootfence.v1.KeyChange\x12D\n" +
 	"\tRevokeKey\x12\x1e.rootfence.v1.RevokeKeyRequest\x1a\x17.rootfence.v1.KeyChangeB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
@@ -2779,7 +2881,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
@@ -2809,26 +2911,27 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*RetireSecretsRequest)(nil),    // 25: rootfence.v1.RetireSecretsRequest
 	(*RemoveNodeRequest)(nil),       // 26: rootfence.v1.RemoveNodeRequest
 	(*AddServiceRequest)(nil),       // 27: rootfence.v1.AddServiceRequest
-	(*DeclareRequest)(nil),          // 28: rootfence.v1.DeclareRequest
-	(*MapChange)(nil),               // 29: rootfence.v1.MapChange
-	(*Key)(nil),                     // 30: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 31: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 32: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 33: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 34: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 35: rootfence.v1.RevokeKeyRequest
-	nil,                             // 36: rootfence.v1.GetMapResponse.LeadersEntry
-	(*commonv1.Declarations)(nil),   // 37: rootfence.v1.Declarations
+	(*GrowServiceRequest)(nil),      // 28: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 29: rootfence.v1.DeclareRequest
+	(*MapChange)(nil),               // 30: rootfence.v1.MapChange
+	(*Key)(nil),                     // 31: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 32: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 33: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 34: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 35: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 36: rootfence.v1.RevokeKeyRequest
+	nil,                             // 37: rootfence.v1.GetMapResponse.LeadersEntry
+	(*commonv1.Declarations)(nil),   // 38: rootfence.v1.Declarations
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	36, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	37, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	6,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	4,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	5,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
 	6,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
 	3,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	37, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	38, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	7,  // 8: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	12, // 9: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
 	15, // 10: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
@@ -2840,15 +2943,15 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 16: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
 	3,  // 17: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
 	5,  // 18: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	37, // 19: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	38, // 19: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
 	2,  // 20: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	30, // 21: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	30, // 22: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	31, // 21: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	31, // 22: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
 	0,  // 23: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
 	10, // 24: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
 	13, // 25: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
 	17, // 26: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	33, // 27: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	34, // 27: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
 	8,  // 28: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
 	19, // 29: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
 	21, // 30: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
@@ -2858,28 +2961,30 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	24, // 34: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
 	25, // 35: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
 	27, // 36: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	28, // 37: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	31, // 38: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	35, // 39: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	1,  // 40: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 41: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 42: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	18, // 43: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	34, // 44: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 45: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	20, // 46: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	29, // 47: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	29, // 48: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	29, // 49: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	29, // 50: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	29, // 51: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	29, // 52: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	29, // 53: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	29, // 54: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	32, // 55: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	32, // 56: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	40, // [40:57] is the sub-list for method output_type
-	23, // [23:40] is the sub-list for method input_type
+	28, // 37: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	29, // 38: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	32, // 39: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	36, // 40: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	1,  // 41: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 42: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 43: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	18, // 44: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	35, // 45: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 46: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	20, // 47: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	30, // 48: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	30, // 49: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	30, // 50: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	30, // 51: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	30, // 52: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	30, // 53: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	30, // 54: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	30, // 55: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	30, // 56: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	33, // 57: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	33, // 58: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	41, // [41:59] is the sub-list for method output_type
+	23, // [23:41] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2896,7 +3001,7 @@ func file_rootfence_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ const (
 	Cluster_SetAddress_FullMethodName      = "/rootfence.v1.Cluster/SetAddress"
 	Cluster_RetireSecrets_FullMethodName   = "/rootfence.v1.Cluster/RetireSecrets"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
+	Cluster_GrowService_FullMethodName     = "/rootfence.v1.Cluster/GrowService"
 	Cluster_Declare_FullMethodName         = "/rootfence.v1.Cluster/Declare"
 	Cluster_CreateKey_FullMethodName       = "/rootfence.v1.Cluster/CreateKey"
 	Cluster_RevokeKey_FullMethodName       = "/rootfence.v1.Cluster/RevokeKey"
@@ -64,6 +65,8 @@ type ClusterClient interface {
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(ctx context.Context, in *RetireSecretsRequest, opts ...grpc.CallOption) (*MapChange, error)
 	AddService(ctx context.Context, in *AddServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
+	// Returns when the map has changed. GetHealth shows when the new partitions have started.
+	GrowService(ctx context.Context, in *GrowServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
 	Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error)
 	CreateKey(ctx context.Context, in *CreateKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
 	RevokeKey(ctx context.Context, in *RevokeKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
@@ -217,6 +220,16 @@ func (c *clusterClient) AddService(ctx context.Context, in *AddServiceRequest, o
 	return out, nil
 }
 
+func (c *clusterClient) GrowService(ctx context.Context, in *GrowServiceRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_GrowService_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MapChange)
@@ -273,6 +286,8 @@ type ClusterServer interface {
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error)
 	AddService(context.Context, *AddServiceRequest) (*MapChange, error)
+	// Returns when the map has changed. GetHealth shows when the new partitions have started.
+	GrowService(context.Context, *GrowServiceRequest) (*MapChange, error)
 	Declare(context.Context, *DeclareRequest) (*MapChange, error)
 	CreateKey(context.Context, *CreateKeyRequest) (*KeyChange, error)
 	RevokeKey(context.Context, *RevokeKeyRequest) (*KeyChange, error)
@@ -327,6 +342,9 @@ func (UnimplementedClusterServer) RetireSecrets(context.Context, *RetireSecretsR
 }
 func (UnimplementedClusterServer) AddService(context.Context, *AddServiceRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddService not implemented")
+}
+func (UnimplementedClusterServer) GrowService(context.Context, *GrowServiceRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method GrowService not implemented")
 }
 func (UnimplementedClusterServer) Declare(context.Context, *DeclareRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method Declare not implemented")
@@ -610,6 +628,24 @@ func _Cluster_AddService_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_GrowService_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GrowServiceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GrowService(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GrowService_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GrowService(ctx, req.(*GrowServiceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_Declare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeclareRequest)
 	if err := dec(in); err != nil {
@@ -726,6 +762,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddService",
 			Handler:    _Cluster_AddService_Handler,
+		},
+		{
+			MethodName: "GrowService",
+			Handler:    _Cluster_GrowService_Handler,
 		},
 		{
 			MethodName: "Declare",

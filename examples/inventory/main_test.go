@@ -2,9 +2,11 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -35,6 +37,13 @@ func TestStockSurvivesARestartAndStopsAtTheFence(t *testing.T) {
 	}
 	move("order-1", `{"item": "bolt", "count": -4}`, "committed 6")
 	move("order-2", `{"item": "bolt", "count": -7}`, "declined only 6 in stock")
+
+	// All roots share the stock, so a second partition would have another.
+	grow := &apiv1.GrowServiceRequest{Service: "stock", Partitions: 2}
+	if _, err := operator.Cluster(client.Options{}).GrowService(t.Context(), grow); !errors.Is(err, reason.Invalid) ||
+		!strings.Contains(err.Error(), "may share state") {
+		t.Errorf("growing the service gave %v", err)
+	}
 
 	if _, err := operator.RevokeAndWait(t.Context(), &apiv1.RevokeRequest{
 		Roots: []*apiv1.RootEpoch{{Root: "picker", Epoch: 1}}, Reason: "done",

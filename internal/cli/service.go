@@ -14,9 +14,10 @@ import (
 )
 
 func newServiceCommand() *cobra.Command {
-	command := newParentCommand("service", "Add a protected service, or declare facts about one")
+	command := newParentCommand("service", "Add a protected service, grow one, or declare facts about one")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
-	command.AddCommand(newServiceAddCommand(cluster, output), newDeclareCommand(cluster, output))
+	command.AddCommand(
+		newServiceAddCommand(cluster, output), newServiceGrowCommand(cluster, output), newDeclareCommand(cluster, output))
 	return command
 }
 

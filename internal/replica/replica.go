@@ -98,7 +98,13 @@ func (r *replica) assigned() bool { return slices.Contains(r.group().Members, r.
 func (r *replica) followMap() {
 	if r.group() != nil && (r.generation == 0 || r.absent && r.assigned()) {
 		r.absent = false
-		r.beginRun(r.stores.retryDamaged)
+		founders := r.group().Founders
+		r.beginRun(func() error {
+			if err := r.stores.retryDamaged(); err != nil || !slices.Contains(founders, r.node.self) {
+				return err
+			}
+			return r.stores.found(founders)
+		})
 	}
 }
 

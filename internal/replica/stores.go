@@ -41,8 +41,8 @@ func storedGroups(volume store.Volume) (groups []topology.GroupID, err error) {
 	return groups, err
 }
 
-// Bootstrap gives a founding member of a group its first state. A group starts
-// in no other way, since empty disks may as well be lost ones.
+// Bootstrap gives a founding member of a group its first state. A group starts in no
+// other way, unless the map names its founders, since empty disks may as well be lost ones.
 func Bootstrap(volume store.Volume, group *topology.Group) error {
 	stored, err := storedGroups(volume)
 	if err != nil {
@@ -52,19 +52,30 @@ func Bootstrap(volume store.Volume, group *topology.Group) error {
 		return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node",
 			group.Name)
 	}
-	first := checkpoint{
-		position{1, 1},
-		membership{voters: sortedSet(slices.Clone(group.Members))},
-		topology.FirstVersion,
-	}
 	s := stores{volume: volume, group: group.ID}
+	return s.create(group.Members)
+}
+
+// found bootstraps a running node for a group that the map has just added, unless it has a store of that group.
+// If it had one and lost it, this gives it back its first state, which the restart rule treats as any old disk.
+func (s *stores) found(founders []topology.NodeID) error {
+	for _, suffix := range []string{storeMain, storeArrived, storeDamaged} {
+		if exists, err := s.exists(suffix); err != nil || exists {
+			return err
+		}
+	}
+	return s.create(founders)
+}
+
+func (s *stores) create(voters []topology.NodeID) error {
+	first := checkpoint{position{1, 1}, membership{voters: sortedSet(slices.Clone(voters))}, topology.FirstVersion}
 	if err := s.receive(true, first.writeTo); err != nil {
 		return errors.Join(err, s.close())
 	}
 	if err := s.close(); err != nil {
 		return err
 	}
-	return volume.Rename(s.name(storeIncoming), s.name(storeMain))
+	return s.volume.Rename(s.name(storeIncoming), s.name(storeMain))
 }
 
 // open finishes an install that was under way, and opens the main store.

@@ -48,6 +48,7 @@ func (w *world) spawnChildren(parent *history.Carrier, names ...string) ([]*hist
 	var ids []ident.Carrier
 	if err == nil {
 		err = reason.FromProto(replies.Replies[0].Error)
+		w.keepLayouts(replies.Replies[0])
 		for _, key := range replies.Replies[0].Carriers {
 			ids = append(ids, ident.CarrierFromKey(key))
 			if ids[len(ids)-1].Birth != parent.ID.Birth {

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -26,6 +27,8 @@ type clients struct {
 	resolving bool
 	// gathering has the request to each partition that has not yet left.
 	gathering map[topology.GroupID]*batch
+	// layouts has what the tokens of each root id name.
+	layouts map[string]ident.Layouts
 }
 
 // launch starts a task that is expected to end.

@@ -23,7 +23,7 @@ func (t paymentService) Apply(state service.State, effect service.Effect) ([]byt
 	result := binary.AppendUvarint(nil, count+1)
 	state.Set("count", result)
 	w := t.w
-	renewedAt := w.groups[w.shard(effect.Root)].renewedAt[w.layout.Partition(payments, effect.Carrier.Home()).ID]
+	renewedAt := w.groups[w.shard(effect.Root)].renewedAt[w.seat(payments, effect.Carrier).ID]
 	w.history.Applied(payments, effect, result, renewedAt)
 	if string(effect.Payload) == history.Overdraft {
 		return nil, errors.New("declined")
@@ -32,7 +32,7 @@ func (t paymentService) Apply(state service.State, effect service.Effect) ([]byt
 }
 
 func (w *world) partitionOf(e *history.Effect) topology.GroupID {
-	return w.layout.Partition(e.Service, e.Carrier.ID.Home()).ID
+	return w.seat(e.Service, e.Carrier.ID).ID
 }
 
 // operate sends one operation on an effect.
@@ -64,6 +64,7 @@ type batch struct {
 }
 
 func (w *world) sendInBatch(to topology.GroupID, op sink.Op) (*sink.Result, error) {
+	op.Layout = w.layout.Group(to).Layout
 	result := &sink.Result{}
 	if b := w.gathering[to]; b != nil {
 		b.ops, b.results = op.Append(b.ops), append(b.results, result)

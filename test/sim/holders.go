@@ -169,12 +169,16 @@ func (w *world) startResolvers() {
 	}
 	w.resolving = true
 	for _, g := range w.layout.Groups {
-		if g.External {
-			w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.resolve(g) })
-		}
-		if g.Service == jobs {
-			w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.abandon(g) })
-		}
+		w.startResolversOf(g)
+	}
+}
+
+func (w *world) startResolversOf(g *topology.Group) {
+	if g.External {
+		w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.resolve(g) })
+	}
+	if g.Service == jobs {
+		w.every(oneOf(w.random, 100*time.Millisecond, 600*time.Millisecond), func() { w.abandon(g) })
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -21,15 +22,29 @@ func (w *world) learn(state *pb.ControlState) {
 				f.former = append(f.former, g.Members)
 			}
 		}
+		for _, g := range w.layout.Groups[len(before.Groups):] {
+			w.groups[g.ID] = &groupFacts{renewedAt: map[topology.GroupID]time.Duration{}}
+			if w.resolving {
+				w.startResolversOf(g)
+			}
+		}
 		w.note("map changed", state.Map.Version)
 	}
 }
 
 // changeMap makes one change at a time, so that each is chosen against the map that it changes.
 func (w *world) changeMap(change *pb.ChangeControl) {
-	change.Secret, change.MapVersion, w.changingMap = operatorKey, w.layout.Proto.Version, true
+	w.changingMap = true
 	w.launch(func() {
-		w.learn(insist(w, topology.Control, change))
+		w.persist(change, func() bool {
+			// The map also changes when an added partition has started, which moves no member.
+			try := &pb.ChangeControl{Change: change.Change, Secret: operatorKey, MapVersion: w.layout.Proto.Version}
+			state, err := call(w, topology.Control, try)
+			if expect(err, try); err == nil {
+				w.learn(state)
+			}
+			return err == nil
+		})
 		w.persist("a map on every disk", func() bool {
 			return w.unreplaced == nil || !slices.ContainsFunc(w.nodes, w.lacksMap)
 		})
@@ -52,6 +67,9 @@ func (w *world) move(g *topology.Group, from, to topology.NodeID) {
 func (w *world) moveReplica() {
 	g, to := oneOf(w.random, w.layout.Groups...), oneOf(w.random, w.nodes...)
 	_, _, whole := w.standing(g)
+	if g.Founders != nil && !whole {
+		return // The Cluster API moves no group that has no leader, and this one may never have had one.
+	}
 	if !w.changingMap && !to.gone && !slices.Contains(g.Members, to.id) && (whole || w.chance(0.3)) {
 		w.move(g, oneOf(w.random, g.Members...), to.id)
 	}

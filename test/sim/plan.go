@@ -46,6 +46,8 @@ type plan struct {
 	hiccup float64
 	// ambush is the chance that a fault follows at once on something that a node logs.
 	ambush float64
+	// grows has services get more partitions during the storm.
+	grows bool
 }
 
 func drawPlan(random *rand.Rand) plan {

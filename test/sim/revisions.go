@@ -68,7 +68,7 @@ func (w *world) amend(row *apiv1.Receipt, outcome ident.Outcome) {
 		SettledBy: []byte("operator"), Note: []byte("simulated"),
 	}
 	w.persist(row, func() bool {
-		result, err := w.sendInBatch(w.layout.Partition(row.Service, carrier.Home()).ID, op)
+		result, err := w.sendInBatch(w.seat(row.Service, carrier).ID, op)
 		if err == nil {
 			err = result.Err()
 		}

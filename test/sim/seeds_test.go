@@ -30,14 +30,24 @@ var coverage = map[string]int{
 	"moving": 10, "node lost for good": 1, "log: installed a snapshot": 100,
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, 1, fixedSeeds, coverage) }
+
+func TestSeedsThatGrow(t *testing.T) {
+	runSeeds(t, FirstGrowingSeed, fixedSeeds/4, map[string]int{
+		"growing": 200, "spawned in an added partition": 1000, "refused a stale route": 30,
+		"rebind: ok": 250, "spawned under another root": 25, "revoke: acknowledged": 250,
+		"certificate: quiescent": 250, "disk: empty": 3, "disk: rolled back": 3, "moving": 3,
+	})
+}
+
+func runSeeds(t *testing.T, from uint64, count int, coverage map[string]int) {
 	t.Parallel()
-	reports := make([]Report, fixedSeeds)
+	reports := make([]Report, count)
 	var workers sync.WaitGroup
 	for first, step := 0, runtime.GOMAXPROCS(0); first < step; first++ {
 		workers.Go(func() {
 			for i := first; i < len(reports) && !t.Failed(); i += step {
-				reports[i] = Run(uint64(i+1), nil)
+				reports[i] = Run(from+uint64(i), nil)
 				if reports[i].Failure != nil {
 					t.Error(reports[i].Failure)
 				}

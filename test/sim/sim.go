@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -50,7 +51,9 @@ type Report struct {
 // Run runs one seed. It writes what happens to log, unless that is nil.
 func Run(seed uint64, log io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
-	report := play(drawPlan(random), random, log, (*world).storm)
+	p := drawPlan(random)
+	p.grows = seed >= FirstGrowingSeed
+	report := play(p, random, log, (*world).storm)
 	if report.Failure != nil {
 		report.Failure = fmt.Errorf("seed %d: %w\nreplay it with: make sim SEED=%d", seed, report.Failure, seed)
 	}
@@ -142,7 +145,7 @@ func (w *world) build() {
 	for i := range w.plan.nodes {
 		w.nodes = append(w.nodes, &node{w: w, id: topology.NodeID(i + 1), media: w.blankMedia()})
 	}
-	w.gathering = map[topology.GroupID]*batch{}
+	w.gathering, w.layouts = map[topology.GroupID]*batch{}, map[string]ident.Layouts{}
 	w.groups = map[topology.GroupID]*groupFacts{}
 	for _, g := range w.layout.Groups {
 		w.groups[g.ID] = &groupFacts{renewedAt: map[topology.GroupID]time.Duration{}}
@@ -174,6 +177,9 @@ func (w *world) storm() {
 	w.stormy = true
 	w.spawn(w.injectFaults)
 	w.spawn(w.sendTraffic)
+	if w.plan.grows {
+		w.spawn(w.growServices)
+	}
 	w.sleep(w.plan.storm)
 }
 

@@ -92,7 +92,7 @@ func (r *admitter) checkPartitionDisks(services []string, slot ident.Slot, layou
 // deposed leader could renew a view that lacks the fences of its successor.
 func (r *admitter) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
 	partition := request.Partition
-	r.servingUntil[partition] = r.leader.Now() + r.leader.Map().Lease()
+	r.noteServing(partition)
 	delete(r.lowUntil, partition)
 	if request.LowOnDisk {
 		r.lowUntil[partition] = r.leader.Now() + lowMemory

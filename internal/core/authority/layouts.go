@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -18,19 +19,34 @@ import (
 // the first epoch, and they never change. Whatever sends a carrier to a partition, or a fence after it, takes
 // them from that record: the token, an adoption, and the digest of a manifest. None of them asks the map.
 
-// chooseLayouts gives each partition of a service the same chance of a new root. It passes over an added one that
-// has not renewed its view lately, as when it has yet to elect a leader, or that is low on disk.
+// noteServing takes a partition's request for a lease as proof that it has a leader.
+func (r *admitter) noteServing(partition uint32) {
+	r.servingUntil[partition] = r.leader.Now() + r.leader.Map().Lease()
+	if r.groupOf(partition).Founders != nil {
+		// If this call fails, the partition's next request brings another.
+		options := replica.CallOptions{Timeout: callTimeout}
+		replica.Call(r.leader, topology.Control, &pb.Founded{Group: partition}, options, func(*pb.Empty, error) {})
+	}
+}
+
+// takesRoots reports whether an added partition has been founded, has a leader, and has room on its disk.
+func (r *admitter) takesRoots(g *topology.Group) bool {
+	now := r.leader.Now()
+	return g.Founders == nil && now < r.servingUntil[uint32(g.ID)] && now >= r.lowUntil[uint32(g.ID)]
+}
+
+// chooseLayouts gives each partition of a service the same chance of a new root, unless it was added and takes none.
 func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
 	if r.leader.Version() < topology.ThirdVersion {
 		return nil
 	}
 	// The slot is the hash's first bytes. The draw must not depend on it, or some of layout 0 would get no roots.
 	hash := sha256.Sum256([]byte(root))
-	draw, now := binary.BigEndian.Uint64(hash[8:]), r.leader.Now()
+	draw := binary.BigEndian.Uint64(hash[8:])
 	layouts := ident.Layouts{}
 	for _, service := range services {
 		ready := slices.DeleteFunc(slices.Clone(r.leader.Map().Partitions(service)), func(g *topology.Group) bool {
-			return g.Layout != 0 && (now >= r.servingUntil[uint32(g.ID)] || now < r.lowUntil[uint32(g.ID)])
+			return g.Layout != 0 && !r.takesRoots(g)
 		})
 		if len(ready) > 0 {
 			layouts[service] = uint32(ready[draw%uint64(len(ready))].Layout)

@@ -73,6 +73,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.retireSecrets(c.RetireSecrets.GetRetire())
 	case *pb.ChangeControl_AddService:
 		return d.addService(c.AddService)
+	case *pb.ChangeControl_GrowService:
+		return d.growService(c.GrowService)
 	case *pb.ChangeControl_Declare:
 		return d.declare(c.Declare)
 	case *pb.ChangeControl_CreateKey:

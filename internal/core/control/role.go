@@ -40,6 +40,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.change(request, replica.AnswerTo(request, reply))
 	case *pb.RaiseVersion:
 		r.raiseVersion(request, replica.AnswerTo(request, reply))
+	case *pb.Founded:
+		r.founded(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:
 		r.propose(&pb.ControlEntry{Event: request.Event, EventId: request.Id}, func() { reply(&pb.Empty{}, nil) })
 	case *pb.ListAudit:

@@ -39,9 +39,7 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	}
 	groups := d.newPartitions(name, partitions, nodes)
 	if old := d.service(name); old != nil {
-		existing := slices.DeleteFunc(slices.Clone(d.Map.Groups), func(g *apiv1.Group) bool {
-			return g.Service != name
-		})
+		existing, _ := topology.SplitAdded(d.partitionsOf(name))
 		sameMembers := func(a, b *apiv1.Group) bool { return slices.Equal(a.Members, b.Members) }
 		same := old.External == add.Service.External && proto.Equal(old.Declarations, declarations)
 		if same && slices.EqualFunc(existing, groups, sameMembers) {
@@ -103,13 +101,16 @@ func (d *draft) distinctNodes(names []string) ([]uint64, error) {
 	return ids, nil
 }
 
+func (d *draft) lastGroupID() (id uint32) {
+	for _, g := range d.Map.Groups {
+		id = max(id, g.Id)
+	}
+	return id
+}
+
 // newPartitions gives each partition consecutive nodes, starting one further each time to spread the leaders.
 func (d *draft) newPartitions(service string, count int, nodes []uint64) []*apiv1.Group {
-	var lastID uint32
-	for _, g := range d.Map.Groups {
-		lastID = max(lastID, g.Id)
-	}
-	groups := make([]*apiv1.Group, count)
+	lastID, groups := d.lastGroupID(), make([]*apiv1.Group, count)
 	for i := range groups {
 		first, last := topology.Range(i, count)
 		groups[i] = &apiv1.Group{

@@ -61,7 +61,7 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 	for _, p := range due[:min(len(due), maxExpiring)] {
 		outcome, reliesOn := p.declaredEnd(owner, now)
 		settle := Op{
-			Kind: Settle, Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,
+			Kind: Settle, Carrier: p.admit.Carrier, Layout: p.admit.Layout, Key: p.admit.Key, Attempt: p.attempt,
 			Outcome: outcome, Declaration: []byte(reliesOn),
 		}
 		ops = settle.Append(ops)

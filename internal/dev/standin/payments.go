@@ -34,6 +34,8 @@ var (
 	errOverflow = errors.New("the balance would overflow; use another account")
 )
 
+func (payments) RootsShareNoState() {}
+
 func (payments) Apply(state service.State, effect service.Effect) ([]byte, error) {
 	p, ok := parsePayment(effect.Payload)
 	if !ok {

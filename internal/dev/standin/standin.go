@@ -56,6 +56,8 @@ func Atomic(handler string) service.Atomic {
 // counter counts a partition's effects, and answers nothing.
 type counter struct{}
 
+func (counter) RootsShareNoState() {}
+
 func (counter) Apply(state service.State, _ service.Effect) ([]byte, error) {
 	count, _ := binary.Uvarint(state.Get("count"))
 	state.Set("count", binary.AppendUvarint(nil, count+1))
@@ -71,6 +73,8 @@ const (
 	boardTickets = 4
 	subjectBytes = 24
 )
+
+func (tickets) RootsShareNoState() {}
 
 func (tickets) Apply(state service.State, effect service.Effect) ([]byte, error) {
 	root := effect.Carrier.Birth.Name()

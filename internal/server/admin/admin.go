@@ -54,7 +54,9 @@ type Config struct {
 	// Authority and Services say which groups the node's configuration lets it hold.
 	Authority bool
 	Services  []string
-	Secrets   Secrets
+	// Partitionable has the atomic services whose code says that their roots share no state.
+	Partitionable []string
+	Secrets       Secrets
 	// HighestVersion is the newest cluster version that the node knows.
 	HighestVersion topology.Version
 	Peers          access.Peers

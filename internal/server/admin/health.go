@@ -99,7 +99,7 @@ func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
 	for _, g := range m.Groups {
 		health := &apiv1.GroupHealth{
 			Id: uint32(g.ID), Name: g.Name, Kind: g.Kind, Service: g.Service,
-			Members: names(m, g.Members), Replicas: replicas[uint32(g.ID)],
+			Members: names(m, g.Members), Replicas: replicas[uint32(g.ID)], Starting: g.Founders != nil,
 		}
 		slices.SortFunc(health.Replicas, func(a, b *apiv1.ReplicaStatus) int { return strings.Compare(a.Node, b.Node) })
 		if leader := leaderOf(health); leader != nil {

@@ -29,7 +29,7 @@ func (s *Server) status() *apiv1.NodeStatus {
 		KeysCurrent: s.config.Cache.Current(), HighestVersion: uint32(s.config.HighestVersion),
 		Authority: s.config.Authority, Services: s.config.Services, Problems: s.config.Problems(),
 		SecretsRevision: s.config.Secrets.Revision, TokenKey: s.config.Secrets.TokenKey,
-		Issuer: s.config.Secrets.Issuer,
+		Issuer: s.config.Secrets.Issuer, PartitionableServices: s.config.Partitionable,
 	}
 	if s.config.Cache.Diverged() {
 		status.Problems = append(status.Problems, "node "+status.Name+" has a map or keys that the cluster never had, "+

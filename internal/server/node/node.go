@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -133,6 +134,13 @@ func (n *node) startHost(services Services) (err error) {
 	return err
 }
 
+func (s Services) partitionable() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Atomic)), func(name string) bool {
+		_, declared := s.Atomic[name].(service.Partitionable)
+		return !declared
+	})
+}
+
 func (n *node) peerRules() access.Peers {
 	return access.Peers{Map: n.cache.Map, Certified: n.peers.Certified}
 }
@@ -154,7 +162,7 @@ func (n *node) startFront(services Services) error {
 	n.callers = clientCallers(c, n.cache, keyring)
 	n.admin = admin.New(admin.Config{
 		Self: c.ID, DataDir: c.DataDir, Cache: n.cache, Host: n.host, Network: n.peers,
-		Authority: c.Authority, Services: c.ServiceNames(), Log: n.log,
+		Authority: c.Authority, Services: c.ServiceNames(), Partitionable: services.partitionable(), Log: n.log,
 		Secrets: admin.Secrets{
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},

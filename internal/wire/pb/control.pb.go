@@ -217,6 +217,7 @@ type ChangeControl struct {
 	//	*ChangeControl_CreateKey
 	//	*ChangeControl_RevokeKey
 	//	*ChangeControl_Declare
+	//	*ChangeControl_GrowService
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -358,6 +359,15 @@ func (x *ChangeControl) GetDeclare() *apiv1.DeclareRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetGrowService() *apiv1.GrowServiceRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_GrowService); ok {
+			return x.GrowService
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -409,6 +419,10 @@ type ChangeControl_Declare struct {
 	Declare *apiv1.DeclareRequest `protobuf:"bytes,30,opt,name=declare,proto3,oneof"`
 }
 
+type ChangeControl_GrowService struct {
+	GrowService *apiv1.GrowServiceRequest `protobuf:"bytes,70,opt,name=grow_service,json=growService,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -428,6 +442,8 @@ func (*ChangeControl_CreateKey) isChangeControl_Change() {}
 func (*ChangeControl_RevokeKey) isChangeControl_Change() {}
 
 func (*ChangeControl_Declare) isChangeControl_Change() {}
+
+func (*ChangeControl_GrowService) isChangeControl_Change() {}
 
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
@@ -482,6 +498,51 @@ func (x *RaiseVersion) GetMapVersion() uint64 {
 	return 0
 }
 
+// Says that an added partition has had a leader, so that the map drops its founders. Reply: Empty.
+type Founded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Founded) Reset() {
+	*x = Founded{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founded) ProtoMessage() {}
+
+func (x *Founded) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founded.ProtoReflect.Descriptor instead.
+func (*Founded) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Founded) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 // Adds to the audit log something that was done on one node. Reply: Empty.
 type RecordEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +555,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +567,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +580,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -549,7 +610,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +622,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +635,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -620,7 +681,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +693,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +706,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -689,7 +750,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +762,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +775,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -753,7 +814,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xf2\x05\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb9\x06\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -770,14 +831,17 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"create_key\x18\a \x01(\v2 .rootfence.internal.v1.StoredKeyH\x00R\tcreateKey\x12?\n" +
 	"\n" +
 	"revoke_key\x18\b \x01(\v2\x1e.rootfence.v1.RevokeKeyRequestH\x00R\trevokeKey\x128\n" +
-	"\adeclare\x18\x1e \x01(\v2\x1c.rootfence.v1.DeclareRequestH\x00R\adeclare\x12\x1f\n" +
+	"\adeclare\x18\x1e \x01(\v2\x1c.rootfence.v1.DeclareRequestH\x00R\adeclare\x12E\n" +
+	"\fgrow_service\x18F \x01(\v2 .rootfence.v1.GrowServiceRequestH\x00R\vgrowService\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"M\n" +
+	"mapVersion\"\x1f\n" +
+	"\aFounded\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"M\n" +
 	"\vRecordEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\xac\x01\n" +
@@ -811,57 +875,60 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),               // 0: rootfence.internal.v1.ControlState
 	(*StoredKey)(nil),                  // 1: rootfence.internal.v1.StoredKey
 	(*WatchControl)(nil),               // 2: rootfence.internal.v1.WatchControl
 	(*ChangeControl)(nil),              // 3: rootfence.internal.v1.ChangeControl
 	(*RaiseVersion)(nil),               // 4: rootfence.internal.v1.RaiseVersion
-	(*RecordEvent)(nil),                // 5: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),               // 6: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                      // 7: rootfence.internal.v1.Probe
-	(*AuditCursor)(nil),                // 8: rootfence.internal.v1.AuditCursor
-	nil,                                // 9: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),           // 10: rootfence.v1.ClusterMap
-	(*apiv1.Key)(nil),                  // 11: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),       // 12: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),   // 13: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),   // 14: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),    // 15: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),    // 16: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),    // 17: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil), // 18: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),     // 19: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),       // 20: rootfence.v1.DeclareRequest
-	(*apiv1.AuditEvent)(nil),           // 21: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),           // 22: rootfence.v1.NodeStatus
+	(*Founded)(nil),                    // 5: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                // 6: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),               // 7: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                      // 8: rootfence.internal.v1.Probe
+	(*AuditCursor)(nil),                // 9: rootfence.internal.v1.AuditCursor
+	nil,                                // 10: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),           // 11: rootfence.v1.ClusterMap
+	(*apiv1.Key)(nil),                  // 12: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),       // 13: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),   // 14: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),   // 15: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),    // 16: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),    // 17: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),    // 18: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil), // 19: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),     // 20: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),       // 21: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),   // 22: rootfence.v1.GrowServiceRequest
+	(*apiv1.AuditEvent)(nil),           // 23: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),           // 24: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	10, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	11, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	1,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	11, // 2: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	12, // 3: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	13, // 4: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	14, // 5: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	15, // 6: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	16, // 7: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	17, // 8: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	18, // 9: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	12, // 2: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	13, // 3: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	14, // 4: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	15, // 5: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	16, // 6: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	17, // 7: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	18, // 8: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	19, // 9: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
 	1,  // 10: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	19, // 11: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	20, // 12: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	21, // 13: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 14: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	21, // 15: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 16: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	22, // 17: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	9,  // 18: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 11: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	21, // 12: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	22, // 13: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	23, // 14: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 15: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	23, // 16: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 17: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	24, // 18: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	10, // 19: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -880,6 +947,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_CreateKey)(nil),
 		(*ChangeControl_RevokeKey)(nil),
 		(*ChangeControl_Declare)(nil),
+		(*ChangeControl_GrowService)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -887,7 +955,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,7 @@
 // slot, and which nodes hold a group.
 //
 // A Map never changes. From one version to the next, groups are only added and
-// keep their slots; only their members, the nodes and the services' declarations change.
+// keep their slots; only their members and founders, the nodes and the services' declarations change.
 package topology
 
 import (
@@ -46,6 +46,8 @@ type Group struct {
 	Members []NodeID
 	// Former members were moved out.
 	Former []NodeID
+	// Founders may start the group from empty disks. There are none once it has had a leader.
+	Founders []NodeID
 }
 
 // HasHad reports whether the node is a member, or was one.
@@ -165,6 +167,9 @@ func (m *Map) add(p *apiv1.Group) error {
 	}
 	for _, id := range p.FormerMembers {
 		g.Former = append(g.Former, NodeID(id))
+	}
+	for _, id := range p.Founders {
+		g.Founders = append(g.Founders, NodeID(id))
 	}
 	owner := KindAuthority
 	if g.Kind == KindSink {

@@ -13,7 +13,13 @@ interface ClusterMap {
   clusterId: string;
   version: string;
   nodes: { id: string; url: string }[];
-  groups: { kind: string; service?: string; members: string[] }[];
+  groups: Group[];
+}
+
+interface Group {
+  kind: string;
+  service?: string;
+  members: string[];
 }
 
 export class Cluster {
@@ -90,7 +96,9 @@ export class Cluster {
     for (const node of byHealth([...this.#nodes.values()]).slice(0, this.#map ? 3 : Infinity)) {
       const { failedAt } = node;
       try {
-        this.#adopt((await this.#post(node, "", "Cluster/GetMap", "{}")).map as ClusterMap);
+        const answer = await this.#post(node, "", "Cluster/GetMap", "{}");
+        const map = answer.map as ClusterMap;
+        this.#adopt({ ...map, groups: [...map.groups, ...((answer.addedPartitions ?? []) as Group[])] });
         // A node that is cut off from its groups still has a map, so this says nothing of its health.
         node.failedAt = failedAt;
         return;

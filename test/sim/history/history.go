@@ -28,12 +28,13 @@ const (
 	P6 Promise = "P6 (live carriers keep running)"
 	P7 Promise = "P7 (one key, one effect)"
 
-	Final    Promise = "REVOKED is final"
-	Truthful Promise = "answers are truthful"
-	NoTwins  Promise = "no twins"
-	OneLog   Promise = "replicas never diverge"
-	NoPanic  Promise = "no panic"
-	Progress Promise = "progress after healing"
+	Final     Promise = "REVOKED is final"
+	Truthful  Promise = "answers are truthful"
+	OneLayout Promise = "a root's id acts at one partition of a service"
+	NoTwins   Promise = "no twins"
+	OneLog    Promise = "replicas never diverge"
+	NoPanic   Promise = "no panic"
+	Progress  Promise = "progress after healing"
 )
 
 // Violation is a broken promise.

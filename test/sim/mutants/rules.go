@@ -7,6 +7,30 @@ const (
 )
 
 var mutants = []mutant{
+	// The rules of model/grow.pml. The tests of packages token and certificate hold the other two.
+	{"FENCE_BY_MAP", []edit{
+		{shard + "routes.go", "if added := layouts.Of(service); added != 0 {", "if added := 0; added != 0 {"},
+	}},
+	{"ADOPT_WITHOUT_LAYOUT", []edit{
+		{shard + "rebind.go", "Layouts: ident.Layouts(birth.Layouts).Only(spec.Services),", ""},
+	}},
+	{"ANY_LAYOUT", []edit{
+		{"internal/wire/topology/topology.go", "return layout == g.Layout && ", "return "},
+	}},
+	{"LAYOUT_PER_EPOCH", []edit{
+		{shard + "roots.go", "record.Layouts = previous.Layouts", ""},
+	}},
+	{"ROOTS_WHILE_FOUNDING", []edit{
+		{shard + "layouts.go", "return g.Founders == nil && ", "return "},
+	}},
+	{"child-in-its-parents-layout", []edit{
+		{shard + "layouts.go", "child.GetLayouts()), known", "home.GetLayouts()), known"},
+	}},
+	{"digest-without-layouts", []edit{
+		{shard + "roots.go", "manifestLayouts(root, record.Layouts, record.Adopted).Bind(packed.Digest())",
+			"packed.Digest()"},
+	}},
+
 	// A revoke's status shows every survivor.
 	{"STATUS_HIDES_REBOUND", []edit{
 		{shard + "survivors.go", "if len(release.HeldBy) > 0 {", "if false {"},

@@ -100,7 +100,7 @@ class Cluster:
         for node in nodes[:3] if self._routes else nodes:
             failed_at = node.failed_at
             try:
-                self._adopt(self._post(node, "", "Cluster/GetMap", b"{}", {})["map"])
+                self._adopt(self._post(node, "", "Cluster/GetMap", b"{}", {}))
             except (Error, LookupError, TypeError, ValueError, AttributeError) as error:
                 node.failed_at = time.monotonic()
                 problem = f"{node.url}: {getattr(error, 'message', repr(error))}"
@@ -110,7 +110,8 @@ class Cluster:
                 return
         raise Error("UNAVAILABLE", f"no node gave the cluster's map ({problem})")
 
-    def _adopt(self, cluster_map: Json) -> None:
+    def _adopt(self, answer: Json) -> None:
+        cluster_map = answer["map"]
         if self._map_id not in ("", cluster_map["clusterId"]):
             raise ValueError(f"its map is not that of cluster {self._map_id}")
         version = int(cluster_map["version"])
@@ -118,7 +119,7 @@ class Cluster:
             return
         urls = {node["id"]: str(node["url"]) for node in cluster_map["nodes"]}
         members: dict[str, set[str]] = {}
-        for group in cluster_map["groups"]:
+        for group in cluster_map["groups"] + answer.get("addedPartitions", []):
             if group["kind"] in ("sink", AUTHORITY):
                 members.setdefault(group.get("service") or AUTHORITY, set()).update(urls[m] for m in group["members"])
         # Each client has its own order, which spreads a fleet over the nodes.

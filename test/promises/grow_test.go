@@ -1,0 +1,84 @@
+package promises
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/guides"
+)
+
+func TestTheGuideToGrowing(t *testing.T) { guides.Run(t, "docs/growing.md") }
+
+func grow(f *fleet.Fleet, partitions uint32) {
+	f.Helper()
+	cluster := f.Client.Cluster(client.Options{})
+	for _, service := range fleet.Services {
+		_, err := cluster.GrowService(f.Ctx, &apiv1.GrowServiceRequest{Service: service, Partitions: partitions})
+		f.Must(err)
+	}
+	f.Until("the added partitions have started", func() bool {
+		health, err := cluster.GetHealth(f.Ctx, &apiv1.GetHealthRequest{})
+		f.Must(err)
+		behind := func(n *apiv1.NodeHealth) bool { return n.Status.GetMapVersion() < health.MapVersion }
+		added := slices.DeleteFunc(health.Groups, func(g *apiv1.GroupHealth) bool { return g.Starting || g.Service == "" })
+		return len(added) == int(partitions)*len(fleet.Services) && !slices.ContainsFunc(health.Nodes, behind)
+	})
+}
+
+// The roots of the traffic are in layout 0 and in added partitions, and the successor adopts carriers of them all.
+// The services grow again under it, and then each of their nodes loses its disk in turn.
+func TestPromisesHoldWhileServicesGrow(t *testing.T) {
+	f := fleet.Start(t, local.Spec{Shards: 2, Partitions: 1, Services: fleet.StandIns(fleet.Services...)})
+	grow(f, 3)
+	traffic := f.Traffic(12, 5*time.Millisecond)
+	grow(f, 4)
+	for round := range 3 {
+		victims := []string{f.Nodes("tickets")[round], f.Nodes("mail")[round]}
+		f.Each(f.Cluster.Kill, victims...)
+		traffic.Revoke(3)
+		for _, n := range f.Cluster.File.Nodes {
+			if slices.Contains(victims, n.Name) {
+				f.Must(os.RemoveAll(n.DataDir))
+			}
+		}
+		f.Each(f.Cluster.Restart, victims...)
+		f.Must(f.Cluster.WaitReady(f.Ctx))
+		traffic.Progress()
+	}
+	traffic.Finish()
+	if fences := f.Certificate("successor").Cut.Fences; len(fences) != 3*len(fleet.Services) {
+		t.Errorf("the successor's carriers are not in every partition: %v", fences)
+	}
+}
+
+func TestARootKeepsItsStateWhenItsServiceGrows(t *testing.T) {
+	f := fleet.Start(t, local.Spec{Colocate: true, Partitions: 1, Services: fleet.StandIns(fleet.Services...)})
+	var roots []string
+	for _, partitions := range []uint32{2, 5} {
+		for range 8 {
+			root := fmt.Sprint("run-", len(roots))
+			f.Commit("tickets", fleet.Effect(f.Root(root, 1, "tickets")[0], "k"))
+			roots = append(roots, root)
+		}
+		grow(f, partitions)
+	}
+	f.Acknowledge(roots...)
+	for _, root := range roots {
+		grant, err := f.Client.Reauthorize(f.Ctx, &apiv1.ReauthorizeRequest{Root: root, AfterEpoch: 1})
+		f.Must(err)
+		spawned, err := f.Client.Spawn(f.Ctx, &apiv1.SpawnRequest{
+			Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "c", Kind: "task", Services: []string{"tickets"}}},
+		})
+		f.Must(err)
+		if got := f.Commit("tickets", fleet.Effect(spawned.Carriers[0], "k")).Receipt; string(got.Result) != "2" {
+			t.Errorf("the second ticket of %s is %v", root, got)
+		}
+	}
+}
