@@ -66,6 +66,7 @@ type run struct {
 	groups []measure.Group
 	// upgraded is set once a rolling upgrade has ended.
 	upgraded *FaultInfo
+	grown    []FaultInfo
 	// permitsStuck spares the audit a second wait for permits that have already outlasted one.
 	permitsStuck bool
 }
@@ -197,6 +198,7 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 		measuring.Go(func() { slowestList = r.slowestList(ctx) })
 	}
 	measuring.Go(func() { r.upgrade(ctx) })
+	measuring.Go(func() { r.grow(ctx) })
 	if r.Profiles.Dir != "" {
 		measuring.Go(func() { r.saveProfiles(ctx) })
 	}

@@ -206,3 +206,17 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestServicesGrowUnderLoad(t *testing.T) {
+	w := parse(t, `"duration_s": 8, "external_services": [1], "zombie_fraction": 0.2, "zombie_retry_ms": 250,
+		"growths": [{"at_s": 0, "service": 0, "partitions": 4}, {"at_s": 0, "service": 1, "partitions": 3}],
+		"storms": [{"at_s": 1, "roots": 150, "over_s": 6, "pick": "random", "replace_after_s": 0.1}],
+		"limits": {"live_failed_fraction": 0, "duplicate_commits": 0}`)
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Partitions: 1, Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{"ledger_rows": 1000, "certificates": 100})
+	if !report.Passed || len(report.Growths) != 2 {
+		t.Errorf("it missed %v, with the growths %v", report.Missed, report.Growths)
+	}
+}

@@ -18,6 +18,9 @@ func (r *run) leaderChanges(ctx context.Context) (changes measure.Value) {
 	r.rec.SleepUntil(ctx, r.rec.End)
 	after := r.terms(ctx)
 	for _, group := range r.client.Map().Groups {
+		if group.Added && before[group.Id] == 0 {
+			continue // It was added meanwhile, and its first election changes no leader.
+		}
 		if before[group.Id] == 0 || after[group.Id] == 0 {
 			return measure.Unmeasured()
 		}

@@ -35,6 +35,7 @@ type Report struct {
 	Runs       []RunInfo                `json:"runs"`
 	Faults     []FaultInfo              `json:"faults"`
 	Upgrade    *FaultInfo               `json:"upgrade,omitempty"`
+	Growths    []FaultInfo              `json:"growths,omitempty"`
 	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
 	Groups   []measure.Group   `json:"groups"`
 	Refusals []measure.Refusal `json:"refusals"`
@@ -76,7 +77,7 @@ func (r *run) report(samples *measure.Samples) *Report {
 	}
 	report := &Report{
 		Workload: r.w.Name, Violations: r.rec.Complaints.List(), Limits: r.w.Limits,
-		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(), Upgrade: r.upgraded,
+		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(), Upgrade: r.upgraded, Growths: r.grown,
 	}
 	if r.Cluster != "" && (r.w.Machines > 1 || r.w.RoundTrip > 0 || r.w.SinksPerService > 3) {
 		report.Notes = append(report.Notes,

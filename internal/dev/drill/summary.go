@@ -86,6 +86,9 @@ func (s *summary) writeEvents() {
 		s.line("faults", "%d; longest outage %v ms, slowest recovery %v ms",
 			len(s.Faults), m["live_outage_ms"], m["recovery_ms"])
 	}
+	for _, g := range s.Growths {
+		s.line("grown", "%s, between %.1f and %.1f s", g.What, g.Start, g.End)
+	}
 	if u := s.Upgrade; u != nil {
 		s.line("upgraded", "%s, between %.0f and %.0f s", u.What, u.Start, u.End)
 	}

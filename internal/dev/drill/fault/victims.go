@@ -133,6 +133,9 @@ func (in *Injector) ledBy(victims []*node, leaders map[uint32]*node) (led []reco
 			led = append(led, record.SlotRange{
 				Service: service, First: ident.Slot(group.FirstSlot), Last: ident.Slot(group.LastSlot),
 			})
+			if group.Added {
+				led[len(led)-1].Added = record.PartitionNumber(group.Name)
+			}
 		}
 	}
 	return led

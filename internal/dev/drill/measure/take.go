@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // warmUp is the start of timed traffic, which does not count as calm.
@@ -26,6 +27,7 @@ type taker struct {
 	stormFrom, stormEnd record.Time
 	// slots has each root's slot.
 	slots []ident.Slot
+	added addedPartitions
 }
 
 type slowEffect struct {
@@ -35,7 +37,7 @@ type slowEffect struct {
 
 // Take sums up a finished run.
 func Take(r *record.Record, w *workload.Workload) *Samples {
-	t := &taker{Record: r, w: w, slow: map[record.EffectID]slowEffect{}}
+	t := &taker{Record: r, w: w, slow: map[record.EffectID]slowEffect{}, added: findAdded(r)}
 	for i := range r.Calls.Len() {
 		if call := r.Calls.At(i); r.Services[r.Effects.At(call.Effect).Service()].Slow {
 			before := t.slow[call.Effect]
@@ -46,6 +48,7 @@ func Take(r *record.Record, w *workload.Workload) *Samples {
 		t.slots = append(t.slots, ident.SlotOf(r.RootName(root)))
 	}
 	s := t.blank()
+	t.excuseAdded(s)
 	t.takeRevokes(s)
 	t.takeCounts(s)
 	t.takeRefusedAttempts(s)
@@ -115,8 +118,8 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 	calmWaits, stormWaits := s.Waits[calm], s.Waits[stormy]
 	calmEnd := t.Start + t.w.FirstEvent()
 	confirmations := make([][]activity, len(t.Services))
-	for n, service := range t.Services {
-		confirmations[n] = make([]activity, len(service.Splits)+1)
+	for n := range t.Services {
+		confirmations[n] = make([]activity, limits.PartitionsPerService)
 	}
 	var timed, offered, confirmed, overtaken, lost, failed int64
 	failures := map[record.Cause]int64{}
@@ -185,6 +188,9 @@ func (t *taker) began(e *record.Effect) record.Time {
 func (t *taker) home(e *record.Effect) ident.Slot { return t.slots[t.Carriers.At(e.Carrier).Root] }
 
 func (t *taker) partitionOf(e *record.Effect) int {
+	if added := t.addedPartitionOf(e); added != 0 {
+		return added
+	}
 	splits, home := t.Services[e.Service()].Splits, t.home(e)
 	return sort.Search(len(splits), func(i int) bool { return splits[i] > home })
 }
@@ -315,6 +321,6 @@ func (t *taker) obstacles() []record.Time {
 func (t *taker) heldBy(f *record.Fault, e *record.Effect) bool {
 	home := t.home(e)
 	return slices.ContainsFunc(f.Sinks, func(r record.SlotRange) bool {
-		return r.Service == e.Service() && r.First <= home && home <= r.Last
+		return r.Service == e.Service() && r.Added == t.addedPartitionOf(e) && r.First <= home && home <= r.Last
 	})
 }

@@ -85,3 +85,33 @@ func (r *Record) ReceiptName(id ReceiptID) string {
 	}
 	return "none"
 }
+
+// PartitionNumber returns the N of the name "SERVICE.N".
+func PartitionNumber(name string) int {
+	number, _ := strconv.Atoi(name[strings.LastIndexByte(name, '.')+1:]) // Any other name is no added partition's.
+	return number
+}
+
+// AddedPartitions returns a function that gives the number of the added partition that a receipt is from, or 0.
+// It returns nil if no receipt is from one.
+func (r *Record) AddedPartitions() func(ReceiptID) int {
+	added := map[ReceiptID]int{}
+	if numbers := r.partitions.numbers.Load(); numbers != nil {
+		for name, prefix := range *numbers {
+			for _, s := range r.Services {
+				if number := PartitionNumber(name); number > len(s.Splits) && name == fmt.Sprint(s.Name, ".", number) {
+					added[prefix] = number
+				}
+			}
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	return func(id ReceiptID) int {
+		if id == 0 {
+			return 0
+		}
+		return added[id>>sequenceBits]
+	}
+}

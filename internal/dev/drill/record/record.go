@@ -236,6 +236,8 @@ type Fault struct {
 type SlotRange struct {
 	Service     int
 	First, Last ident.Slot
+	// Added is the N of a partition "SERVICE.N" that was added to its service, or 0.
+	Added int
 }
 
 // Isolation is a stretch of time in which a service's sink could not reach the authority.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // Bounds on a workload. They keep a run inside what the record can number and
@@ -91,6 +92,13 @@ func (w *Workload) Validate() error {
 	}
 	for i, f := range w.Faults {
 		w.validateFault(p, fmt.Sprintf("faults[%d].", i), f)
+	}
+	for i, g := range w.Growths {
+		key := fmt.Sprintf("growths[%d].", i)
+		within(p, key+"at_s", g.At, 0, w.Duration)
+		within(p, key+"service", g.Service, 0, w.Services-1)
+		within(p, key+"partitions", g.Partitions, 2, limits.PartitionsPerService)
+		p.require(i == 0 || g.At >= w.Growths[i-1].At, "%sat_s is before the last growth's; list them in order", key)
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.Limits)) {
 		p.require(w.Limits[name] >= 0, "limits.%s is negative, which no run can meet; use 0 or more", name)

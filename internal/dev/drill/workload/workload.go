@@ -67,6 +67,7 @@ type Workload struct {
 	Floods    []Flood            `json:"floods,omitempty"`
 	Overloads []Overload         `json:"overloads,omitempty"`
 	Faults    []Fault            `json:"faults,omitempty"`
+	Growths   []Growth           `json:"growths,omitempty"`
 	Hostile   []Hostile          `json:"hostile,omitempty"`
 	Limits    map[string]float64 `json:"limits,omitempty"`
 }
@@ -76,6 +77,14 @@ type Peak struct {
 	At               Seconds `json:"at_s"`
 	For              Seconds `json:"for_s"`
 	EffectsPerSecond float64 `json:"effects_per_second"`
+}
+
+// Growth gives a service more partitions.
+type Growth struct {
+	At      Seconds `json:"at_s"`
+	Service int     `json:"service"`
+	// Partitions is how many it has afterwards.
+	Partitions int `json:"partitions"`
 }
 
 // Pick says which roots a storm revokes.
@@ -245,6 +254,9 @@ func (w *Workload) FirstEvent() time.Duration {
 	}
 	for _, f := range w.Faults {
 		first = min(first, f.At)
+	}
+	for _, g := range w.Growths {
+		first = min(first, g.At)
 	}
 	for _, h := range w.Hostile {
 		first = min(first, h.At)
