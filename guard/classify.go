@@ -22,13 +22,12 @@ const (
 	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 425, 429,
 	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.
 	SendAgain Kind = "send_again"
-	// FinalFailure is surely the handler's own last word: 501, 505, a stdio server's JSON-RPC error
-	// for this call, or the error that a worker returned.
+	// FinalFailure is surely the handler's own last word: 501, 505, or the error that a worker returned.
 	FinalFailure Kind = "final_failure"
 	// Started means that the upstream has taken the request and works on: 202, or an MCP task.
 	Started Kind = "started"
 	// DoubtfulFailure may have come from an intermediary while the handler runs on: 408, 499,
-	// another 5xx, or an internal error from MCP over HTTP.
+	// another 5xx, or an internal error from MCP.
 	DoubtfulFailure Kind = "doubtful_failure"
 	// NoAnswer is a timeout, a broken connection, or an answer whose end is unproved.
 	NoAnswer Kind = "no_answer"

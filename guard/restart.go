@@ -29,6 +29,8 @@ const (
 // Lock stands for a lock that this process holds until it dies, and that an earlier process may have held.
 // Holding it proves that process dead, so the time that a service's owner declared can run for its permits.
 type Lock struct {
+	// Wait, if set, is closed once the children of earlier holders can send no more. The lock proves nothing before.
+	Wait <-chan struct{}
 	// Each holder begins with process, which begins with name.
 	name, process string
 	holders       atomic.Uint64
@@ -68,6 +70,13 @@ func NewUnderLock(sink Sink, log *slog.Logger, lock *Lock) *Guard {
 }
 
 func (g *Guard) sweep(ctx context.Context) {
+	if g.lock.Wait != nil {
+		select {
+		case <-g.lock.Wait:
+		case <-ctx.Done():
+			return
+		}
+	}
 	for delay := firstSweepPause; ; delay = min(2*delay, lastSweepPause) {
 		if found, complete := g.reportDeadHolders(ctx); found > 0 {
 			g.log.Info("an earlier process died with open permits, and the sink is told so", "permits", found)

@@ -35,9 +35,12 @@ type answer struct {
 	Reason reason.Reason `json:"reason,omitempty"`
 	// Omitted says that the server's answer cannot be given, and Text says why.
 	Omitted bool `json:"omitted,omitempty"`
+	// Task is the one that the call began. No agent is shown it.
+	Task *toolserver.Task `json:"task,omitempty"`
 
 	// large has the values that are too long to hold in memory, or to keep for a replay.
-	large *mcpwire.Large
+	large       *mcpwire.Large
+	sessionLost bool
 }
 
 func newAnswer(reply toolserver.Reply, kind guard.Kind) *answer {
@@ -48,7 +51,7 @@ func newAnswer(reply toolserver.Reply, kind guard.Kind) *answer {
 	a := &answer{Version: storedVersion, large: reply.Text.Large}
 	switch {
 	case reply.SessionLost:
-		a.Reason, a.Status = reason.Unavailable, reply.Status
+		a.Reason, a.Status, a.sessionLost = reason.Unavailable, reply.Status, true
 		a.Text = "the tool server had lost this agent's session, and did not run the call; try again"
 	case reply.Response.Has("error"):
 		a.Error = reply.Response["error"]
@@ -79,7 +82,9 @@ func (a *answer) stored() []byte {
 			return text
 		}
 	}
-	return mcpwire.Encode(omitted("it was too large to keep for a replay"))
+	short := omitted("it was too large to keep for a replay")
+	short.Task = a.Task
+	return mcpwire.Encode(short)
 }
 
 func restore(stored []byte) *answer {
@@ -91,16 +96,20 @@ func restore(stored []byte) *answer {
 }
 
 // mayHaveHappened is advice for a model, which cannot set a key.
-func mayHaveHappened(keyless bool) string {
-	if keyless {
+func mayHaveHappened(q *request) string {
+	if q.keyless {
 		return "this call may have happened, and it had no key, so calling again may do it twice; " +
 			"find out whether it happened first"
 	}
 	return "this call may have happened; try again only with the same key"
 }
 
+func (a *answer) response(q *request, meta mcpwire.Fields) response {
+	return response{a.forAgent(q, meta), a.large, a.sessionLost}
+}
+
 // forAgent returns the response, with the gateway's part of _meta, which the server cannot forge.
-func (a *answer) forAgent(q *request, meta mcpwire.Fields, keyless bool) mcpwire.Object {
+func (a *answer) forAgent(q *request, meta mcpwire.Fields) mcpwire.Object {
 	if a.Status != 0 {
 		meta[metaStatus] = a.Status
 	}
@@ -113,7 +122,7 @@ func (a *answer) forAgent(q *request, meta mcpwire.Fields, keyless bool) mcpwire
 	case a.Error != nil:
 		return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "error": a.Error})
 	case a.Reason == reason.OutcomeUnknown:
-		return refusal(q, a.Reason.Errorf("%s; %s", a.Text, mayHaveHappened(keyless)), meta)
+		return refusal(q, a.Reason.Errorf("%s; %s", a.Text, mayHaveHappened(q)), meta)
 	case a.Reason != "":
 		return refusal(q, a.Reason.Errorf("%s", a.Text), meta)
 	case result == nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
 
@@ -29,7 +30,11 @@ const (
 	metaStatus   = metaPrefix + "status"
 )
 
-const callTool = "tools/call"
+const (
+	callTool = "tools/call"
+	// answerDelay is how long past the timeout an agent waits for a call that lies unread before a stdio server.
+	answerDelay = time.Second
+)
 
 var errNoToken = reason.Unauthenticated.Errorf(
 	"the call has no token; send the carrier's in the %s header or as %s in _meta", gate.TokenHeader, metaToken)
@@ -42,6 +47,8 @@ type method struct {
 	ownSession bool
 	// cacheable means that the stateless protocol wants a lifetime in its result.
 	cacheable bool
+	// aboutTask means that it names a task. If it only reads, it is no effect: the task's own permit covers the work.
+	aboutTask bool
 	// empty means that its result has no members, not even _meta.
 	empty bool
 }
@@ -58,11 +65,11 @@ var methods = map[string]method{
 	"resources/subscribe":      {read: true, ownSession: true, empty: true},
 	"resources/unsubscribe":    {read: true, ownSession: true, empty: true},
 	"logging/setLevel":         {read: true, ownSession: true, empty: true},
-	"tasks/list":               {read: true, ownSession: true},
-	"tasks/get":                {read: true},
-	"tasks/result":             {read: true},
-	"tasks/update":             {},
-	"tasks/cancel":             {},
+	"tasks/list":               {read: true},
+	"tasks/get":                {read: true, aboutTask: true},
+	"tasks/result":             {read: true, aboutTask: true},
+	"tasks/update":             {aboutTask: true},
+	"tasks/cancel":             {aboutTask: true},
 }
 
 func passes(offer *toolserver.Offer, q *request) bool {
@@ -74,12 +81,17 @@ func passes(offer *toolserver.Offer, q *request) bool {
 // The effect goes on if the agent hangs up.
 func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	effect, err := q.effect()
-	if err == nil {
-		err = g.checkTaskOwner(ctx, q)
+	m := methods[q.method]
+	if err == nil && m.aboutTask {
+		q.task, err = g.findTask(ctx, q)
 	}
 	if err != nil {
 		out.respond(refusal(q, err, mcpwire.Fields{}))
 		return
+	}
+	q.keyless = effect.Key == ""
+	if q.keyless {
+		effect.Key = rand.Text()
 	}
 	talk := &conversation{gateway: g, request: q, agentWaits: ctx}
 	var arrived <-chan struct{}
@@ -88,8 +100,12 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 		arrived = talk.queue.ready
 	}
 	ended := make(chan response)
+	run, overdue := g.fence, time.After(g.timeout+answerDelay)
+	if m.aboutTask && m.read {
+		run, overdue = g.poll, nil
+	}
 	go func() {
-		r := g.fence(q, effect, talk)
+		r := run(q, effect, talk)
 		select {
 		case ended <- r:
 		case <-ctx.Done():
@@ -111,8 +127,17 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 			if out.canStream {
 				out.events(talk.queue.take())
 			}
+			if r.sessionLost && q.client.Session != "" {
+				g.listeners.leave(q.client.Session)
+				out.reject(rejectf(http.StatusNotFound, codeRefused, sessionEnded))
+				return
+			}
 			out.large = r.large
 			out.respond(r.message)
+			return
+		case <-overdue:
+			late := reason.OutcomeUnknown.Errorf("the tool server took too long; %s", mayHaveHappened(q))
+			out.respond(refusal(q, late, mcpwire.Fields{metaKey: effect.Key}))
 			return
 		case <-ctx.Done():
 			return
@@ -124,18 +149,16 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 type response struct {
 	message mcpwire.Object
 	large   *mcpwire.Large
+	// sessionLost means that the request was not run, since the agent's session has ended.
+	sessionLost bool
 }
 
 // fence runs the effect under a permit, and returns the response for the agent.
 func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) response {
-	keyless := effect.Key == ""
-	if keyless {
-		effect.Key = rand.Text()
-	}
 	var first *answer
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-		reply, route, err := g.server.Call(ctx, q.client, talk.attach(q.forServer(attempt.ID)))
-		if errors.Is(err, toolserver.ErrNotSent) {
+		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(attempt.ID)))
+		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
 			return guard.Result{}, guard.NotDone(err)
 		}
 		if err != nil {
@@ -144,10 +167,10 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		seen := observe(reply)
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
-			seen.ExternalRef = g.noteTask(q, reply.Result(), route)
+			seen.ExternalRef = g.noteTask(first, attempt, route)
 		}
 		// A task's replay lets any gateway learn whose it is.
-		if !keyless || seen.Kind == guard.Started {
+		if !q.keyless || seen.Kind == guard.Started {
 			seen.Body = first.stored()
 		}
 		return seen, nil
@@ -162,17 +185,74 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	}
 	switch {
 	case first != nil:
-		return response{first.forAgent(q, meta, keyless), first.large}
-	case err != nil && keyless && reason.Of(err).Uncertain():
-		return response{message: refusal(q, reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(keyless)), meta)}
-	case err != nil:
+		return first.response(q, meta)
+	case errors.Is(err, toolserver.ErrTaskLost):
+		err = errTaskLost
+	case q.keyless && reason.Of(err).Uncertain():
+		err = reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(q))
+	}
+	if err != nil {
 		return response{message: refusal(q, err, meta)}
 	}
 	replayed := restore(done.Receipt.Result)
-	if result := mcpwire.AsObject(replayed.Result); kindOfResult(result) == guard.Started {
-		g.taskOwners.remind(taskOf(result).Text("taskId"), q.client.Carrier.Birth)
+	if t := announcedTask(replayed); replayed.Task == nil && t.Has("taskId") {
+		// An earlier release stored it, with the server's id.
+		at := toolserver.Task{ID: t.Text("taskId"), CreatedAt: t.Text("createdAt")}
+		g.known.remember(task{at, q.client.Carrier.Birth, at.ID})
 	}
-	return response{message: replayed.forAgent(q, meta, keyless)}
+	return replayed.response(q, meta)
+}
+
+// send passes a request to the server. In the reply, tasks are the root's own, and have their handles.
+func (g *Gateway) send(
+	ctx context.Context, q *request, sent toolserver.Request,
+) (reply toolserver.Reply, route toolserver.Route, err error) {
+	if q.task.ID != "" {
+		reply, err = g.server.CallAboutTask(ctx, q.client, q.task.Task, sent)
+		if result := reply.Result(); result != nil {
+			reply.Response["result"] = mcpwire.Encode(renamed(result, q.task.handleFor))
+		}
+		return reply, q.task.Route, err
+	}
+	reply, route, err = g.server.Call(ctx, q.client, sent)
+	if q.method == "tasks/list" && reply.Result() != nil {
+		reply = reply.Loaded()
+		reply.Response = reply.Response.With(mcpwire.Fields{
+			"result": g.known.ownOnly(q.client.Carrier.Birth, route, reply.Result()),
+		})
+	}
+	return reply, route, err
+}
+
+// poll asks how a task is doing, or waits for its result, for as long as the agent does and has authority.
+func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response {
+	refuse := func(err error) response { return response{message: refusal(q, err, mcpwire.Fields{})} }
+	ctx, stop := g.guard.Watch(talk.agentWaits, q.token)
+	defer stop()
+	defer context.AfterFunc(g.streaming, stop)()
+	if err := g.checkAuthority(ctx, q.token); err != nil {
+		return refuse(err)
+	}
+	if err := g.listeners.places.Enter(q.client.Carrier); err != nil {
+		return refuse(err)
+	}
+	defer g.listeners.places.Leave(q.client.Carrier)
+	reply, _, err := g.send(ctx, q, talk.attach(q.forServer("")))
+	switch {
+	case guard.IsFenced(context.Cause(ctx)):
+		err = context.Cause(ctx)
+	case errors.Is(err, toolserver.ErrTaskLost):
+		err = errTaskLost
+	case err != nil:
+		err = reason.Unavailable.Errorf("%v; ask again", err)
+	case q.method == "tasks/result":
+		err = g.checkAuthority(ctx, q.token)
+	}
+	if err != nil {
+		reply.Text.Release()
+		return refuse(err)
+	}
+	return newAnswer(reply, observe(reply).Kind).response(q, mcpwire.Fields{})
 }
 
 // effect returns the request as the guard admits it. Its Key is "" if the agent gave none.

@@ -32,7 +32,6 @@ func TestCallers(t *testing.T) {
 	forEach(t, cluster, "slow senders keep no agent out", []setup{httpStateless}, slowSenders)
 	forEach(t, cluster, "a foreign page is forbidden", []setup{httpStateless}, foreignPages)
 	forEach(t, cluster, "bad messages are refused", []setup{httpStateless}, badMessages)
-	forEach(t, cluster, "a session works at another gateway", []setup{httpSessions}, sessionMoves)
 }
 
 func noToken(t *testing.T, r *rig) {
@@ -196,18 +195,6 @@ func badMessages(t *testing.T, r *rig) {
 		}
 	}
 	r.expectCalls(t, 0)
-}
-
-func sessionMoves(t *testing.T, r *rig) {
-	a := r.agent(t, sessions)
-	r.startGateway(t)
-	a.call("", "{}", "")
-	begun := r.received("initialize")
-	reply{begun[len(begun)-1]}.says(t, `"capabilities":{"elicitation":{},"sampling":{}}`)
-	send(t.Context(), http.MethodDelete, r.url, a.header(), nil).finish()
-	if got := a.start(t.Context(), "ping", "{}").status; got != http.StatusNotFound {
-		t.Errorf("an ended session got status %d", got)
-	}
 }
 
 // BenchmarkGateway calls a tool of the official SDK that answers at once, directly and through a gateway.

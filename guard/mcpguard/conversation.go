@@ -40,7 +40,11 @@ func (c *conversation) notify(message mcpwire.Object) {
 			return
 		}
 	}
-	c.queue.put(message)
+	c.queue.put(c.withHandles(message))
+}
+
+func (c *conversation) withHandles(message mcpwire.Object) mcpwire.Object {
+	return c.gateway.known.withHandles(c.request.client.Carrier.Birth, message)
 }
 
 // ask passes a request for sampling or elicitation to the agent. If the agent gives no response,
@@ -50,14 +54,20 @@ func (c *conversation) ask(ctx context.Context, question mcpwire.Object) mcpwire
 	g.questions.Store(id, responded)
 	defer g.questions.Delete(id)
 	unanswered := mcpwire.Failure(mcpwire.CodeInternalError, "the agent gave no response", nil)
-	if !c.queue.put(question.With(mcpwire.Fields{"id": id})) {
+	if !c.queue.put(c.withHandles(question).With(mcpwire.Fields{"id": id})) {
 		return unanswered
 	}
-	deadline, _ := ctx.Deadline()
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		deadline = time.Now().Add(g.timeout)
+	}
 	select {
 	case response := <-responded:
 		if err := g.checkAuthority(c.agentWaits, c.request.token); err != nil {
 			return mcpwire.Failure(codeRefused, "the agent's response was refused: "+err.Error(), nil)
+		}
+		if result := response.Object("result"); result != nil {
+			response["result"] = mcpwire.Encode(renamed(result, serversID))
 		}
 		return response
 	case <-time.After(time.Until(deadline) - g.timeout/4):

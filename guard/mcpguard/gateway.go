@@ -1,8 +1,8 @@
 // Package mcpguard is an MCP gateway that makes each request to an unchanged server one guarded effect.
 //
-// No request of an agent is sent without an open permit, and none twice. A caller with no token is
-// answered from what the server told the gateway itself. Cancelling a call settles nothing, so it is
-// never passed on. Values pass as they were written, and no agent sees another's messages.
+// No request of an agent is sent twice, or without an open permit unless it only asks how a task of its own
+// is doing. A caller with no token is answered from what the server told the gateway itself. Cancelling a call
+// settles nothing, so it is never passed on. Values pass as they were written, and no agent sees another's messages.
 package mcpguard
 
 import (
@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ import (
 // DefaultTimeout is how long the tool server has to answer a call.
 const DefaultTimeout = 5 * time.Minute
 
+const sessionEnded = "this session has ended, and the request was not run; send initialize again"
+
 // Config says which tool server a gateway protects. It has either a URL or a Command.
 type Config struct {
 	// URL is the server's Streamable HTTP endpoint. A user and password in it are sent as Basic authentication.
@@ -36,14 +39,16 @@ type Config struct {
 	// Command starts a server that speaks on its standard input and output, and starts it again if it ends.
 	// It gets this process's environment without the ROOTFENCE_ variables.
 	Command []string
+	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
+	Inherit *os.File
 	// Timeout is DefaultTimeout if it is zero.
 	Timeout time.Duration
 	// Log is slog.Default if it is nil.
 	Log *slog.Logger
 }
 
-// Gateway serves agents over Streamable HTTP. A session's id holds all that a
-// call needs to know of the session, so several gateways may serve one service.
+// Gateway serves agents over Streamable HTTP. Several may serve one service,
+// but a session for which the server keeps state works only at the gateway that began it.
 type Gateway struct {
 	http.Handler
 	guard   *guard.Guard
@@ -54,8 +59,8 @@ type Gateway struct {
 
 	listeners *listeners
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
-	questions  sync.Map
-	taskOwners taskOwners
+	questions sync.Map
+	known     knownTasks
 	// These bound the large requests that are being read: those with a valid token in a header, and all others.
 	knownSenders *inflight.Places
 	otherSenders chan struct{}
@@ -68,11 +73,12 @@ type Gateway struct {
 func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	timeout := cmp.Or(config.Timeout, DefaultTimeout)
 	gateway := &Gateway{
-		guard: g, effects: gate.New(g, timeout), timeout: timeout, listeners: newListeners(),
+		guard: g, effects: gate.New(g, timeout), timeout: timeout,
 		knownSenders: inflight.New(maxKnownSenders), otherSenders: make(chan struct{}, maxOtherSenders),
 	}
+	gateway.listeners = newListeners(&gateway.known)
 	server, err := toolserver.Connect(ctx, toolserver.Config{
-		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command,
+		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
 		Audience: gateway.listeners, Log: cmp.Or(config.Log, slog.Default()),
 	})
 	if err != nil {
@@ -91,6 +97,7 @@ func (g *Gateway) EndStreams() { g.endStreams() }
 // Close waits for the calls under way, and then leaves or ends the tool server. Close the guard after it.
 func (g *Gateway) Close() {
 	g.endStreams()
+	defer time.AfterFunc(g.timeout, g.server.Abort).Stop()
 	g.effects.Close()
 	g.tasks.stop()
 	g.server.Close()
@@ -103,8 +110,8 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	client, known := readSession(r.Header)
-	if !known || g.listeners.HasLeft(client.Agent) {
-		http.Error(w, "this session has ended; send initialize again", http.StatusNotFound)
+	if !known || g.listeners.HasLeft(client.Agent) || client.Session != "" && client.Stamp.Run != g.server.Run() {
+		http.Error(w, sessionEnded, http.StatusNotFound)
 		return
 	}
 	switch {
@@ -161,7 +168,7 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 	out.stateless = q.stateless()
 	switch {
 	case q.method == "initialize" && !q.stateless():
-		result, session := initialize(offer, q.params)
+		result, session := initialize(g.server, q.params)
 		w.Header().Set(mcpwire.SessionHeader, session)
 		out.respond(mcpwire.Success(result))
 	case q.method == "ping" && !q.stateless():

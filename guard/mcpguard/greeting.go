@@ -21,11 +21,14 @@ var (
 )
 
 // newSession returns an id that holds what a session has agreed, so that beginning one costs no memory.
-func newSession(version string, capabilities mcpwire.Object) string {
-	state := mcpwire.Fields{"nonce": rand.Text(), "version": version, "capabilities": capabilities.Only(askable...)}
+func newSession(version string, capabilities mcpwire.Object, stamp toolserver.Stamp) string {
+	state := mcpwire.Fields{
+		"nonce": rand.Text(), "version": version, "capabilities": capabilities.Only(askable...),
+		"run": stamp.Run, "number": stamp.Number,
+	}
 	id := base64.RawURLEncoding.EncodeToString(mcpwire.Encode(state))
 	if len(id) > maxSessionID {
-		return newSession(version, nil)
+		return newSession(version, nil, stamp)
 	}
 	return id
 }
@@ -41,6 +44,7 @@ func readSession(header http.Header) (toolserver.Client, bool) {
 	client := toolserver.Client{
 		Agent: toolserver.Agent{Session: id}, Version: state.Text("version"),
 		Capabilities: state.Object("capabilities").Only(askable...),
+		Stamp:        toolserver.Stamp{Run: state.Text("run"), Number: uint64(state.Int("number"))},
 	}
 	return client, err == nil && len(id) <= maxSessionID && slices.Contains(mcpwire.SessionVersions, client.Version)
 }
@@ -82,12 +86,12 @@ func capabilities(offer *toolserver.Offer, stateless bool) mcpwire.Object {
 	}
 	if stateless || !offer.PrivateSessions {
 		drop("resources", "subscribe")
-		drop("tasks", "list")
 	}
 	return passed
 }
 
-func initialize(offer *toolserver.Offer, params mcpwire.Object) (result mcpwire.Object, session string) {
+func initialize(server *toolserver.Server, params mcpwire.Object) (result mcpwire.Object, session string) {
+	offer := server.Offer()
 	greeted := greeting(offer, false)
 	version := greeted.Text("protocolVersion")
 	if version == "" {
@@ -98,7 +102,7 @@ func initialize(offer *toolserver.Offer, params mcpwire.Object) (result mcpwire.
 	}
 	return greeted.Only("instructions").With(mcpwire.Fields{
 		"protocolVersion": version, "capabilities": capabilities(offer, false), "serverInfo": serverInfo(greeted),
-	}), newSession(version, params.Object("capabilities"))
+	}), newSession(version, params.Object("capabilities"), server.NewStamp())
 }
 
 func discover(offer *toolserver.Offer) mcpwire.Object {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/recent"
@@ -39,6 +40,7 @@ type listener struct {
 // listeners is the server's Audience.
 type listeners struct {
 	places *inflight.Places
+	tasks  *knownTasks
 	// left has the sessions that their clients have ended.
 	left recent.Map[struct{}]
 
@@ -46,9 +48,10 @@ type listeners struct {
 	byAgent map[toolserver.Agent]map[*listener]bool
 }
 
-func newListeners() *listeners {
+func newListeners(tasks *knownTasks) *listeners {
 	return &listeners{
 		places:  inflight.New(maxListeners),
+		tasks:   tasks,
 		byAgent: map[toolserver.Agent]map[*listener]bool{},
 	}
 }
@@ -96,7 +99,7 @@ func (all *listeners) TellOne(agent toolserver.Agent, message mcpwire.Object) {
 	defer all.mu.Unlock()
 	// MCP wants a message on only one of a session's streams.
 	for l := range all.byAgent[agent] {
-		l.queue.put(message)
+		l.queue.put(all.tasks.withHandles(agent.Carrier.Birth, message))
 		return
 	}
 }
@@ -117,23 +120,26 @@ func (all *listeners) HasLeft(agent toolserver.Agent) bool {
 	return left
 }
 
-// checkAuthority returns nil if the carrier could act now. It takes a permit and gives it back unused.
+// tryPermit gives a permit back unused, and reports whether there was one. A key that has run gets its replay.
+func (g *Gateway) tryPermit(ctx context.Context, effect guard.Effect) (_ *apiv1.CommitResponse, admitted bool, _ error) {
+	effect.Operation, effect.Voidable, effect.VoidScope = "check", true, checkScope
+	done, err := g.effects.Do(ctx, effect, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		admitted = true
+		return guard.Result{}, guard.NotDone(errOnlyChecked)
+	})
+	if admitted {
+		return nil, true, nil
+	}
+	return done, false, err
+}
+
+// checkAuthority returns nil if the carrier could act now.
 func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error {
 	if carrierToken == "" {
 		return errNoToken
 	}
-	admitted := false
-	check := guard.Effect{
-		Token: carrierToken, Key: rand.Text(), Operation: "check", Voidable: true, VoidScope: checkScope,
-	}
-	_, err := g.effects.Do(ctx, check, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
-		admitted = true
-		return guard.Result{}, guard.NotDone(errOnlyChecked)
-	})
-	switch {
-	case admitted:
-		return nil
-	case err == nil || reason.Of(err).Uncertain():
+	_, admitted, err := g.tryPermit(ctx, guard.Effect{Token: carrierToken, Key: rand.Text()})
+	if !admitted && (err == nil || reason.Of(err).Uncertain()) {
 		return reason.Unavailable.Errorf("the carrier's authority could not be checked; try again")
 	}
 	return err

@@ -15,11 +15,12 @@ const (
 )
 
 // refusalCodes are the errors by which MCP says no to a request, as HTTP does with a 4xx.
-// Any other counts as an internal error: SDKs and relays report a timeout under many codes.
+// Any other counts as an internal error: SDKs and relays report a timeout under many codes,
+// and a stdio server may be a relay too.
 var refusalCodes = []int64{
 	mcpwire.CodeParseError, mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
 	mcpwire.CodeHeaderMismatch, mcpwire.CodeMissingCapability, mcpwire.CodeUnsupportedVersion,
-	codeResourceNotFound, codeURLElicitation,
+	codeResourceNotFound,
 }
 
 // observe names a whole answer in the terms of guard.Classify, which decides what it means for the permit.
@@ -30,29 +31,24 @@ func observe(reply toolserver.Reply) guard.Result {
 		byStatus.Kind = guard.Refusal
 	}
 	failure := reply.Response.Object("error")
-	internalError := byStatus.Kind == guard.Refusal && failure.Int("code") == mcpwire.CodeInternalError
+	code := failure.Int("code")
+	// A 4xx status says no more than these two codes do.
+	byCode := byStatus.Kind == guard.Refusal && (code == mcpwire.CodeInternalError || code == codeURLElicitation)
 	switch {
 	case reply.SessionLost:
 		return guard.Result{Kind: guard.SendAgain}
-	case reply.Status >= http.StatusMultipleChoices && !internalError:
+	case reply.Status >= http.StatusMultipleChoices && !byCode:
 		return byStatus
+	case code == codeURLElicitation:
+		return guard.Result{Kind: guard.SendAgain}
+	case slices.Contains(refusalCodes, code):
+		return guard.Result{Kind: guard.Refusal}
 	case failure != nil:
-		return observeError(failure, reply.Status == 0)
+		return guard.Result{Kind: guard.DoubtfulFailure, Status: mcpwire.CodeInternalError}
 	case byStatus.Kind == guard.Started && kindOfResult(reply.Result()) != guard.Started:
 		return byStatus
 	}
 	return guard.Result{Kind: kindOfResult(reply.Result())}
-}
-
-// observeError takes a JSON-RPC error. lastWord means that nothing in front of the handler can have sent it.
-func observeError(failure mcpwire.Object, lastWord bool) guard.Result {
-	switch {
-	case slices.Contains(refusalCodes, failure.Int("code")):
-		return guard.Result{Kind: guard.Refusal}
-	case lastWord:
-		return guard.Result{Kind: guard.FinalFailure}
-	}
-	return guard.Result{Kind: guard.DoubtfulFailure, Status: mcpwire.CodeInternalError}
 }
 
 func kindOfResult(result mcpwire.Object) guard.Kind {

@@ -3,11 +3,9 @@ package mcpguard_test
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -24,18 +22,13 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "a whole answer is replayed", allSetups, wholeAnswers)
 	forEach(t, cluster, "a status after the tool acted", httpSetups, statusesAfterActing)
 	forEach(t, cluster, "a doubtful answer holds the revoke", httpSetups, doubtfulAnswers)
-	forEach(t, cluster, "a stdio server's error is its last word", stdioSetups, lastWords)
+	forEach(t, cluster, "a stdio server's error proves nothing", stdioSetups, stdioErrors)
 	forEach(t, cluster, "a stdio server ends", stdioSetups, serverEnds)
 	forEach(t, cluster, "input is required", []setup{httpStateless, stdioStateless}, inputRequired)
-	forEach(t, cluster, "the session is lost", []setup{httpSessions}, lostSession)
+	forEach(t, cluster, "a page must be visited first", allSetups, visitRequired)
 	forEach(t, cluster, "a stream is resumed", []setup{httpSessions}, resumedStream)
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
 	forEach(t, cluster, "a call outlasts its caller and other calls' failures", allSetups, outlastsCaller)
-	forEach(t, cluster, "a task ends", allSetups, tasksEnd)
-	forEach(t, cluster, "a task is soon forgotten", []setup{httpStateless}, shortLivedTask)
-	forEach(t, cluster, "a task outlasts its gateway", allSetups, taskOutlastsGateway)
-	forEach(t, cluster, "a task is its root's at every gateway", httpSetups, taskAtOtherGateways)
-	forEach(t, cluster, "another run has a task of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "keys of the first release are replayed", []setup{httpStateless}, releasedKeys)
 	// This comes last, since declarations stay.
 	forEach(t, cluster, "declarations", []setup{httpStateless}, declarations)
@@ -114,18 +107,35 @@ func doubtfulAnswers(t *testing.T, r *rig) {
 	r.expectCalls(t, 10)
 }
 
-func lastWords(t *testing.T, r *rig) {
+// stdioErrors are what a stdio server gives when it is a relay, and has stopped waiting for the real one.
+func stdioErrors(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
-	a.twice(`{"error":`+rpcError(-32603)+`}`, "").says(t, rpcError(-32603))
-	a.call("", `{"error":`+rpcError(1)+`}`, "").says(t, rpcError(1))
-	a.expectOutcomes("unknown", "unknown")
-	r.expectCalls(t, 2)
+	for _, code := range []int{-32603, -32001, 1} {
+		arguments := `{"error":` + rpcError(code) + `}`
+		a.call(arguments, arguments, "").says(t, rpcError(code))
+		a.call(arguments, arguments, reason.InProgress)
+	}
+	a.Force()
+	r.expectCalls(t, 3)
+}
+
+func visitRequired(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	for _, status := range []int{0, 0, 400, 400} {
+		arguments := fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32042))
+		a.call(arguments, arguments, "").says(t, rpcError(-32042))
+	}
+	a.expectOutcomes(slices.Repeat([]string{"not_processed"}, 4)...)
+	r.expectCalls(t, 4)
 }
 
 func serverEnds(t *testing.T, r *rig) {
-	a, b := r.agent(t, r.version), r.agent(t, r.version)
+	a := r.agent(t, r.version)
 	a.call("k", `{"exit":true}`, reason.OutcomeUnknown)
-	b.call("k", "{}", "")
+	r.agent(t, r.version).call("k", "{}", "")
+	if a.session != "" {
+		a.initialize()
+	}
 	a.call("k", `{"exit":true}`, reason.InProgress)
 	a.Force()
 	r.expectCalls(t, 2)
@@ -143,21 +153,6 @@ func inputRequired(t *testing.T, r *rig) {
 	reply{r.received("tools/call")[1]}.says(t, `"inputResponses":{"n":1.10}`, `"requestState":"s1"`)
 
 	r.agent(t, sessions).call("k", asks, "").says(t, `"isError":true`, `"s1"`, "needs a client of MCP 2026-07-28")
-}
-
-func lostSession(t *testing.T, r *rig) {
-	a := r.agent(t, sessions).warm()
-	r.server.sessions.Clear()
-	a.call("k", "{}", reason.Unavailable).says(t, "did not run the call")
-	a.call("k", "{}", "")
-
-	// A 400 proves nothing about the call, but the next one gets a new session.
-	r.server.lostStatus.Store(http.StatusBadRequest)
-	r.server.sessions.Clear()
-	a.twice(`{"n":2}`, "").says(t, "status 400")
-	a.call("", "{}", "").says(t, `"committed"`)
-	a.expectOutcomes("committed", "not_processed", "committed", "refused", "committed")
-	r.expectCalls(t, 3)
 }
 
 func resumedStream(t *testing.T, r *rig) {
@@ -225,123 +220,6 @@ func outlastsCaller(t *testing.T, r *rig) {
 	if got := r.received("notifications/cancelled"); len(got) > 0 {
 		t.Errorf("the server got %s", got[0])
 	}
-}
-
-// setTask sets what the server says of every task.
-func (r *rig) setTask(t *testing.T, state string) {
-	next := filepath.Join(r.server.dir, "next")
-	must.Do(t, os.WriteFile(next, []byte(`{"taskId":"t1",`+state+`}`), 0o600))
-	must.Do(t, os.Rename(next, filepath.Join(r.server.dir, "task")))
-}
-
-func (r *rig) taskOrders() string {
-	const task = `"taskId":"t1","status":"working","createdAt":"noon"`
-	if r.version == stateless {
-		return `{"result":{"resultType":"task",` + task + `}}`
-	}
-	return `{"result":{"task":{` + task + `}}}`
-}
-
-// awaitPolls returns once the resolver has acted on an answer to tasks/get that the server gave from now on.
-func (r *rig) awaitPolls(t *testing.T) {
-	before := len(r.received("tasks/get"))
-	localtest.Eventually(t, func() error {
-		if n := len(r.received("tasks/get")) - before; n < 2 {
-			return fmt.Errorf("only %d polls", n)
-		}
-		return nil
-	})
-}
-
-func tasksEnd(t *testing.T, r *rig) {
-	for end, outcome := range map[string]string{
-		`"status":"completed","result":{"content":[]}`:   "committed",
-		`"status":"completed","result":{"isError":true}`: "refused",
-		`"status":"failed","error":` + rpcError(-32603):  "unknown",
-	} {
-		a := r.agent(t, r.version)
-		r.setTask(t, `"status":"working"`)
-		a.twice(r.taskOrders(), "").says(t, `"taskId":"t1"`, `"rootfence/outcome":"open"`)
-		a.ask("tasks/get", `{"taskId":"t1"}`).says(t, `"status":"working"`)
-		r.agent(t, r.version).ask("tasks/get", `{"taskId":"t1"}`).expect(t, reason.NotFound)
-		a.RevokeAndBeHeldUp()
-		r.setTask(t, `"status":"cancelled"`)
-		r.awaitPolls(t)
-		a.RevokeAndBeHeldUp()
-		r.setTask(t, end)
-		a.expectOutcomes(outcome, "committed")
-		a.call(r.taskOrders(), r.taskOrders(), "").says(t, `"taskId":"t1"`)
-	}
-	r.expectCalls(t, 3)
-}
-
-func shortLivedTask(t *testing.T, r *rig) {
-	a := r.agent(t, r.version)
-	// The server says once that the task is completed, and then forgets it.
-	r.setTask(t, `"status":"completed","result":{},"once":true`)
-	a.call("", `{"result":{"resultType":"task","taskId":"t1","ttlMs":2000}}`, "")
-	localtest.Eventually(t, func() error {
-		if _, err := os.Stat(filepath.Join(r.server.dir, "task")); err == nil {
-			return errors.New("the gateway has not asked")
-		}
-		return nil
-	})
-	a.expectOutcomes("committed")
-}
-
-func taskOutlastsGateway(t *testing.T, r *rig) {
-	a := r.agent(t, r.version)
-	r.setTask(t, `"status":"working"`)
-	a.call("", r.taskOrders(), "")
-	r.stopGateway()
-	r.setTask(t, `"status":"completed","createdAt":"noon","result":{}`)
-	a.RevokeAndBeHeldUp()
-	r.startGateway(t)
-	a.expectOutcomes("committed")
-	if ref := a.rows()[0].ExternalRef; ref != "t1" {
-		t.Errorf("the row's reference is %s", ref)
-	}
-}
-
-func taskAtOtherGateways(t *testing.T, r *rig) {
-	const get = `{"taskId":"t1"}`
-	a, stranger := r.agent(t, r.version), r.agent(t, r.version)
-	r.setTask(t, `"status":"working"`)
-	key := a.call("", r.taskOrders(), "").meta().Text("rootfence/key")
-	restart := func() {
-		r.stopGateway()
-		r.startGateway(t)
-		for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
-			stranger.ask(method, get).expect(t, reason.NotFound)
-		}
-	}
-	restart()
-	a.ask("tasks/get", get).says(t, `"status":"working"`)
-
-	operator := localtest.Connect(t, r.cluster.File)
-	listed := must.Get(operator.ListPermits(t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})).Permits[0]
-	settled := must.Get(operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
-		Permit: listed.Permit, Outcome: "committed", Note: "it is in the CRM",
-	}))
-	if listed.ExternalRef != "t1" || settled.ExternalRef != "t1" {
-		t.Errorf("an auditor is shown %s, and the row has %s", listed.ExternalRef, settled.ExternalRef)
-	}
-	restart()
-	a.ask("tasks/get", get).expect(t, reason.NotFound).says(t, "repeat that call")
-	a.call(key, r.taskOrders(), "")
-	a.ask("tasks/get", get).says(t, `"status":"working"`)
-}
-
-func taskOfAnotherRun(t *testing.T, r *rig) {
-	a := r.agent(t, r.version)
-	r.setTask(t, `"status":"working"`)
-	a.call("", r.taskOrders(), "")
-	r.stopGateway()
-	r.setTask(t, `"status":"completed","createdAt":"dusk","result":{}`)
-	r.startGateway(t)
-	a.RevokeAndBeHeldUp()
-	r.awaitPolls(t)
-	a.Force()
 }
 
 // releasedKeys makes rows with the digests and the stored answers that version 1 made.

@@ -2,61 +2,164 @@ package mcpguard
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"slices"
 	"strings"
 
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/recent"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/reason"
 )
 
-var errNotOwnTask = reason.NotFound.Errorf("this gateway knows of no such task of this root; " +
-	"if a call of yours made it, repeat that call with its key, and then ask again")
+// handleMark parts the server's id for a task from the rest of its handle.
+const handleMark = "~rf~"
 
-// taskOwners remembers which birth root made each task. A server sees all agents as one client, so it cannot tell.
-type taskOwners struct {
-	// shared is by a task's id. inSession is by the id and the root, since two sessions may give out the same id.
-	shared    recent.Map[ident.Root]
-	inSession recent.Map[struct{}]
+var (
+	errNotOwnTask = reason.NotFound.Errorf("this carrier has no such task; use the id that its call returned")
+	errTaskLost   = reason.NotFound.Errorf("%v; find out by other means how it ended", toolserver.ErrTaskLost)
+)
+
+// task is one that a root made. A server sees all agents as one client, so it cannot tell whose a task is.
+type task struct {
+	toolserver.Task
+	root ident.Root
+	// handle is the id that agents know it by. It has the key and the digest of the call, so
+	// that any gateway can have the sink replay the call, and learn from that whose task it is.
+	handle string
 }
 
-func (o *taskOwners) note(ref taskRef, root ident.Root) {
-	o.shared.Put(ref.Task, root)
-	if ref.Session != "" {
-		o.inSession.Put(string(root)+ref.Task, struct{}{})
+func newTask(at toolserver.Task, by guard.Attempt) task {
+	call := base64.RawURLEncoding.EncodeToString(slices.Concat(by.PayloadDigest, []byte(by.Key)))
+	return task{at, by.Carrier.Birth, at.ID + handleMark + call}
+}
+
+// splitHandle returns the server's id and the call. The call has no Key unless the text is a handle.
+func splitHandle(text string) (id string, call guard.Effect) {
+	end := strings.LastIndex(text, handleMark)
+	if end < 0 {
+		return text, call
 	}
-}
-
-// remind takes a replay's word for a task, unless its id is known to have gone to another root since.
-func (o *taskOwners) remind(task string, root ident.Root) {
-	if _, known := o.shared.Get(task); !known {
-		o.shared.Put(task, root)
+	named, err := base64.RawURLEncoding.DecodeString(text[end+len(handleMark):])
+	if err != nil || len(named) <= sha256.Size {
+		return text, call
 	}
+	return text[:end], guard.Effect{PayloadDigest: named[:sha256.Size], Key: string(named[sha256.Size:])}
 }
 
-func (o *taskOwners) owns(root ident.Root, task string) bool {
-	owner, known := o.shared.Get(task)
-	_, inSession := o.inSession.Get(string(root) + task)
-	return known && owner == root || inSession
+// knownTasks has the tasks that this gateway has met lately.
+type knownTasks struct {
+	// byName is by the root, and the handle or the server's id.
+	byName recent.Map[task]
+	// byPlace has the last task that the server gave an id to in a session or a run, since ids may start again.
+	byPlace recent.Map[task]
 }
 
-// checkTaskOwner keeps a root from another's task. It learns of one that another gateway made from its open permit.
-func (g *Gateway) checkTaskOwner(ctx context.Context, q *request) error {
-	task, root := q.params.Text("taskId"), q.client.Carrier.Birth
-	if !strings.HasPrefix(q.method, "tasks/") || q.method == "tasks/list" || g.taskOwners.owns(root, task) {
-		return nil
+func placeOf(route toolserver.Route, id string) string { return route.Run + route.Session + "\n" + id }
+
+func (k *knownTasks) remember(t task) {
+	k.byName.Put(string(t.root)+"\n"+t.handle, t)
+	k.byName.Put(string(t.root)+"\n"+t.ID, t)
+}
+
+func (k *knownTasks) named(root ident.Root, name string) (task, bool) {
+	return k.byName.Get(string(root) + "\n" + name)
+}
+
+// findTask returns the task that a request is about, if that is its root's.
+func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) {
+	name := q.params.Text("taskId")
+	t, known := g.known.named(q.client.Carrier.Birth, name)
+	if !known {
+		if t, err = g.askSinkForTask(ctx, q, name); err != nil {
+			return t, err
+		}
+		g.known.remember(t)
 	}
-	if err := g.guard.Authenticate(ctx, q.token); err != nil {
-		return err
+	if last, ok := g.known.byPlace.Get(placeOf(t.Route, t.ID)); ok && last.root != t.root {
+		return t, errNotOwnTask
+	}
+	return t, nil
+}
+
+// askSinkForTask looks at the replay of the carrier's own call, and then at the open permits of its root.
+func (g *Gateway) askSinkForTask(ctx context.Context, q *request, name string) (task, error) {
+	root := q.client.Carrier.Birth
+	if _, call := splitHandle(name); call.Key != "" {
+		call.Token = q.token
+		done, _, err := g.tryPermit(ctx, call)
+		if made := restore(done.GetReceipt().GetResult()).Task; made != nil {
+			return task{*made, root, name}, nil
+		}
+		if !slices.Contains([]reason.Reason{"", reason.KeyReused, reason.InProgress}, reason.Of(err)) {
+			return task{}, err
+		}
+	} else if err := g.guard.CheckToken(ctx, q.token); err != nil {
+		return task{}, err
 	}
 	open, err := g.guard.OpenAttempts(ctx, root.Name())
 	for _, attempt := range open {
-		if ref := taskRefOf(attempt); ref.Task != "" && ref.Task == task && attempt.Carrier.Birth == root {
-			g.taskOwners.note(ref, root)
-			return nil
+		if t := taskOf(attempt); t.ID != "" && t.root == root && (t.handle == name || t.ID == name) {
+			return t, nil
 		}
 	}
 	if err != nil {
-		return reason.Unavailable.Errorf("the gateway could not find out whose task this is; try again")
+		return task{}, reason.Unavailable.Errorf("the gateway could not find out whose task this is; try again")
 	}
-	return errNotOwnTask
+	return task{}, errNotOwnTask
+}
+
+// renamed returns a result, or a message's params, with other names for the tasks that it is about.
+func renamed(o mcpwire.Object, name func(string) string) mcpwire.Object {
+	if id := o.Text("taskId"); id != "" {
+		o = o.With(mcpwire.Fields{"taskId": name(id)})
+	}
+	for _, member := range []string{"task", "_meta", mcpwire.MetaRelatedTask} {
+		if inner := o.Object(member); inner != nil {
+			o = o.With(mcpwire.Fields{member: renamed(inner, name)})
+		}
+	}
+	return o
+}
+
+// handleFor names this task as agents do, and any other as the server does.
+func (t task) handleFor(id string) string {
+	if id == t.ID {
+		return t.handle
+	}
+	return id
+}
+
+func serversID(handle string) string {
+	id, _ := splitHandle(handle)
+	return id
+}
+
+// withHandles returns a server's notification or question as the root's agents are to see it.
+func (k *knownTasks) withHandles(root ident.Root, message mcpwire.Object) mcpwire.Object {
+	params := message.Object("params")
+	if params == nil {
+		return message
+	}
+	return message.With(mcpwire.Fields{"params": renamed(params, func(id string) string {
+		t, _ := k.named(root, id)
+		return t.handleFor(id)
+	})})
+}
+
+// ownOnly returns a result of tasks/list without other roots' tasks, which a server may show in any session.
+func (k *knownTasks) ownOnly(root ident.Root, route toolserver.Route, list mcpwire.Object) mcpwire.Object {
+	var all []mcpwire.Object
+	_ = json.Unmarshal(list["tasks"], &all)
+	own := []mcpwire.Object{}
+	for _, listed := range all {
+		if t, ok := k.byPlace.Get(placeOf(route, listed.Text("taskId"))); ok && t.root == root {
+			own = append(own, renamed(listed, t.handleFor))
+		}
+	}
+	return list.With(mcpwire.Fields{"tasks": own})
 }

@@ -14,7 +14,8 @@ import (
 func TestWhatPasses(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "values pass exactly", allSetups, exactValues)
-	forEach(t, cluster, "a server that ends at a probe is started again", []setup{{true, strict}}, exactValues)
+	forEach(t, cluster, "a server that ends at a probe is started again",
+		[]setup{{stdio: true, version: strict}}, exactValues)
 	forEach(t, cluster, "every method is fenced", allSetups, fencedMethods)
 	forEach(t, cluster, "credentials stay apart", httpSetups, credentialsApart)
 	forEach(t, cluster, "arguments are repeated in headers", []setup{httpStateless}, paramHeaders)
@@ -183,9 +184,7 @@ func sharedQuestions(t *testing.T, r *rig) {
 func sessionStream(t *testing.T, r *rig) {
 	listen := func(a *agent) (exchange, chan []byte) {
 		a.ask("resources/subscribe", `{"uri":"file:///a"}`).expect(t, "")
-		subscribed := r.received("resources/subscribe")
-		session := strings.Trim(string(subscribed[len(subscribed)-1].Object("header")[mcpwire.SessionHeader]), `["]`)
-		pushed, _ := r.server.streams.Load(session)
+		pushed, _ := r.server.streams.Load(r.sessionAtServer("resources/subscribe"))
 		return send(t.Context(), http.MethodGet, r.url, a.header(), nil), pushed.(chan []byte)
 	}
 	a, b := r.agent(t, sessions), r.agent(t, sessions)

@@ -108,6 +108,10 @@ type request struct {
 	// token is "" if the request has none.
 	token  string
 	client toolserver.Client
+	// keyless means that the agent gave no key.
+	keyless bool
+	// task is set for a request about one, once that is known to be its root's.
+	task task
 }
 
 func (q *request) stateless() bool { return q.client.Version == mcpwire.Stateless }
@@ -189,8 +193,15 @@ func (q *request) forServer(attempt string) toolserver.Request {
 			delete(meta, name)
 		}
 	}
-	meta[metaAttempt] = mcpwire.Encode(attempt)
+	// With this a request would join a task, which may be another root's, and get its answer there.
+	delete(meta, mcpwire.MetaRelatedTask)
+	if attempt != "" {
+		meta[metaAttempt] = mcpwire.Encode(attempt)
+	}
 	params := q.params.With(mcpwire.Fields{"_meta": meta})
+	if q.task.ID != "" {
+		params["taskId"] = mcpwire.Encode(q.task.ID)
+	}
 	if !params.Has("arguments") {
 		delete(params, "arguments")
 	}

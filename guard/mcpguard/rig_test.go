@@ -36,15 +36,19 @@ const service = "tools"
 type setup struct {
 	stdio   bool
 	version string
+	// withoutIDs makes an HTTP server give its sessions no ids.
+	withoutIDs bool
 }
 
 func (s setup) String() string {
-	return map[bool]string{true: "stdio", false: "http"}[s.stdio] + "-" + s.version
+	return map[bool]string{true: "stdio", false: "http"}[s.stdio] + "-" + s.version +
+		map[bool]string{true: "-without-ids"}[s.withoutIDs]
 }
 
 var (
-	httpSessions, httpStateless   = setup{false, sessions}, setup{false, stateless}
-	stdioSessions, stdioStateless = setup{true, sessions}, setup{true, stateless}
+	httpSessions, httpStateless   = setup{version: sessions}, setup{version: stateless}
+	stdioSessions, stdioStateless = setup{stdio: true, version: sessions}, setup{stdio: true, version: stateless}
+	httpWithoutIDs                = setup{version: sessions, withoutIDs: true}
 
 	httpSetups  = []setup{httpSessions, httpStateless}
 	stdioSetups = []setup{stdioSessions, stdioStateless}
@@ -78,6 +82,7 @@ func forEach(t *testing.T, cluster *local.Cluster, name string, setups []setup, 
 
 func newRig(t testing.TB, cluster *local.Cluster, s setup) *rig {
 	r := &rig{setup: s, cluster: cluster, server: &scripted{version: s.version, dir: t.TempDir()}}
+	r.server.withoutIDs = s.withoutIDs
 	r.config.Log = slog.New(slog.DiscardHandler)
 	if s.stdio {
 		r.config.Command = []string{must.Get(os.Executable()), stdioArgument, s.version, r.server.dir}
@@ -138,10 +143,15 @@ func (r *rig) agent(t testing.TB, version string) *agent {
 	a := &agent{t: t, rig: r, version: version}
 	a.Root = guardtest.NewRoot(t, r.cluster, fmt.Sprint("root-", roots.Add(1)), service)
 	if version == sessions {
-		const hello = `{"protocolVersion":"2025-11-25","capabilities":{"sampling":{},"elicitation":{},"roots":{}}}`
-		a.session = a.start(t.Context(), "initialize", hello).header.Get(mcpwire.SessionHeader)
+		a.initialize()
 	}
 	return a
+}
+
+func (a *agent) initialize() {
+	const hello = `{"protocolVersion":"2025-11-25","capabilities":{"sampling":{},"elicitation":{},"roots":{}}}`
+	a.session = ""
+	a.session = a.start(a.t.Context(), "initialize", hello).header.Get(mcpwire.SessionHeader)
 }
 
 // rows returns the root's rows of the ledger.

@@ -45,6 +45,7 @@ func TestMain(m *testing.M) {
 // It appends what it receives to the file "received" in dir, and takes a task's state from the file "task".
 type scripted struct {
 	version, dir string
+	withoutIDs   bool
 	// sessions has those that it knows, signals the channels that calls wait on, and streams each session's GET stream.
 	sessions, signals, streams sync.Map
 	// lostStatus is its answer to a session that it does not know, or 0 for 404.
@@ -130,6 +131,9 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 			state = state.Only("taskId", "status", "createdAt")
 		}
 		return mcpwire.Success(state)
+	case method == "tasks/list":
+		// It does not keep its clients' tasks apart.
+		return raw(`{"tasks":[` + string(task) + `]}`)
 	case method == "tasks/result":
 		return mcpwire.AsObject(task).Only("result", "error").With(mcpwire.Fields{"jsonrpc": "2.0"})
 	}
@@ -221,7 +225,7 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 		return
-	case message.Method() == "initialize" && s.version == sessions:
+	case message.Method() == "initialize" && s.version == sessions && !s.withoutIDs:
 		session = rand.Text()
 		s.sessions.Store(session, true)
 		w.Header().Set(mcpwire.SessionHeader, session)

@@ -25,45 +25,46 @@ const (
 	maxWatched    = 1024
 )
 
-// taskRef is the external reference of a permit whose call became a task. With it any gateway can ask about the task.
-type taskRef struct {
-	Task      string `json:"task"`
-	CreatedAt string `json:"createdAt,omitempty"`
-	toolserver.Route
+// externalRef is what a permit keeps of its task. The ledger gets only the task's id, and not that of its session.
+func externalRef(t toolserver.Task) string {
+	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(t.ID)), string(mcpwire.Encode(t)))
 }
 
-// String leaves only the task's id for the ledger, since the id of the server's session is not for auditors.
-func (ref taskRef) String() string {
-	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(ref.Task)), string(mcpwire.Encode(ref)))
+// taskOf returns a task with no ID for an attempt that did not become one.
+func taskOf(attempt guard.Attempt) task {
+	var at toolserver.Task
+	_ = json.Unmarshal([]byte(externalref.Private(attempt.ExternalRef)), &at)
+	return newTask(at, attempt)
 }
 
-// taskRefOf returns a reference with no Task for an attempt that did not become one.
-func taskRefOf(attempt guard.Attempt) (ref taskRef) {
-	_ = json.Unmarshal([]byte(externalref.Private(attempt.ExternalRef)), &ref)
-	return ref
-}
-
-// taskOf returns the part of a result that describes the task that it announces.
-func taskOf(result mcpwire.Object) mcpwire.Object {
-	if task := result.Object("task"); task != nil {
-		return task
+// announcedTask returns the part of an answer that describes the task that it began, or nil.
+func announcedTask(a *answer) mcpwire.Object {
+	switch result := mcpwire.AsObject(a.Result); {
+	case kindOfResult(result) != guard.Started:
+		return nil
+	case result.Has("task"):
+		return result.Object("task")
+	default:
+		return result
 	}
-	return result
 }
 
-// noteTask records whose task a result announces, and returns its reference, or "" if it names none.
-func (g *Gateway) noteTask(q *request, result mcpwire.Object, route toolserver.Route) string {
-	task := taskOf(result)
-	ref := taskRef{task.Text("taskId"), task.Text("createdAt"), route}
-	if ref.Task == "" {
+// noteTask gives the task that an answer announces its handle, and returns its reference, or "" if there is none.
+func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Route) string {
+	announced := announcedTask(a)
+	at := toolserver.Task{ID: announced.Text("taskId"), CreatedAt: announced.Text("createdAt"), Route: route}
+	if at.ID == "" {
 		return ""
 	}
-	g.taskOwners.note(ref, q.client.Carrier.Birth)
-	lifetime := cmp.Or(task.Int("ttlMs"), task.Int("ttl"))
+	t := newTask(at, attempt)
+	a.Task, a.Result = &at, mcpwire.Encode(renamed(mcpwire.AsObject(a.Result), t.handleFor))
+	g.known.remember(t)
+	g.known.byPlace.Put(placeOf(route, at.ID), t)
+	lifetime := cmp.Or(announced.Int("ttlMs"), announced.Int("ttl"))
 	if lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
-		g.tasks.watch(ref)
+		g.tasks.watch(at)
 	}
-	return ref.String()
+	return externalRef(at)
 }
 
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
@@ -93,13 +94,13 @@ func (r *taskResolver) stop() {
 }
 
 // watch asks about a task that the server may forget before its permit is due, and notes how it ends.
-func (r *taskResolver) watch(ref taskRef) {
+func (r *taskResolver) watch(ref toolserver.Task) {
 	r.workers.TryGo(func() error {
 		ctx, cancel := context.WithTimeout(r.life, shortLifetime)
 		defer cancel()
 		for tries := 1; backoff.Wait(ctx, tries); tries++ {
 			if kind, err := r.kindOfTask(ctx, ref); err == nil && kind != guard.Started {
-				r.ended.Put(ref.String(), kind)
+				r.ended.Put(externalRef(ref), kind)
 				break
 			}
 		}
@@ -111,8 +112,8 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if attempt.VoidScope == checkScope {
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
-	ref := taskRefOf(attempt)
-	if ref.Task == "" {
+	ref := taskOf(attempt).Task
+	if ref.ID == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	var err error
@@ -124,38 +125,33 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 }
 
 // kindOfTask returns the kind of the task's final answer, or Started.
-func (r *taskResolver) kindOfTask(ctx context.Context, ref taskRef) (guard.Kind, error) {
-	reply, err := r.server.AskAboutTask(ctx, ref.Route, "tasks/get", ref.Task)
-	task := reply.Result()
-	switch status := task.Text("status"); {
+func (r *taskResolver) kindOfTask(ctx context.Context, t toolserver.Task) (guard.Kind, error) {
+	ask := func(method string) (mcpwire.Object, error) {
+		reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, nil))
+		if err == nil && reply.Response == nil {
+			err = fmt.Errorf("%s was answered with status %d and %.200q", method, reply.Status, reply.Text.Bytes)
+		}
+		return reply.Response, err
+	}
+	response, err := ask("tasks/get")
+	state := response.Object("result")
+	switch {
 	case err != nil:
 		return guard.NoAnswer, err
-	case task == nil:
-		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with status %d and %.200q",
-			reply.Status, reply.Text.Bytes)
-	case r.server.IsAnotherProcess(ref.Route) && task.Text("createdAt") != ref.CreatedAt:
-		return guard.NoAnswer, fmt.Errorf("this run of the tool server has another task with the id %q", ref.Task)
-	case status != "completed" && status != "failed":
-		// A task that is cancelled may still be running.
+	case state == nil:
+		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
+	case state.Text("status") != "completed":
+		// A server may call a task cancelled or failed while its work goes on.
 		return guard.Started, nil
 	}
 	// The stateless protocol has the final answer in the task, and the older one has a method for it.
-	final := task
-	if ref.Version != mcpwire.Stateless && !task.Has("result") {
-		reply, err = r.server.AskAboutTask(ctx, ref.Route, "tasks/result", ref.Task)
-		if err != nil {
+	if t.Version != mcpwire.Stateless && !state.Has("result") {
+		if state, err = ask("tasks/result"); err != nil {
 			return guard.NoAnswer, err
 		}
-		if reply.Response == nil {
-			return guard.NoAnswer, fmt.Errorf("tasks/result was answered with status %d", reply.Status)
-		}
-		final = reply.Response
 	}
-	switch kind := kindOfResult(final.Object("result")); {
-	case kind == guard.Done || kind == guard.Refusal:
+	if kind := kindOfResult(state.Object("result")); kind == guard.Done || kind == guard.Refusal {
 		return kind, nil
-	case task.Text("status") == "failed":
-		return observeError(task.Object("error"), true).Kind, nil
 	}
 	// It is over, and the server does not say how it ended.
 	return guard.FinalFailure, nil

@@ -18,7 +18,6 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/server/node"
 )
 
 // The limits on the gateway's clients.
@@ -108,18 +107,6 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	settling, cancel := context.WithTimeout(life, callTimeout)
 	defer cancel()
 	return errors.Join(err, effects.Close(settling))
-}
-
-// lock returns nil if there is no lock file.
-func (f *gatewayFlags) lock() (*guard.Lock, error) {
-	if f.lockFile == "" {
-		return nil, nil
-	}
-	lock, err := node.TakeHolderLock(f.lockFile)
-	if err != nil {
-		return nil, fmt.Errorf("%w; give each gateway a --lock-file of its own", err)
-	}
-	return lock, nil
 }
 
 func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {

@@ -133,7 +133,10 @@ var (
 			{name: "502", status: 502, lands: landsLate, outcome: open},
 		}),
 		files: slices.Concat(toolBehaviours, []behaviour{
-			{name: "-32603", status: 200, lands: landsAtOnce, outcome: unknown, message: internalError},
+			{
+				name: "-32603", status: 200, lands: landsLate, outcome: open, message: internalError,
+				declaration: "final-status=-32603", declared: unknown,
+			},
 			{
 				name: "input_required", status: 200, outcome: notProcessed,
 				message: `"result":{"resultType":"input_required","requestState":"ANSWER"}`,

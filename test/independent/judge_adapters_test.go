@@ -36,7 +36,7 @@ func newAdapterSample() *adapterSample {
 	s.arrive(s.again, behavioursOf[shop][0], 22, committed)
 	s.declared = s.ask(s.worker, bank, "500", 30, unknown)
 	s.row(s.declared).Declaration = "final-status=500"
-	s.lastWord = s.ask(s.worker, files, "-32603", 40, unknown)
+	s.lastWord = s.ask(s.worker, crm, "501", 40, unknown)
 	s.job = s.ask(s.idle, jobs, "a worker that returns nil", 50, committed)
 	s.job.calls, s.job.jobState, s.job.visits[0].attempt = nil, "completed", ""
 
@@ -70,7 +70,7 @@ func (s *adapterSample) certify(onWord *apiv1.Receipt) {
 		},
 	}
 	row := s.row(s.lastWord)
-	a := amendment{row.Id, files, s.worker.id, row.AttemptId, committed, person, noteFor(row.AttemptId)}
+	a := amendment{row.Id, crm, s.worker.id, row.AttemptId, committed, person, noteFor(row.AttemptId)}
 	s.amendments = map[string]amendment{row.AttemptId: a}
 	agent.Unknown, agent.Accepted = agent.Unknown-1, agent.Accepted+1
 	s.amended = &statement{

@@ -22,14 +22,23 @@ async function begin({ url, headers, version }) {
 /** @type {Map<string, ReturnType<typeof begin>>} */
 const clients = new Map();
 
-/** @param {Call} call */
+/**
+ * @param {Call} call
+ * @returns {Promise<object>}
+ */
 async function answer(call) {
   const name = JSON.stringify([call.url, call.headers, call.version]);
   const begun = clients.get(name) ?? begin(call);
   clients.set(name, begun);
   begun.catch(() => clients.delete(name));
   const { client, listed } = await begun;
-  return call.params ? client.callTool(call.params) : listed;
+  if (!call.params) return listed;
+  return client.callTool(call.params).catch((error) => {
+    if (!String(error).includes("this session has ended")) throw error;
+    // MCP has a client begin a new session after a 404.
+    if (clients.get(name) === begun) clients.delete(name);
+    return answer(call);
+  });
 }
 
 for await (const line of createInterface({ input: process.stdin })) {

@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -92,4 +95,58 @@ func TestAKilledGatewayLeavesNothingForAPerson(t *testing.T) {
 		Service: service, Declarations: &apiv1.Declarations{FinishedWithinMs: 100},
 	}))
 	withCall.Revoke()
+}
+
+// oneAtATime is a stdio server that takes a call only once the file "go" is in its folder, and reads nothing meanwhile.
+const oneAtATime = `
+while read -r line; do
+  [[ $line =~ \"id\":([0-9]+) ]] || continue
+  id=${BASH_REMATCH[1]}
+  if [[ $line == *tools/call* ]]; then
+    touch "$0/reached"
+    until [ -e "$0/go" ] || [ ! -d "$0" ]; do sleep 0.01; done
+    touch "$0/landed"
+  fi
+  result='{"supportedVersions":["2026-07-28"],"capabilities":{"tools":{}},"tools":[]}'
+  echo '{"jsonrpc":"2.0","id":'$id',"result":'$result'}'
+done`
+
+func TestTheDeclaredTimeWaitsForAStdioServersBacklog(t *testing.T) {
+	r := newRig(t)
+	must.Get(localtest.Connect(t, r.File).Cluster(client.Options{}).Declare(t.Context(), &apiv1.DeclareRequest{
+		Service: service, Declarations: &apiv1.Declarations{FinishedWithinMs: 100},
+	}))
+	// check expects the revoke to wait until the server is let go, and then to need no person.
+	check := func(t *testing.T, root *guardtest.Root, dir string) {
+		// Each try waits three times as long as was declared.
+		for range 5 {
+			root.RevokeAndBeHeldUp()
+		}
+		must.Do(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+		root.Revoke()
+		must.Get(os.Stat(filepath.Join(dir, "landed")))
+	}
+	t.Run("the gateway is killed", func(t *testing.T) {
+		dir, root := t.TempDir(), r.root(t)
+		flags := []string{"--lock-file", filepath.Join(dir, "lock"), "--", "bash", "-c", oneAtATime, dir}
+		g := r.runGateway(t, flags...)
+		var calling sync.WaitGroup
+		calling.Go(func() { callUntilOpen(t, g, root, "do") })
+		localtest.Eventually(t, func() error {
+			_, err := os.Stat(filepath.Join(dir, "reached"))
+			return err
+		})
+		_, _ = g.Process.Kill(), g.Wait()
+		calling.Wait()
+		r.runGateway(t, flags...)
+		check(t, root, dir)
+	})
+	t.Run("the call times out", func(t *testing.T) {
+		dir, root := t.TempDir(), r.root(t)
+		g := r.runGateway(t, "--timeout", "1s", "--", "bash", "-c", oneAtATime, dir)
+		c := r.write(g, root, "k")
+		r.expect(t, c, reason.OutcomeUnknown)
+		check(t, root, dir)
+		root.CheckCertified(1)
+	})
 }

@@ -26,6 +26,7 @@ const (
 	MetaServer       = MetaPrefix + "serverInfo"
 	MetaLogLevel     = MetaPrefix + "logLevel"
 	MetaSubscription = MetaPrefix + "subscriptionId"
+	MetaRelatedTask  = MetaPrefix + "related-task"
 	// TasksExtension is the name of that extension among capabilities.
 	TasksExtension = MetaPrefix + "tasks"
 )

@@ -29,7 +29,9 @@ type Request struct {
 	Message mcpwire.Object
 	// Attempt is the id of the fenced attempt, if this is one.
 	Attempt string
-	// root pays for the room of an attempt's large answer.
+	// own means that the answer is for the gateway, which reads it whole.
+	own bool
+	// root pays for the room of any other large answer.
 	root ident.Slot
 	// ParamHeaders has the Mcp-Param headers of a stateless call.
 	ParamHeaders http.Header
@@ -40,7 +42,7 @@ type Request struct {
 }
 
 func ownRequest(method string, params mcpwire.Fields) Request {
-	return Request{Message: mcpwire.Notification(method, params.Object())}
+	return Request{Message: mcpwire.Notification(method, params.Object()), own: true}
 }
 
 // conn speaks one protocol version over a transport, and decides whom each message of the server is for.
@@ -101,8 +103,8 @@ func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
 
 	related := func(message mcpwire.Object) { c.dispatch(message, running) }
 	reply, err := c.transport.exchange(ctx, request.root, message, header, related)
-	if request.Attempt == "" {
-		reply = reply.loaded()
+	if request.own {
+		reply = reply.Loaded()
 	}
 
 	c.mu.Lock()
@@ -112,6 +114,20 @@ func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
 	running.asking.Wait()
 	reply.looked = string(reply.Response["id"]) == string(id)
 	return reply, err
+}
+
+// lostSession reports whether a reply is the server's answer to a session that it does not know: 404 by the
+// protocol, and 400 or 401 at some servers. A tool can cause each of them too, but not the same answer to a ping.
+func (c *conn) lostSession(ctx context.Context, reply Reply) bool {
+	unknownSession := []int{http.StatusNotFound, http.StatusBadRequest, http.StatusUnauthorized}
+	if c.session == "" || !slices.Contains(unknownSession, reply.Status) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	pong, _ := c.call(ctx, ownRequest("ping", nil))
+	return pong.Status == reply.Status && pong.looked == reply.looked &&
+		pong.Response.Object("error").Int("code") == reply.Response.Object("error").Int("code")
 }
 
 // prepare gives a request the _meta and the headers of this conn's protocol version.

@@ -21,7 +21,8 @@ type link struct {
 	// process is nil for a URL.
 	process *process
 	// run tells one process from another.
-	run string
+	run      string
+	restarts int
 	// stateless and session are nil if the server does not speak such a version. A process has just one of them.
 	stateless, session *conn
 	// greeted is the offer without its tools.
@@ -61,7 +62,7 @@ func (s *Server) dialURL(ctx context.Context) (*link, error) {
 	initialized, err := l.session.initialize(ctx, mcpwire.SessionVersions[0], nil)
 	switch {
 	case err == nil:
-		l.greeted.Initialized, l.greeted.PrivateSessions = initialized, true
+		l.greeted.Initialized, l.greeted.PrivateSessions = initialized, l.session.session != ""
 	case l.stateless == nil:
 		return nil, err
 	default:
@@ -72,7 +73,7 @@ func (s *Server) dialURL(ctx context.Context) (*link, error) {
 
 // dialCommand starts the server, in the stateless protocol if it has that.
 func (s *Server) dialCommand(ctx context.Context, tryStateless bool) (*link, error) {
-	p, output, err := startProcess(s.command, s.log)
+	p, output, err := startProcess(s.command, s.inherit, s.log)
 	if err != nil {
 		return nil, err
 	}

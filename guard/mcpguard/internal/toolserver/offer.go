@@ -17,7 +17,7 @@ const maxPages = 1000
 type Offer struct {
 	// Discovered and Initialized are the results of server/discover and initialize. One of them may be nil.
 	Discovered, Initialized mcpwire.Object
-	// PrivateSessions means that each agent of a session-based protocol version gets a session of its own.
+	// PrivateSessions means that the server gives sessions ids, so that each agent can have one of its own.
 	PrivateSessions bool
 	// Stdio means that all agents share one process, whose log messages are for none of them.
 	Stdio bool

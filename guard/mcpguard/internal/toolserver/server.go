@@ -8,11 +8,12 @@ package toolserver
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,13 +47,17 @@ type Audience interface {
 type Config struct {
 	URL, CredentialFile string
 	Command             []string
-	Audience            Audience
-	Log                 *slog.Logger
+	// Inherit is given to the command as its file descriptor 3. It may be nil.
+	Inherit  *os.File
+	Audience Audience
+	Log      *slog.Logger
 }
 
 // Server is one tool server. It is safe for concurrent use.
 type Server struct {
+	id      string
 	command []string
+	inherit *os.File
 	// endpoint is nil for a command.
 	endpoint *endpoint
 	audience Audience
@@ -76,9 +81,10 @@ type Server struct {
 // Connect starts or reaches the server, and lists its tools. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
-		command: config.Command, audience: config.Audience, log: config.Log, toolsChanged: make(chan struct{}, 1),
+		command: config.Command, inherit: config.Inherit, audience: config.Audience, log: config.Log,
+		toolsChanged: make(chan struct{}, 1),
 	}
-	s.room = spool.NewRoom(s.log)
+	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
@@ -116,6 +122,14 @@ func (s *Server) Close() {
 	defer s.replacing.Unlock()
 	if l := s.link.Load(); l != nil {
 		s.closeLink(l)
+	}
+}
+
+// Abort ends a stdio server, and with it the calls that wait for it to read them.
+func (s *Server) Abort() {
+	if p := s.link.Load().process; p != nil {
+		s.end()
+		p.stop()
 	}
 }
 
@@ -157,6 +171,9 @@ func (s *Server) connect(old *link) (l *link, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if old != nil {
+		l.restarts = old.restarts + 1
 	}
 	s.watch(l)
 	offer, err := l.greeted.withTools(ctx, l.own())
@@ -241,14 +258,38 @@ type Client struct {
 	Version string
 	// Capabilities are those of its session.
 	Capabilities mcpwire.Object
+	Stamp        Stamp
 }
 
-// Route says how to reach the conn that a call was made on, also from another process.
-type Route struct {
-	Version string `json:"version"`
-	Session string `json:"session,omitempty"`
-	// Run names the process of a stdio server.
-	Run string `json:"run,omitempty"`
+// Stamp ties an agent's session to the state that the server keeps for it, so that it ends when that is lost.
+type Stamp struct {
+	// Run names the gateway's process, and a stdio server's. It is "" if the server keeps no such state.
+	Run string
+	// Number counts the sessions of that gateway.
+	Number uint64
+}
+
+// NewStamp returns the stamp for a session that begins now.
+func (s *Server) NewStamp() Stamp { return Stamp{s.Run(), s.sessions.stamped.Add(1)} }
+
+// Run returns the Run of the sessions that can go on.
+func (s *Server) Run() string {
+	l := s.link.Load()
+	if l.broken() {
+		return s.runOf(l, 1)
+	}
+	return s.runOf(l, 0)
+}
+
+// runOf returns the Run of a link, or of the process that will be started so many times after its own.
+func (s *Server) runOf(l *link, later int) string {
+	switch {
+	case l.process != nil:
+		return fmt.Sprint(s.id, ".", l.restarts+later)
+	case l.greeted.PrivateSessions:
+		return s.id
+	}
+	return ""
 }
 
 // Call sends an agent's request once, in a session only if the agent has one or the server needs one.
@@ -258,7 +299,10 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 	if err != nil {
 		return Reply{}, Route{}, s.unreachable(err)
 	}
-	request.root = client.Carrier.Home()
+	if client.Session != "" && client.Stamp.Run != s.runOf(l, 0) {
+		return Reply{SessionLost: true}, Route{}, nil
+	}
+	request.root = client.slot()
 	c := cmp.Or(l.session, l.stateless)
 	if client.Session == "" {
 		c = l.own()
@@ -284,6 +328,9 @@ func (s *Server) unreachable(cause error) error {
 
 func (s *Server) callInSession(ctx context.Context, client Client, request Request) (Reply, Route, error) {
 	own, err := s.sessions.take(ctx, client)
+	if own == nil {
+		return Reply{SessionLost: true}, Route{}, nil
+	}
 	defer s.sessions.release(own)
 	if err != nil {
 		return Reply{}, Route{}, s.unreachable(err)
@@ -292,43 +339,8 @@ func (s *Server) callInSession(ctx context.Context, client Client, request Reque
 	if reply.Result().Has("task") {
 		own.madeTask.Store(true)
 	}
-	if sessionIsGone(ctx, own.conn, reply.Status) {
-		reply.SessionLost = reply.Status == http.StatusNotFound && !reply.looked
+	if reply.SessionLost = own.conn.lostSession(ctx, reply); reply.SessionLost {
 		s.sessions.forget(client.Agent, own)
 	}
 	return reply, Route{Version: own.conn.version, Session: own.conn.session}, err
-}
-
-// sessionIsGone reports whether a status is the server's answer to a session that it does not know: 404 by the
-// protocol, and 400 or 401 at some servers. A tool can cause each of them too, but not for a ping.
-func sessionIsGone(ctx context.Context, c *conn, status int) bool {
-	unknownSession := []int{http.StatusNotFound, http.StatusBadRequest, http.StatusUnauthorized}
-	if c.session == "" || !slices.Contains(unknownSession, status) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
-	defer cancel()
-	pong, _ := c.call(ctx, ownRequest("ping", nil))
-	return pong.Status == status
-}
-
-// IsAnotherProcess reports whether the route leads to another run of a stdio server than the present one.
-func (s *Server) IsAnotherProcess(route Route) bool { return route.Run != s.link.Load().run }
-
-// AskAboutTask sends tasks/get or tasks/result along the route of the call that made the task.
-func (s *Server) AskAboutTask(ctx context.Context, route Route, method, task string) (Reply, error) {
-	l, err := s.current(ctx)
-	if err != nil {
-		return Reply{}, err
-	}
-	c := l.own()
-	if l.process == nil {
-		c = &conn{
-			transport: s.endpoint, version: route.Version, session: route.Session, unrelated: func(mcpwire.Object) {},
-		}
-	}
-	extensions := mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}
-	return c.call(ctx, ownRequest(method, mcpwire.Fields{"taskId": task, "_meta": mcpwire.Fields{
-		mcpwire.MetaCapabilities: mcpwire.Fields{"extensions": extensions},
-	}}))
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/ident"
 )
@@ -17,6 +18,8 @@ const (
 	maxSessionsPerRoot = maxSessions / 4
 	// maxSessionIdle is how long a session is kept with no call.
 	maxSessionIdle = time.Hour
+	// remembered is how many entries a recent.Map keeps at least.
+	remembered = 1 << 15
 	// streamTimeout is how long a session's first call waits for the stream on which the server may ask for input.
 	streamTimeout = time.Second
 )
@@ -26,6 +29,16 @@ type Agent struct {
 	Carrier ident.Carrier
 	// Session is the client's session with the gateway, or "" if it has none.
 	Session string
+}
+
+func (a Agent) name() string { return a.Carrier.String() + " " + a.Session }
+
+// slot is whose room the agent's answers take. The gateway itself has no carrier.
+func (a Agent) slot() ident.Slot {
+	if a.Carrier.Birth == "" {
+		return 0
+	}
+	return a.Carrier.Home()
 }
 
 // session is one agent's own session with an HTTP server.
@@ -50,16 +63,30 @@ type session struct {
 // sessions is the table of agents' sessions. Only an admitted call adds to it.
 type sessions struct {
 	server *Server
+	// stamped is the Number of the last Stamp.
+	stamped atomic.Uint64
 
 	mu      sync.Mutex
 	byAgent map[Agent]*session
+	// ended has the agents whose sessions must not begin again, as if nothing had been lost. It forgets the
+	// oldest, so none begins whose Number is below the horizon, which follows behind.
+	ended                recent.Map[struct{}]
+	endings              int
+	horizon, nextHorizon uint64
 }
 
-// take returns the agent's session, which it begins if there is none. Give it back with release, even after an error.
+
+// take returns the agent's session, which it begins if there was none, or nil if that has ended.
+// Give it back with release, even after an error.
 func (t *sessions) take(ctx context.Context, client Client) (*session, error) {
 	t.mu.Lock()
 	s, found := t.byAgent[client.Agent]
 	if !found {
+		_, ended := t.ended.Get(client.name())
+		if ended || client.Stamp.Run != "" && client.Stamp.Number < t.horizon {
+			t.mu.Unlock()
+			return nil, nil
+		}
 		t.makeRoom(client.Carrier)
 		s = t.newSession(client.Agent)
 		t.byAgent[client.Agent] = s
@@ -125,14 +152,39 @@ func (t *sessions) release(s *session) {
 	s.lastUsed = time.Now()
 }
 
-// forget makes the agent's next call begin a new session.
+// forget drops a session that the server does not have.
 func (t *sessions) forget(agent Agent, s *session) {
-	s.end()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byAgent[agent] == s {
-		delete(t.byAgent, agent)
+		t.drop(agent, s)
 	}
+}
+
+func (t *sessions) drop(agent Agent, s *session) {
+	delete(t.byAgent, agent)
+	s.end()
+	if agent.Session == "" || s.err != nil || s.conn.session == "" {
+		return
+	}
+	t.ended.Put(agent.name(), struct{}{})
+	if t.endings++; t.endings%(remembered/2) == 0 {
+		t.horizon, t.nextHorizon = t.nextHorizon, t.stamped.Load()+1
+	}
+}
+
+// connOf returns nil unless the agent has a session that is ready.
+func (t *sessions) connOf(agent Agent) *conn {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s := t.byAgent[agent]; s != nil {
+		select {
+		case <-s.ready:
+			return s.conn
+		default:
+		}
+	}
+	return nil
 }
 
 func (t *sessions) hasOwnTools(agent Agent) bool {
@@ -182,8 +234,7 @@ func (t *sessions) sweep(over func(agent Agent, idle time.Duration) bool) {
 }
 
 func (t *sessions) remove(agent Agent, s *session) {
-	delete(t.byAgent, agent)
-	s.end()
+	t.drop(agent, s)
 	if !s.madeTask.Load() {
 		t.server.workers.Go(func() { t.server.endSession(s.conn) })
 	}

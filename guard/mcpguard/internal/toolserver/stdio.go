@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/ident"
@@ -42,13 +43,14 @@ type process struct {
 }
 
 // startProcess runs a command. Call read next.
-func startProcess(arguments []string, log *slog.Logger) (_ *process, output *os.File, _ error) {
+func startProcess(arguments []string, inherit *os.File, log *slog.Logger) (_ *process, output *os.File, _ error) {
 	theirInput, input, inputErr := os.Pipe()
 	output, theirOutput, outputErr := os.Pipe()
 	defer theirInput.Close()
 	defer theirOutput.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = theirInput, theirOutput, os.Stderr
+	command.ExtraFiles = []*os.File{inherit}
 	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool {
 		return strings.HasPrefix(pair, "ROOTFENCE_")
 	})
@@ -117,7 +119,7 @@ func (p *process) hasEnded() bool {
 }
 
 func (p *process) exchange(
-	ctx context.Context, root ident.Slot, request mcpwire.Object, _ http.Header, _ func(mcpwire.Object),
+	ctx context.Context, root ident.Slot, request mcpwire.Object, header http.Header, _ func(mcpwire.Object),
 ) (Reply, error) {
 	id, answered := string(request["id"]), make(chan Reply, 1)
 	p.waiting.Store(id, answered)
@@ -125,11 +127,17 @@ func (p *process) exchange(
 	if err := p.send(ctx, request, nil); err != nil {
 		return Reply{}, err
 	}
+	waiting := ctx
+	if header.Get(gate.AttemptHeader) != "" {
+		var stop func()
+		waiting, stop = p.untilRead(ctx)
+		defer stop()
+	}
 	var reply Reply
 	select {
 	case reply = <-answered:
 	case <-p.ended:
-	case <-ctx.Done():
+	case <-waiting.Done():
 	}
 	if _, unanswered := p.waiting.LoadAndDelete(id); unanswered {
 		return Reply{}, ErrNoAnswer
@@ -139,6 +147,23 @@ func (p *process) exchange(
 	}
 	reply.Text = reply.Text.ChargeTo(root)
 	return reply, nil
+}
+
+// untilRead returns a context that ends after ctx, once the server has answered a later message.
+// A call that lies unread in the pipe is still being sent, so a declared time must not begin for it.
+func (p *process) untilRead(ctx context.Context) (_ context.Context, stop func()) {
+	read, end := context.WithCancel(context.Background())
+	detach := context.AfterFunc(ctx, func() {
+		ping := mcpwire.Notification("ping", nil).With(mcpwire.Fields{"id": newID()})
+		if pong, err := p.exchange(read, 0, ping, nil, nil); err == nil {
+			pong.Text.Release()
+			end()
+		}
+	})
+	return read, func() {
+		detach()
+		end()
+	}
 }
 
 func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Header) error {
@@ -187,12 +212,13 @@ func (p *process) write(ctx context.Context, line []byte) (int, error) {
 // stop closes the server's input, and uses signals if that does not end it.
 func (p *process) stop() {
 	p.input.Close()
-	for _, signal := range []os.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		select {
 		case <-p.exited:
 			return
 		case <-time.After(exitTimeout):
-			_ = p.command.Process.Signal(signal)
+			// The command may be a launcher, whose child is the server.
+			_ = syscall.Kill(-p.command.Process.Pid, signal)
 		}
 	}
 	<-p.exited

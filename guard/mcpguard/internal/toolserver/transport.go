@@ -26,22 +26,22 @@ type Reply struct {
 	Response mcpwire.Object
 	// Text is the answer as it came. It has large values only for an agent's call, whose caller must release them.
 	Text mcpwire.Text
-	// SessionLost means that the server no longer knew the session, and so did not look at the request.
+	// SessionLost means that the agent's session with the server has ended, so that the request was not looked at.
 	SessionLost bool
 	// Withheld says why no agent may be given the answer, or is nil.
 	Withheld error
 
 	// session is the id that the server gave in its answer to initialize.
 	session string
-	// looked means that the response has the request's id, so that the server looked at the request.
+	// looked means that the response has the request's id.
 	looked bool
 }
 
 // Result returns the response's result, or nil.
 func (r Reply) Result() mcpwire.Object { return r.Response.Object("result") }
 
-// loaded returns the reply with all of its text in memory.
-func (r Reply) loaded() Reply {
+// Loaded returns the reply with all of its text in memory.
+func (r Reply) Loaded() Reply {
 	if r.Text.Large != nil {
 		r.Text = r.Text.Load()
 		if r.Response != nil {

@@ -1,0 +1,79 @@
+package toolserver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+)
+
+// ErrTaskLost means that the process or the session that had a task is gone, and the server has no such task now.
+var ErrTaskLost = errors.New("the tool server no longer has this task")
+
+// Task has all that any gateway needs to ask about a task.
+type Task struct {
+	ID        string `json:"task"`
+	CreatedAt string `json:"createdAt,omitempty"`
+	Route
+}
+
+// Route says how to reach the conn that a call was made on, also from another process.
+type Route struct {
+	Version string `json:"version"`
+	Session string `json:"session,omitempty"`
+	// Run names the process of a stdio server.
+	Run string `json:"run,omitempty"`
+}
+
+// Request returns one of the gateway's own requests about the task. params may be nil.
+func (t Task) Request(method string, params mcpwire.Object) Request {
+	extensions := mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}
+	request := ownRequest(method, nil)
+	request.Message = mcpwire.Notification(method, params.With(mcpwire.Fields{"taskId": t.ID, "_meta": mcpwire.Fields{
+		mcpwire.MetaCapabilities: mcpwire.Fields{"extensions": extensions},
+	}}))
+	return request
+}
+
+// CallAboutTask is Call along the route of the call that made the task. Its error may also be ErrTaskLost.
+func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, request Request) (Reply, error) {
+	l, err := s.current(ctx)
+	if err != nil {
+		return Reply{}, s.unreachable(err)
+	}
+	request.root = client.slot()
+	if c := s.follow(l, client.Agent, task.Route); c != nil {
+		reply, err := c.call(ctx, request)
+		if !c.lostSession(ctx, reply) {
+			return reply, err
+		}
+		reply.Text.Release()
+	}
+	// A server may keep its tasks over a restart, or give their ids out again.
+	switch found, _, err := s.Call(ctx, client, task.Request("tasks/get", nil)); {
+	case err != nil:
+		return Reply{}, ErrNotSent
+	case found.SessionLost:
+		return found, nil
+	case task.CreatedAt == "" || found.Result().Text("createdAt") != task.CreatedAt:
+		return Reply{}, ErrTaskLost
+	}
+	reply, _, err := s.Call(ctx, client, request)
+	return reply, err
+}
+
+// follow returns nil if the route leads nowhere.
+func (s *Server) follow(l *link, agent Agent, route Route) *conn {
+	switch own := s.sessions.connOf(agent); {
+	case route.Version == "" || route.Run != l.run:
+		return nil
+	case l.process != nil:
+		return l.own()
+	case own != nil && own.session == route.Session && own.version == route.Version:
+		return own
+	}
+	return &conn{
+		transport: s.endpoint, version: route.Version, session: route.Session,
+		private: true, unrelated: func(mcpwire.Object) {},
+	}
+}

@@ -1,0 +1,183 @@
+package mcpguard_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestTasks(t *testing.T) {
+	cluster := startCluster(t)
+	forEach(t, cluster, "only completed ends one", allSetups, tasksEnd)
+	forEach(t, cluster, "one is soon forgotten", []setup{httpStateless}, shortLivedTask)
+	forEach(t, cluster, "one outlasts its gateway", allSetups, taskOutlastsGateway)
+	forEach(t, cluster, "one is its root's at every gateway", allSetups, taskAtOtherGateways)
+	forEach(t, cluster, "another run has one of the same id", stdioSetups, taskOfAnotherRun)
+	forEach(t, cluster, "a list has only the root's own", []setup{httpSessions, httpWithoutIDs}, listedTasks)
+}
+
+// setTask sets what the server says of every task.
+func (r *rig) setTask(t *testing.T, state string) {
+	next := filepath.Join(r.server.dir, "next")
+	must.Do(t, os.WriteFile(next, []byte(`{"taskId":"t1","createdAt":"noon",`+state+`}`), 0o600))
+	must.Do(t, os.Rename(next, filepath.Join(r.server.dir, "task")))
+}
+
+func (r *rig) taskOrders() string {
+	const task = `"taskId":"t1","status":"working","createdAt":"noon"`
+	if r.version == stateless {
+		return `{"result":{"resultType":"task",` + task + `}}`
+	}
+	return `{"result":{"task":{` + task + `}}}`
+}
+
+// startTask returns the params of a request about the task.
+func (a *agent) startTask(key string) string {
+	a.t.Helper()
+	result := a.call(key, a.rig.taskOrders(), "").result()
+	return fmt.Sprintf(`{"taskId":%q}`, cmp.Or(result.Text("taskId"), result.Object("task").Text("taskId")))
+}
+
+// awaitPolls returns once the resolver has acted on an answer to tasks/get that the server gave from now on.
+func (r *rig) awaitPolls(t *testing.T) {
+	before := len(r.received("tasks/get"))
+	localtest.Eventually(t, func() error {
+		if n := len(r.received("tasks/get")) - before; n < 2 {
+			return fmt.Errorf("only %d polls", n)
+		}
+		return nil
+	})
+}
+
+// restart replaces the gateway, and the agents' sessions with it.
+func (r *rig) restart(t *testing.T, agents ...*agent) {
+	r.stopGateway()
+	r.startGateway(t)
+	for _, a := range agents {
+		if a.session != "" {
+			a.initialize()
+		}
+	}
+}
+
+func tasksEnd(t *testing.T, r *rig) {
+	for end, outcome := range map[string]string{
+		`"status":"completed","result":{"content":[]}`:   "committed",
+		`"status":"completed","result":{"isError":true}`: "refused",
+	} {
+		a := r.agent(t, r.version)
+		r.setTask(t, `"status":"working"`)
+		a.twice(r.taskOrders(), "").says(t, `"rootfence/outcome":"open"`)
+		task := a.startTask(r.taskOrders())
+		a.ask("tasks/get", task).says(t, `"status":"working"`, strings.Trim(task, "{}"))
+		r.agent(t, r.version).ask("tasks/get", task).expect(t, reason.NotFound)
+		a.RevokeAndBeHeldUp()
+		// A server may report each of these while the work goes on, as when the task's time to live ends.
+		for _, unproved := range []string{
+			`"status":"cancelled"`, `"status":"failed","error":` + rpcError(-32603),
+			`"status":"failed","result":{"isError":true}`,
+		} {
+			r.setTask(t, unproved)
+			r.awaitPolls(t)
+		}
+		a.RevokeAndBeHeldUp()
+		a.ask("tasks/get", task).expect(t, reason.Revoked)
+		r.setTask(t, end)
+		a.expectOutcomes(outcome)
+		if again := a.startTask(r.taskOrders()); again != task {
+			t.Errorf("the replay names the task %s, and the first answer %s", again, task)
+		}
+	}
+	r.expectCalls(t, 2)
+}
+
+func shortLivedTask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	// The server says once that the task is completed, and then forgets it.
+	r.setTask(t, `"status":"completed","result":{},"once":true`)
+	a.call("", `{"result":{"resultType":"task","taskId":"t1","ttlMs":2000}}`, "")
+	localtest.Eventually(t, func() error {
+		if _, err := os.Stat(filepath.Join(r.server.dir, "task")); err == nil {
+			return errors.New("the gateway has not asked")
+		}
+		return nil
+	})
+	a.expectOutcomes("committed")
+}
+
+func taskOutlastsGateway(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.startTask("")
+	r.stopGateway()
+	r.setTask(t, `"status":"completed","result":{}`)
+	a.RevokeAndBeHeldUp()
+	r.startGateway(t)
+	a.expectOutcomes("committed")
+	if ref := a.rows()[0].ExternalRef; ref != "t1" {
+		t.Errorf("the row's reference is %s", ref)
+	}
+}
+
+func taskAtOtherGateways(t *testing.T, r *rig) {
+	a, stranger := r.agent(t, r.version), r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	task := a.startTask("")
+	restart := func() {
+		r.restart(t, a, stranger)
+		for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
+			stranger.ask(method, task).expect(t, reason.NotFound)
+			stranger.ask(method, `{"taskId":"t1"}`).expect(t, reason.NotFound)
+		}
+	}
+	restart()
+	child := &agent{Root: new(*a.Root), t: t, rig: r, version: a.version, session: a.session}
+	child.Token = a.Child("child", service)
+	child.ask("tasks/get", task).says(t, `"status":"working"`)
+
+	operator := localtest.Connect(t, r.cluster.File)
+	listed := must.Get(operator.ListPermits(t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})).Permits[0]
+	settled := must.Get(operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
+		Permit: listed.Permit, Outcome: "committed", Note: "it is in the CRM",
+	}))
+	if listed.ExternalRef != "t1" || settled.ExternalRef != "t1" {
+		t.Errorf("an auditor is shown %s, and the row has %s", listed.ExternalRef, settled.ExternalRef)
+	}
+	r.setTask(t, `"status":"completed","result":{"content":["the report"]}`)
+	restart()
+	a.ask("tasks/get", task).says(t, `"status":"completed"`)
+	a.ask("tasks/result", task).says(t, "the report")
+	if got, made := r.sessionAtServer("tasks/result"), r.sessionAtServer("tools/call"); got != made {
+		t.Errorf("the task of session %q was asked for in session %q", made, got)
+	}
+}
+
+func taskOfAnotherRun(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	task := a.startTask("")
+	r.stopGateway()
+	r.setTask(t, `"status":"completed","createdAt":"dusk","result":{}`)
+	r.restart(t, a)
+	a.ask("tasks/result", task).expect(t, reason.NotFound)
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	a.Force()
+}
+
+func listedTasks(t *testing.T, r *rig) {
+	a, stranger := r.agent(t, sessions), r.agent(t, sessions)
+	r.setTask(t, `"status":"working","statusMessage":"private`+strings.Repeat(".", 200_000)+`"`)
+	task := a.startTask("")
+	a.ask("tasks/list", "{}").says(t, strings.Trim(task, "{}"), "private")
+	stranger.ask("tasks/list", "{}").says(t, `"tasks":[]`)
+}
