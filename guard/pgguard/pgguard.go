@@ -64,6 +64,8 @@ type DB struct {
 	service string
 	// scope is the value of currentScope that was last seen.
 	scope atomic.Pointer[string]
+	// begin follows the BEGIN of each effect.
+	begin string
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -80,6 +82,13 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service str
 	db := &DB{pool: pool, sink: c.GuardSink(service), service: c.Map().GetClusterId() + "/" + service}
 	if err := db.learnScope(ctx); err != nil {
 		return nil, err
+	}
+	pooled, err := isPooled(ctx, pool)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the session's id: %w", err)
+	}
+	if db.begin = forbidCommit; pooled {
+		db.begin = limitIdleTime + forbidCommit
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	config := pool.Config()

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
@@ -29,7 +31,7 @@ COMMIT`
 const readAttempt = "SELECT committed, external_ref, result FROM rootfence.attempts_v1 WHERE id = $1"
 
 // Resolve finds the attempt's transaction, or makes sure that it can never commit.
-// After a failover it can only find, and returns an error for an attempt that the new primary has no row of.
+// Only the attempt's own server can void it, so after a failover it tries each host that the pool names.
 // Open has it called for the service's due permits.
 func (db *DB) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
 	return db.resolve(ctx, attempt.ID, db.scopeOf(attempt))
@@ -44,19 +46,40 @@ func (r permitResolver) Resolve(ctx context.Context, attempt guard.Attempt) (gua
 }
 
 func (db *DB) resolve(ctx context.Context, id, scope string) (guard.Resolution, error) {
-	// Two connections might reach two servers.
 	conn, err := db.reserved.Acquire(ctx)
 	if err != nil {
 		return guard.Resolution{}, fmt.Errorf("connecting to resolve attempt %s: %w", id, err)
 	}
 	defer conn.Release()
+	found, err := db.decide(ctx, conn, id, scope)
+	if err == nil || hasCode(err, lockNotAvailable) || !strings.HasPrefix(scope, scopePrefix) {
+		return found, err
+	}
+	// An old primary may keep a connection open for good, and may be the only server that can void the attempt.
+	_ = conn.Conn().Close(ctx)
+	servers, seekErr := db.serversOf(ctx, scope)
+	if seekErr == nil {
+		defer servers.Close()
+		seekErr = servers.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+			found, err = db.decide(ctx, conn, id, scope)
+			return err
+		})
+	}
+	if seekErr != nil {
+		return found, errors.Join(err, seekErr)
+	}
+	return found, nil
+}
+
+// decide uses one connection, since two might reach two servers.
+func (db *DB) decide(ctx context.Context, conn *pgxpool.Conn, id, scope string) (guard.Resolution, error) {
 	void := fmt.Sprintf(voidUnlessFound, textLiteral(id), textLiteral(db.service), textLiteral(scope))
 	if _, err := conn.Exec(ctx, void); err != nil {
 		return guard.Resolution{}, fmt.Errorf("voiding attempt %s: %w", id, err)
 	}
 	var committed bool
 	var externalRef, body []byte
-	err = conn.QueryRow(ctx, readAttempt, id).Scan(&committed, &externalRef, &body)
+	err := conn.QueryRow(ctx, readAttempt, id).Scan(&committed, &externalRef, &body)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return guard.Resolution{}, fmt.Errorf(

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	"github.com/rootfence/rootfence/guard"
 )
 
@@ -13,10 +16,18 @@ import (
 // has another system identifier. On a standby the expression fails.
 //
 // The timeline is that of the write-ahead log, since the control file keeps the old one for a while after a promotion.
-const currentScope = `(SELECT 'postgres/' || system_identifier
+const currentScope = `(SELECT '` + scopePrefix + `' || system_identifier
 		|| '/' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8)
 		|| '/' || (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())
 	FROM pg_catalog.pg_control_system())`
+
+const scopePrefix = "postgres/"
+
+// limitIdleTime has the server end the transaction of a process that has stopped, unless the role has its own limit.
+// Behind a pooler such transactions can hold every connection to the server, and then no resolver gets through.
+const limitIdleTime = `;
+SELECT pg_catalog.set_config('idle_in_transaction_session_timeout', '5s', true)
+	WHERE pg_catalog.current_setting('idle_in_transaction_session_timeout') = '0'`
 
 var errOtherServer = errors.New("the database has failed over since the attempt was admitted, so it was rolled back")
 
@@ -29,6 +40,29 @@ func (db *DB) learnScope(ctx context.Context) error {
 	}
 	db.scope.Store(&scope)
 	return nil
+}
+
+// isPooled reports whether a pooler, such as PgBouncer, stands before the server. It gives clients ids of its own.
+func isPooled(ctx context.Context, pool *pgxpool.Pool) (pooled bool, err error) {
+	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		return conn.QueryRow(ctx, "SELECT pg_catalog.pg_backend_pid() <> $1::bigint",
+			conn.Conn().PgConn().PID()).Scan(&pooled)
+	})
+	return pooled, err
+}
+
+// serversOf returns a pool that connects to whichever of the caller's hosts has the scope, even if it is read-only.
+func (db *DB) serversOf(ctx context.Context, scope string) (*pgxpool.Pool, error) {
+	config := db.reserved.Config()
+	config.MinConns = 0
+	config.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		results, err := conn.Exec(ctx, "SELECT WHERE "+currentScope+" = "+textLiteral(scope)).ReadAll()
+		if err == nil && results[0].CommandTag.RowsAffected() == 0 {
+			return errors.New("the attempt was not admitted for this server")
+		}
+		return err
+	}
+	return pgxpool.NewWithConfig(ctx, config)
 }
 
 // scopeOf returns the one database in which the attempt may commit, and so the one in which it can be voided.

@@ -22,9 +22,9 @@ const finishTimeout = 10 * time.Second
 const durably = `SELECT set_config('synchronous_commit', 'on', true)
 	WHERE current_setting('synchronous_commit') <> 'remote_apply';`
 
-// begin keeps the work's own SQL from committing. At COMMIT the server runs a held cursor's query,
+// forbidCommit keeps the work's own SQL from committing. At COMMIT the server runs a held cursor's query,
 // and this one fails. The savepoint is lost with the transaction, so it shows whether that is still the same.
-const begin = `;
+const forbidCommit = `;
 DECLARE rootfence_no_commit CURSOR WITH HOLD FOR
 	SELECT pg_catalog.current_setting('rootfence: the work must not commit its transaction');
 SAVEPOINT rootfence_work`
@@ -41,6 +41,7 @@ COMMIT`
 const (
 	notNullViolation = "23502"
 	noSuchSavepoint  = "3B001"
+	lockNotAvailable = "55P03"
 )
 
 // The protocol's statuses of a session.
@@ -93,7 +94,7 @@ func (db *DB) transact(
 ) (result guard.Result, commitErr, err error) {
 	// After recordAndCommit, tx.Commit only has to retire the handle and return its connection.
 	options.CommitQuery = ";"
-	options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + begin
+	options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + db.begin
 	tx, err := db.pool.BeginTx(ctx, options)
 	if err != nil {
 		return result, nil, guard.NotDone(err)
@@ -102,10 +103,7 @@ func (db *DB) transact(
 
 	result, err = work(ctx, lentTx{tx})
 	if status := tx.Conn().PgConn().TxStatus(); err != nil || status == idle || status == aborted {
-		if status == idle || lostSavepoint(finish(ctx, func(ctx context.Context) error {
-			_, err := tx.Exec(ctx, "ROLLBACK TO rootfence_work")
-			return err
-		})) {
+		if status == idle || isAnotherTransaction(ctx, tx) {
 			return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))
 		}
 		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
@@ -131,14 +129,22 @@ func beginQuery(options pgx.TxOptions) string {
 	return fmt.Sprintf("BEGIN %s %s %s", options.IsoLevel, options.AccessMode, options.DeferrableMode)
 }
 
-func lostSavepoint(err error) bool {
+// isAnotherTransaction works in a transaction that has failed too, and undoes the work.
+func isAnotherTransaction(ctx context.Context, tx pgx.Tx) bool {
+	return hasCode(finish(ctx, func(ctx context.Context) error {
+		_, err := tx.Exec(ctx, "ROLLBACK TO rootfence_work")
+		return err
+	}), noSuchSavepoint)
+}
+
+func hasCode(err error, sqlState string) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && refusal.Code == noSuchSavepoint
+	return ok && refusal.Code == sqlState
 }
 
 // afterFailedCommit asks the table, since an error does not always mean that nothing was committed.
 func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, commitErr error) (guard.Result, error) {
-	if lostSavepoint(commitErr) {
+	if hasCode(commitErr, noSuchSavepoint) {
 		return guard.Result{}, guard.ResultLost(errEndedByWork)
 	}
 	var refusal *pgconn.PgError
