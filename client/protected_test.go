@@ -36,7 +36,8 @@ func TestProtectedHTTPSendsTheTokenOnlyToTheProxy(t *testing.T) {
 		other.URL + "/?" + proxy.URL:          "",
 		other.URL + "/?" + proxy.URL + "/?/b": "",
 	} {
-		response := must.Get(api.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil))))
+		response, err := api.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil)))
+		must.Do(t, err)
 		if got := string(must.Get(io.ReadAll(response.Body))); got != want {
 			t.Errorf("%s got the token %q, want %q", url, got, want)
 		}

@@ -76,4 +76,101 @@ in the three calls to the sink that time goes was not profiled.
 | Rescue runs every 30 s, for jobs older than an hour by default, and may discard | `internal/maintenance/job_rescuer.go`, `client.go` |
 
 A failover has [its own entry](who-may-void-an-attempt.md). Not checked: that a `COMMIT` cancelled while it waits for one reports success (the code assumes the worst),
-PgBouncer, and servers other than version 15.
+and servers other than version 15.
+
+## What counts as proof in River, PostgreSQL and the SDKs
+
+Trials on a running cluster found acknowledgements before an effect had landed, and carriers certified as `rejected` that had acted.
+Each River and PostgreSQL case was first made a failing test against real servers. Only the chosen way was built, unless a number says otherwise.
+
+### A worker's error
+
+The middleware looked inside an error for `*url.Error` or `*net.OpError`, and ended the permit if it found neither. A gRPC
+status and a timed-out read of a body have neither, and the effect landed 1.8 s after the acknowledgement.
+
+| option | verdict |
+|---|---|
+| Add those two types | The next library has a third |
+| Keep the permit open only if the job's context has ended | A worker's own, shorter timeout does not show there |
+| Keep it open unless the worker marks the error | Chosen |
+
+The price is that an ordinary failing job holds its root's revoke until a declared time or a person ends it. `NotDone` says too
+much for a run that did half its work, and `ResultLost` stops its retries, so `Finished` was added.
+
+### A worker that calls Act
+
+`Act` gave the worker's permit back as `failed` and took a voidable one. A worker that had sent mail first was then `rejected`.
+Writing that test showed two more: a rolled-back transaction did the same, and mail sent after `Act` landed after the acknowledgement.
+
+| option | verdict |
+|---|---|
+| Settle the first permit as `unknown` | Every job that succeeds would be indeterminate, and mail after `Act` still escapes |
+| Three permits: before, in and after `Act` | The first must close before the second's outcome is known. If the third is refused, `Act` would have to unwind the worker with a panic |
+| One permit from the worker's start to its return | Chosen, and the exchange is deleted |
+
+This gives up something real. Outside `OnlyAct`, a process that stops or dies in its transaction now holds the revoke, where a resolver
+used to void it. That void was only right if the worker did nothing else, which is exactly what `OnlyAct` declares.
+
+### Twins
+
+Every row of a carrier walked past a failed run's key, so a twin repeated a run that River would never have retried.
+The worker cannot tell whether a run is the last, since a job can be cancelled from outside at any time. So a failed run's receipt
+now names its row, and only that row may act under the next key. The sink had no change: an open permit could already keep an answer.
+
+### One unique job from two roots
+
+River skipped the second insert, and the job was cancelled with the first root. The second inserter was also handed the first's row, with its token.
+
+| option | verdict |
+|---|---|
+| Rebind the job's carrier to the second root | Needs an issuer's key, which inserters lack, and runs one root's arguments on another's authority |
+| Refuse the second insert | A revoked root's scheduled job would block live roots until its time |
+| Mix the root into the unique key | Chosen. Two live roots get two jobs |
+
+### COMMIT in the work
+
+The guard looked at whether the session was idle, and after `COMMIT AND CHAIN` it is not. Noticing it afterwards is not enough either: a voided
+holder could commit by itself after the acknowledgement, which a test showed.
+
+| option | verdict |
+|---|---|
+| Search the SQL for the word | A guess, in a language with comments, quoting and synonyms |
+| A deferred trigger that wants the attempt's row | Needs a migration, and the work's own `SET CONSTRAINTS` would fire it |
+| A cursor `WITH HOLD` whose query fails | Chosen. The server runs it only at commit, and the guard closes it first |
+
+A savepoint shows whether the transaction is still the same one, also after an error, when no query can run. Both travel with `BEGIN`.
+The cursor takes the snapshot, so the work can no longer begin with `SET TRANSACTION`, or lock a table ahead of a repeatable read's snapshot.
+
+The cost was within the noise. These are three alternating runs of `BenchmarkInsert/recorded`, on 22 cores of a shared VM:
+
+| | before | after |
+|---|--:|--:|
+| one caller | 0.80 to 1.00 ms | 0.74 to 0.82 ms |
+| 64 callers | 24,600 to 28,000/s | 25,900 to 28,000/s |
+
+Work whose SQL ends the transaction and then goes on writing is outside any transaction of the guard's. Its outcome is `unknown`, unless a resolver was there first.
+
+### A resolver that cannot get through
+
+After a failover the resolver's own connections stayed on the old primary, which was up and read-only. It now drops a connection that
+could not decide, and then tries each configured host for the one that the attempt was admitted for.
+
+Behind PgBouncer, those connections reserve nothing: three stopped holders filled a pool of three, and the revoke was still pending after a minute.
+
+| option | verdict |
+|---|---|
+| Pin a server connection with an open transaction | Twenty processes would pin all of a default pool |
+| A second, direct connection string | An option, so the default would still hang |
+| An idle timeout on every effect | Ends healthy, slow transactions of services that never had the problem |
+| That timeout, 5 s, only behind a pooler | Chosen. The test's revoke goes through when it ends |
+
+Transactions that do not go through the guard can still fill the pool, unless the role has such a timeout.
+
+### The SDKs
+
+An act's value of an unknown type counted as done. A list of response types would be another guess, so only `Result` and nothing are understood.
+In TypeScript a `Response` has a `status` and a `body`, and fits `Result`; so the value must be a plain object with no other fields.
+Go had the same fault in another form: a `Result` with the status 202 and no kind was committed.
+
+The HTTP clients add the token for each hop. They leave it out after a redirect from elsewhere too, since a third party could otherwise
+send the agent to the proxy with a request of its choice.

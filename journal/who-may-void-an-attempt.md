@@ -31,6 +31,8 @@ Two copies with one identifier and one timeline still look like one server.
 
 ## A worker that may or may not call Act
 
+The choices of this section and the next were [later replaced](postgres-and-river.md#what-counts-as-proof-in-river-postgresql-and-the-sdks).
+
 Whether an attempt is voidable is fixed at its admission, and the middleware admits before it knows what the worker does.
 
 | option | a job, one at a time | in batches | verdict |

@@ -32,7 +32,8 @@ SAVEPOINT rootfence_work`
 // recordAndCommit must travel as one message. Deferred constraints go first,
 // because they can wait for the locks of another process that is stopped.
 // Outside the attempt's scope the column committed is null, which the table refuses.
-const recordAndCommit = `RELEASE rootfence_work; CLOSE rootfence_no_commit; SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
+const recordAndCommit = `RELEASE rootfence_work; CLOSE rootfence_no_commit;
+SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
 INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
 	(%s, %s, CASE WHEN %s = ` + currentScope + ` THEN true END, %s, %s);
 COMMIT`

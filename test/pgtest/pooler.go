@@ -38,7 +38,8 @@ func (d *Database) StartPooler(size int) (connect func() *pgxpool.Pool) {
 	users := fmt.Appendf(nil, "%q %q\n", server.User, server.Password)
 	d.must(os.WriteFile(filepath.Join(d.dir, "pgbouncer.users"), users, 0o644))
 	// Debian puts it in /usr/sbin.
-	pooler := d.command("/bin/sh", "-c", strings.Replace(supervise, "QUIT", "KILL", 1), "sh", "pgbouncer", "pgbouncer.ini")
+	script := strings.Replace(supervise, "QUIT", "KILL", 1)
+	pooler := d.command("/bin/sh", "-c", script, "sh", "pgbouncer", "pgbouncer.ini")
 	pooler.Env = append(os.Environ(), "PATH="+os.Getenv("PATH")+":/usr/sbin")
 	lifeline, err := pooler.StdinPipe()
 	d.must(err)

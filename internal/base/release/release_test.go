@@ -8,7 +8,8 @@ import (
 
 func TestTheSDKsHaveTheProgramsVersion(t *testing.T) {
 	stated := regexp.MustCompile(`name"?(?::| =) "rootfence",?\s+"?version"?(?::| =) "(.*)"`)
-	for _, manifest := range []string{"python/pyproject.toml", "typescript/package.json", "typescript/package-lock.json"} {
+	manifests := []string{"python/pyproject.toml", "typescript/package.json", "typescript/package-lock.json"}
+	for _, manifest := range manifests {
 		text, err := os.ReadFile("../../../sdk/" + manifest)
 		found := stated.FindAllSubmatch(text, -1)
 		if len(found) == 0 {

@@ -106,14 +106,14 @@ type firstRun struct {
 	committed uint64
 }
 
-var failure = errors.New("it broke")
+var errBroke = errors.New("it broke")
 
 func answers(result guard.Result, err error) func(context.Context) error {
 	return func(ctx context.Context) error { return riverguard.Act(ctx, answer(result, err)) }
 }
 
 func swallowsAFailure(ctx context.Context) error {
-	_ = riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(failure)))
+	_ = riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(errBroke)))
 	return nil
 }
 
@@ -125,18 +125,19 @@ func TestTheAnswerOfActAloneDecidesAKindThatOnlyActs(t *testing.T) {
 		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
 			retried, 2, certificate.AcceptedBeforeCut, 1},
 		"a swallowed failure": {swallowsAFailure, retried, 2, certificate.AcceptedBeforeCut, 1},
-		"finished":            {answers(guard.Result{}, riverguard.Finished(failure)), retried, 2, certificate.Indeterminate, 1},
+		"finished": {answers(guard.Result{}, riverguard.Finished(errBroke)),
+			retried, 2, certificate.Indeterminate, 1},
 	})
 }
 
 func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 	checkFirstRuns(start(t), nil, map[string]firstRun{
-		"not done": {func(context.Context) error { return guard.NotDone(failure) },
+		"not done": {func(context.Context) error { return guard.NotDone(errBroke) },
 			"state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
-		"cancelled": {func(context.Context) error { return guard.NotDone(river.JobCancel(failure)) },
+		"cancelled": {func(context.Context) error { return guard.NotDone(river.JobCancel(errBroke)) },
 			"state = 'cancelled'", 1, certificate.Rejected, 0},
 		"result lost": {
-			func(context.Context) error { return guard.ResultLost(failure) },
+			func(context.Context) error { return guard.ResultLost(errBroke) },
 			"state = 'cancelled' AND metadata #>> '{rootfence_receipt,outcome}' = 'unknown'",
 			1,
 			certificate.Indeterminate,
@@ -144,7 +145,7 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 		},
 		"an error after the effect": {func(ctx context.Context) error {
 			return guard.NotDone(
-				errors.Join(riverguard.Act(ctx, answer(guard.Result{ExternalRef: "sent"}, nil)), failure),
+				errors.Join(riverguard.Act(ctx, answer(guard.Result{ExternalRef: "sent"}, nil)), errBroke),
 			)
 		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'",
 			1, certificate.AcceptedBeforeCut, 1},
@@ -155,7 +156,7 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 		"a swallowed failure": {swallowsAFailure,
 			"state = 'completed' AND attempt = 2", 2, certificate.Indeterminate, 1},
 		"a failure that the worker calls its only one": {func(ctx context.Context) error {
-			return guard.NotDone(riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(failure))))
+			return guard.NotDone(riverguard.Act(ctx, answer(guard.Result{}, guard.NotDone(errBroke))))
 		}, "state = 'completed' AND attempt = 2", 2, certificate.AcceptedBeforeCut, 1},
 		"two effects": {func(ctx context.Context) error {
 			return riverguard.Finished(

@@ -52,6 +52,6 @@ func tokenOnlyToTheProxy(w *world) {
 			w.t.Errorf("%s: got %+v, want %q", url, got, want)
 		}
 	}
-	plain := request{Op: "post", Token: w.token, Service: externalService, Key: proxy.URL, Proxy: "http://proxy.invalid"}
+	plain := request{Op: "post", Token: w.token, Service: externalService, Key: proxy.URL, Proxy: "http://a.invalid"}
 	w.expect(a.decide(plain), "INVALID")
 }
