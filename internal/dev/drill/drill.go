@@ -98,7 +98,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (report *Re
 	}
 	defer r.upstreams.close()
 	r.generator = load.New(ctx, load.Config{
-		Workload: w, Client: r.client, Agents: r.agents, Record: r.rec, Payload: r.payloads(), InFlight: r.InFlight,
+		Workload: w, Client: r.client, TLS: r.tls, Record: r.rec, Payload: r.payloads(), InFlight: r.InFlight,
 	})
 	defer r.generator.Close()
 	r.meter = newMeter(r.target)
@@ -184,6 +184,12 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	r.rec.End = r.rec.Start + r.w.Duration.Duration()
 	if err := r.upstreams.behave(ctx, r.w); err != nil {
 		return err
+	}
+	if len(r.w.Overloads) > 0 && r.local != nil {
+		// Or overloaded nodes would starve the generator, and so be offered less than the workload says.
+		if err := r.local.GiveWay(); err != nil {
+			r.Log.Warn("the nodes keep their priority, so the generator may fall behind", "error", err)
+		}
 	}
 	r.Log.Info("timed traffic begins", "for", r.w.Duration.Duration())
 	var measuring sync.WaitGroup

@@ -8,18 +8,28 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
+
+const noAttack = "hostile clients made no attack"
 
 // runHostile runs the workload's hostile clients, each at its time, and returns when the last has ended.
 func (r *run) runHostile(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, event := range r.w.Hostile {
+		targets := 0
 		for _, node := range r.file.Nodes {
 			isAuthority, isSink := node.Role == string(workload.Authority), len(node.Services) > 0
 			if event.Target == workload.Authority && isAuthority || event.Target == workload.Sink && isSink {
+				targets++
 				group.Go(func() error { return r.holdPort(ctx, event, node.Name, node.URL) })
 			}
+		}
+		if targets == 0 {
+			r.rec.Complaints.Add(record.Progress, noAttack, func() string {
+				return "the cluster file lists no node of the target " + string(event.Target)
+			})
 		}
 	}
 	return group.Wait()
@@ -29,10 +39,8 @@ func (r *run) holdPort(ctx context.Context, event workload.Hostile, node, url st
 	if !r.rec.SleepUntil(ctx, r.rec.Start+event.At.Duration()) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, event.For.Duration())
-	defer cancel()
 	job := hostile.Job{
-		Kind: event.Kind, URL: url, Cluster: r.Cluster,
+		Kind: event.Kind, URL: url, Cluster: r.Cluster, For: event.For.Duration(),
 		Connections: event.Connections, Streams: event.Streams, Bytes: event.Bytes,
 	}
 	if r.local != nil {
@@ -44,5 +52,8 @@ func (r *run) holdPort(ctx context.Context, event workload.Hostile, node, url st
 	}
 	counts, err := job.Run(ctx, cmp.Or(r.Binary, self))
 	r.Log.Info("hostile clients end", "kind", job.Kind, "node", node, "opened", counts.Opened, "closed", counts.Closed)
+	if counts.NoAttack != "" {
+		r.rec.Complaints.Add(record.Progress, noAttack, func() string { return node + ": " + counts.NoAttack })
+	}
 	return err
 }

@@ -77,7 +77,8 @@ func (s *summary) writeEvents() {
 			m["live_flood_p99_ms"], m["live_calm_p99_ms"], m["flooder_ack_max_ms"])
 	}
 	if m["refusal_p99_ms"] > 0 {
-		s.line("excess", "refused in p50 %v ms, p99 %v ms", m["refusal_p50_ms"], m["refusal_p99_ms"])
+		s.line("excess", "refused in p50 %v ms, p99 %v ms; the nodes would not read %s of it",
+			m["refusal_p50_ms"], m["refusal_p99_ms"], percent(m["excess_held_back_fraction"]))
 	}
 	if m[measure.LeaderChanges] > 0 {
 		s.line("leaders", "changed %v times", m[measure.LeaderChanges])
@@ -149,12 +150,17 @@ func (s *summary) writeLastLine() {
 		verdict = fmt.Sprintf("FAILED: %d violations, %d limits missed", len(s.Violations), len(s.Missed))
 	}
 	if len(s.Groups) > 0 {
-		busiest = fmt.Sprintf("%s %s (worst 5 s %s)", s.Groups[0].Name,
+		busiest = fmt.Sprintf("%s %s, worst 5 s of any %s", s.Groups[0].Name,
 			percent(max(m["leader_busy_share"], m["follower_busy_share"])), percent(m["busy_window_share"]))
 	}
+	excess := ""
+	if m["refusal_p99_ms"] > 0 {
+		excess = fmt.Sprintf(", refusal %v", m["refusal_p99_ms"])
+	}
 	fmt.Fprintln(&s.text, certificate.Printable(fmt.Sprintf(
-		"%s %s | %v/s, failed %d | p99 ms: ack %v (net %v), certificate %v (net %v), live %v, late %v | busy %s | %v µs",
+		"%s %s | %v/s, failed %d | p99 ms: ack %v (net %v), certificate %v (net %v), live %v, late %v%s | "+
+			"busy %s | %v µs",
 		s.Workload, verdict, m["effects_per_second"], s.Counts["live_failed"], m["ack_p99_ms"], m["ack_net_p99_ms"],
 		m["certificate_p99_ms"], m["certificate_net_p99_ms"], m["live_p99_ms"], m["generator_lateness_p99_ms"],
-		busiest, m["cpu_us_per_effect"])))
+		excess, busiest, m["cpu_us_per_effect"])))
 }

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +17,6 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/fault"
-	"github.com/rootfence/rootfence/internal/dev/drill/load"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -66,10 +66,9 @@ func (o *Options) suit(w *workload.Workload) error {
 
 // target is the cluster that a drill runs against.
 type target struct {
-	file   *client.ClusterFile
-	client *client.Client
-	// agents are the clients of floods and overloads. They have no key.
-	agents   []*client.Client
+	file     *client.ClusterFile
+	client   *client.Client
+	tls      *tls.Config
 	http     *http.Client
 	trust    *certificate.Trust
 	services []record.Service
@@ -96,7 +95,7 @@ func openTarget(ctx context.Context, w *workload.Workload, o Options) (_ *target
 	if err != nil {
 		return nil, err
 	}
-	if err := t.connect(ctx, load.OwnClients(w)); err != nil {
+	if err := t.connect(ctx); err != nil {
 		return nil, err
 	}
 	limit := int(t.client.Map().ManifestLimit)
@@ -153,7 +152,7 @@ func (t *target) start(ctx context.Context, w *workload.Workload, o Options) (er
 	return nil
 }
 
-func (t *target) connect(ctx context.Context, agents int) (err error) {
+func (t *target) connect(ctx context.Context) (err error) {
 	if t.trust, err = certificate.ReadTrust(t.file.TrustFile); err != nil {
 		return err
 	}
@@ -161,20 +160,12 @@ func (t *target) connect(ctx context.Context, agents int) (err error) {
 	if err != nil {
 		return err
 	}
+	t.tls = config.TLS
 	t.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if t.client, err = client.New(ctx, config); err != nil {
-		return err
-	}
-	for range agents {
-		agent, err := client.New(ctx, client.Config{URLs: config.URLs, TLS: config.TLS})
-		if err != nil {
-			return err
-		}
-		t.agents = append(t.agents, agent)
-	}
-	return nil
+	t.client, err = client.New(ctx, config)
+	return err
 }
 
 // matchServices gives each of the workload's services one of the cluster's that
@@ -233,9 +224,6 @@ func (t *target) close(log *slog.Logger, evidence bool) (err error) {
 	if t.client != nil {
 		t.http.CloseIdleConnections()
 		err = t.client.Close()
-	}
-	for _, agent := range t.agents {
-		err = errors.Join(err, agent.Close())
 	}
 	if t.local != nil {
 		err = errors.Join(err, t.local.Stop())

@@ -229,6 +229,13 @@ func (c *Cluster) runAgain(name, program string) error {
 	return config.WriteJSON(c.Path, c.currentFile())
 }
 
+// GiveWay lowers the priority of every running process, so that a caller which needs a core gets one.
+func (c *Cluster) GiveWay() error {
+	const niceness = 10
+	// Linux keeps a priority for each thread, and only a process group names them all.
+	return syscall.Setpriority(syscall.PRIO_PGRP, c.reaper.command.Process.Pid, niceness)
+}
+
 // Crashes returns an error for each process that has ended without being told to, with the end of its log.
 func (c *Cluster) Crashes() (err error) {
 	c.mu.Lock()

@@ -2,12 +2,16 @@
 package hostile
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -47,9 +51,17 @@ type Client struct {
 
 	// Opened counts the connections that were made, and Closed those that the node ended.
 	Opened, Closed atomic.Int64
+
+	// attacks counts the connections on which all was done that the Kind begins with.
+	attacks atomic.Int64
+	// dialFailure and attackFailure are the first of their kinds.
+	dialFailure, attackFailure atomic.Pointer[error]
 }
 
-// Run keeps up the connections until ctx ends.
+// ErrNoAttack says that the node was not put to the test.
+var ErrNoAttack = errors.New("the attack did not take place")
+
+// Run keeps up the connections until ctx ends. It fails if they could not be made, or none carried the attack.
 func (c *Client) Run(ctx context.Context) error {
 	target, err := url.Parse(c.URL)
 	if err != nil {
@@ -68,13 +80,31 @@ func (c *Client) Run(ctx context.Context) error {
 		})
 	}
 	holding.Wait()
+	return c.verdict()
+}
+
+// verdict allows for dials that fail once the attack is under way, and for a node that closes connections early.
+func (c *Client) verdict() error {
+	opened := c.Opened.Load()
+	if cause := c.dialFailure.Load(); cause != nil && opened < int64(c.Connections) {
+		return fmt.Errorf("%w: %d of %d connections were opened: %w", ErrNoAttack, opened, c.Connections, *cause)
+	}
+	if c.Connections > 0 && c.attacks.Load() == 0 {
+		cause := cmp.Or(c.attackFailure.Load(), new(errors.New("no dial was answered")))
+		return fmt.Errorf("%w on any of %d connections to %s: %w", ErrNoAttack, opened, c.URL, *cause)
+	}
 	return nil
 }
 
-// hold returns when the connection has ended, or could not be made. How it ended does not matter.
+// hold returns when the connection has ended, or could not be made.
 func (c *Client) hold(ctx context.Context, target *url.URL) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", target.Host)
 	if err != nil {
+		// A reset means that the node took the connection, and had closed it before the dial returned.
+		ended := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+		if !ended && !errors.Is(err, syscall.ECONNRESET) {
+			c.dialFailure.CompareAndSwap(nil, &err)
+		}
 		return
 	}
 	c.Opened.Add(1)
@@ -84,9 +114,14 @@ func (c *Client) hold(ctx context.Context, target *url.URL) {
 	case Silent:
 		awaitEnd(socket)
 	case UnfinishedBodies:
-		c.holdBody(c.secure(socket, target, "http/1.1"))
+		err = c.holdBody(c.secure(socket, target, "http/1.1"))
 	default:
-		c.holdHTTP2(c.secure(socket, target, "h2"))
+		err = c.holdHTTP2(c.secure(socket, target, "h2"))
+	}
+	if err == nil {
+		c.attacks.Add(1)
+	} else {
+		c.attackFailure.CompareAndSwap(nil, &err)
 	}
 	if ctx.Err() == nil {
 		c.Closed.Add(1)

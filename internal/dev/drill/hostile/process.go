@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
+	"time"
 
 	"github.com/rootfence/rootfence/client"
 )
@@ -22,12 +24,18 @@ type Job struct {
 	// Cluster is the cluster.json that says which certificates to trust.
 	Cluster                     string
 	Connections, Streams, Bytes int
+	// For counts from when the process is ready to attack.
+	For time.Duration
 }
 
 // Counts are a Client's at its end.
-type Counts struct{ Opened, Closed int64 }
+type Counts struct {
+	Opened, Closed int64
+	// NoAttack says why the attack did not take place, if it did not.
+	NoAttack string
+}
 
-// Run has the rootfence program keep up the connections until ctx ends.
+// Run has the rootfence program keep up the connections for the job's time, or until ctx ends.
 func (j Job) Run(ctx context.Context, program string) (counts Counts, err error) {
 	var output, complaint bytes.Buffer
 	child := exec.Command(program, "drill", Command)
@@ -47,7 +55,7 @@ func (j Job) Run(ctx context.Context, program string) (counts Counts, err error)
 	return counts, json.Unmarshal(output.Bytes(), &counts)
 }
 
-// Serve reads a Job and runs it until the input ends, as it does if the parent dies. Then it writes the Counts.
+// Serve reads a Job and runs it, and then writes the Counts. It stops early if the input ends, as when the parent dies.
 func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	var j Job
 	if err := json.NewDecoder(input).Decode(&j); err != nil {
@@ -61,7 +69,7 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, j.For)
 	defer cancel()
 	go func() {
 		awaitEnd(input)
@@ -70,8 +78,12 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	c := &Client{
 		Kind: j.Kind, URL: j.URL, TLS: config.TLS, Connections: j.Connections, Streams: j.Streams, Bytes: j.Bytes,
 	}
-	if err := c.Run(ctx); err != nil {
+	var counts Counts
+	if err := c.Run(ctx); errors.Is(err, ErrNoAttack) {
+		counts.NoAttack = err.Error()
+	} else if err != nil {
 		return err
 	}
-	return json.NewEncoder(output).Encode(Counts{c.Opened.Load(), c.Closed.Load()})
+	counts.Opened, counts.Closed = c.Opened.Load(), c.Closed.Load()
+	return json.NewEncoder(output).Encode(counts)
 }

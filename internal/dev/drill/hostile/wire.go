@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -27,13 +28,18 @@ var filler = make([]byte, frameSize)
 
 func awaitEnd(from io.Reader) { _, _ = io.Copy(io.Discard, from) }
 
-func (c *Client) holdBody(conn net.Conn) {
+// holdBody fails if it could not begin its request. The node may end that at any time.
+func (c *Client) holdBody(conn net.Conn) error {
 	_, err := fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: application/proto\r\n"+
 		"Content-Length: %d\r\n\r\n", apiv1.Authority_Spawn_FullMethodName, c.Bytes+1)
+	if err != nil {
+		return err
+	}
 	for left := c.Bytes; left > 0 && err == nil; left -= frameSize {
 		_, err = conn.Write(filler[:min(left, frameSize)])
 	}
 	awaitEnd(conn)
+	return nil
 }
 
 // session writes HTTP/2. After a failure it writes nothing more.
@@ -43,18 +49,23 @@ type session struct {
 	err    error
 }
 
-func (c *Client) holdHTTP2(conn net.Conn) {
+// holdHTTP2 fails unless the node answers in HTTP/2. The node may end the connection at any time after that.
+func (c *Client) holdHTTP2(conn net.Conn) error {
 	s := &session{frames: http2.NewFramer(conn, nil), nextID: 1}
 	_, s.err = io.WriteString(conn, http2.ClientPreface)
 	if s.err != nil {
-		return
+		return s.err
 	}
 	// With no window, the node can send no reply.
 	s.err = s.frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
-	ended := make(chan struct{})
+	ended := make(chan error)
 	go func() {
+		first, err := http2.ReadFrameHeader(conn)
+		if err == nil && first.Type != http2.FrameSettings {
+			err = errors.New("the answer is not HTTP/2")
+		}
 		awaitEnd(conn)
-		close(ended)
+		ended <- err
 	}()
 	if c.Token != "" {
 		// A spawn of nothing is refused, and writes nothing.
@@ -67,7 +78,7 @@ func (c *Client) holdHTTP2(conn net.Conn) {
 		s.sendRefused(c.Streams, c.Bytes)
 	default:
 	}
-	<-ended
+	return <-ended
 }
 
 // sendUnfinished goes round the streams, so that the node has asked for each message before its window runs out.

@@ -5,39 +5,24 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
 // This file has the load that comes on top of live traffic, and is never retried: surges, floods and overloads.
 
-// overloadClients is how many processes an overload comes from.
-const overloadClients = 4
-
-// OwnClients returns how many clients Config.Agents needs.
-func OwnClients(w *workload.Workload) (n int) {
-	if len(w.Overloads) > 0 {
-		n = overloadClients
-	}
-	for _, f := range w.Floods {
-		n = max(n, f.Roots)
-	}
-	return n
-}
-
 // surge is a workload's surge or flood, and the roots that make it.
 type surge struct {
 	workload.Surge
-	// send makes one request for r, which is the nth of the roots.
-	send   func(rng *rand.Rand, n int, r *root, due record.Time)
+	// send makes one request for one of the roots.
+	send   func(rng *rand.Rand, r *root, due record.Time)
 	choose sync.Once
 	roots  []*root
 }
 
 func (g *Generator) planSurges() {
 	for _, s := range g.w.Surges {
-		g.surges = append(g.surges, &surge{Surge: s, send: func(rng *rand.Rand, _ int, r *root, due record.Time) {
+		g.surges = append(g.surges, &surge{Surge: s, send: func(rng *rand.Rand, r *root, due record.Time) {
 			id, e := g.newEffect(rng, record.Surge, r, g.worker(rng, r), due)
 			g.deliver(id, &e.Reply, once, "", nil)
 		}})
@@ -45,7 +30,7 @@ func (g *Generator) planSurges() {
 	for _, f := range g.w.Floods {
 		g.surges = append(g.surges, &surge{
 			Surge: workload.Surge{At: f.At, For: f.For, Roots: f.Roots, EffectsPerSecond: f.PerSecond},
-			send:  func(rng *rand.Rand, n int, r *root, due record.Time) { g.sendFlood(rng, &f, g.Agents[n], r, due) },
+			send:  func(rng *rand.Rand, r *root, due record.Time) { g.sendFlood(rng, &f, r, due) },
 		})
 	}
 }
@@ -75,70 +60,68 @@ func (g *Generator) startSurge(n int, s *surge) {
 		mark(1)
 		g.later(until, func() { mark(-1) })
 	})
-	g.poisson(streamSurge, n, s.EffectsPerSecond, from, until, func(rng *rand.Rand, due record.Time) {
+	g.poisson(streamSurge, n, s.EffectsPerSecond, from, until, func(ahead *lookahead, due record.Time) {
 		roots := g.surging(s)
 		if len(roots) == 0 {
 			g.unplaced.Add(1)
 			return
 		}
-		nth := rng.IntN(len(roots))
-		s.send(rng, nth, roots[nth], due)
+		s.send(ahead.rng, roots[ahead.rng.IntN(len(roots))], due)
 	})
 }
 
-func (g *Generator) sendFlood(rng *rand.Rand, f *workload.Flood, via *client.Client, r *root, due record.Time) {
+func (g *Generator) sendFlood(rng *rand.Rand, f *workload.Flood, r *root, due record.Time) {
 	if f.Of == workload.Spawns {
-		g.sendExcessSpawn(via, r, g.worker(rng, r))
+		g.offerSpawn(r, g.worker(rng, r))
 		return
 	}
 	id, e := g.newEffect(rng, record.Excess, r, g.worker(rng, r), due)
-	service, size := e.Service(), e.Size()
+	service := e.Service()
 	if f.Service != nil {
 		service = *f.Service
 	}
-	if f.PayloadBytes > 0 {
-		size = f.PayloadBytes
-	}
-	e.Describe(record.Excess, service, size)
-	g.deliverVia(via, id, &e.Reply, once, "", nil)
-}
-
-// sendExcessSpawn asks once for a carrier that will never act.
-func (g *Generator) sendExcessSpawn(via *client.Client, r *root, parent record.CarrierID) {
-	carrier := g.tokens.addCarriers(g.rec, 1)
-	g.describeCarrier(carrier, r, parent)
-	g.rec.Carriers.At(carrier).Excess = true
-	g.spawnVia(via, r, []record.CarrierID{carrier}, once, func(error) {})
+	e.Describe(record.Excess, service, cmp.Or(f.PayloadBytes, e.Size()))
+	g.offerEffect(r, id, e)
 }
 
 func (g *Generator) startOverload(n int, o workload.Overload) {
 	from := g.rec.Start + o.At.Duration()
 	full := from + o.Ramp.Duration()
 	until := min(full+o.For.Duration(), g.rec.End)
-	offer := func(stream int, rate float64, send func(*rand.Rand, *client.Client, record.Time)) {
-		g.poisson(stream, n, rate, from, until, func(rng *rand.Rand, due record.Time) {
-			if due >= full || chance(rng, float64(due-from)/float64(full-from)) {
-				send(rng, g.Agents[rng.IntN(overloadClients)], due)
+	offer := func(stream int, rate float64, send func(*lookahead, record.Time)) {
+		g.poisson(stream, n, rate, from, until, func(ahead *lookahead, due record.Time) {
+			if due >= full || chance(ahead.rng, float64(due-from)/float64(full-from)) {
+				send(ahead, due)
 			}
 		})
 	}
-	offer(streamOverloadEffects, o.EffectsPerSecond, func(rng *rand.Rand, via *client.Client, due record.Time) {
-		r := g.ranks.draw(rng)
-		if r == nil || !hasWorkers(r) {
+	offer(streamOverloadEffects, o.EffectsPerSecond, func(ahead *lookahead, due record.Time) {
+		s := ahead.next()
+		if s.root == nil {
+			s = g.drawSender(ahead.rng)
+		}
+		if s.worker == record.NoCarrier {
 			g.unplaced.Add(1)
 			return
 		}
-		service := g.serviceRanks.Draw(rng, cmp.Or(o.Services, len(g.services)))
-		id, e := g.newEffectAt(service, rng, record.Excess, r, g.worker(rng, r), due)
-		g.deliverVia(via, id, &e.Reply, once, "", nil)
+		service := g.serviceRanks.Draw(ahead.rng, cmp.Or(o.Services, len(g.services)))
+		id, e := g.newEffectAt(service, ahead.rng, record.Excess, s.root, s.worker, due)
+		g.offerEffect(s.root, id, e)
 	})
-	offer(streamOverloadSpawns, o.SpawnsPerSecond, func(rng *rand.Rand, via *client.Client, _ record.Time) {
+	offer(streamOverloadSpawns, o.SpawnsPerSecond, func(ahead *lookahead, _ record.Time) {
 		// With the skew, the busiest roots' manifests would be full at once, and their spawns cheap to refuse.
-		r := g.ranks.any(rng, func(*root) bool { return true })
+		r := g.ranks.any(ahead.rng, func(*root) bool { return true })
 		if r == nil {
 			g.unplaced.Add(1)
 			return
 		}
-		g.sendExcessSpawn(via, r, g.worker(rng, r))
+		g.offerSpawn(r, g.worker(ahead.rng, r))
 	})
+}
+
+func (g *Generator) drawSender(rng *rand.Rand) sender {
+	if r := g.ranks.draw(rng); r != nil {
+		return sender{r, g.worker(rng, r)}
+	}
+	return nobody
 }

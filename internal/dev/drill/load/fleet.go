@@ -12,12 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 )
 
 // root is a root as its workers know it.
 type root struct {
 	id    record.RootID
+	slot  ident.Slot
 	rank  int
 	token string
 	// workers are the carriers that send live traffic, by rank. The list is never changed in place.
@@ -138,7 +140,10 @@ func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carrier
 		return nil, fmt.Errorf("create the root %s: %w", request.Root, err)
 	}
 	g.rec.Roots.At(id).Created = g.rec.Now()
-	r := &root{id: id, rank: rank, token: grant.Token, created: carriers, parents: []record.CarrierID{record.NoCarrier}}
+	r := &root{
+		id: id, slot: ident.SlotOf(request.Root), rank: rank, token: grant.Token, created: carriers,
+		parents: []record.CarrierID{record.NoCarrier},
+	}
 
 	rng, first := g.random(streamRoot, int(id)), g.tokens.addCarriers(g.rec, carriers)
 	children := map[record.CarrierID][]record.CarrierID{}

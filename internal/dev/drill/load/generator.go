@@ -9,6 +9,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -32,8 +33,8 @@ const DrainTimeout = 90 * time.Second
 type Config struct {
 	Workload *workload.Workload
 	Client   *client.Client
-	// Agents are the clients of floods and overloads, as many as OwnClients says.
-	Agents []*client.Client
+	// TLS is for the raw streams of floods and overloads.
+	TLS *tls.Config
 	// Record has its origin, prefix and services set, and is otherwise empty.
 	Record *record.Record
 	// Payload returns the same bytes whenever it is asked about one effect.
@@ -65,7 +66,8 @@ type Generator struct {
 	// fetching bounds the certificates that are being fetched.
 	fetching chan struct{}
 
-	moves moves
+	moves  moves
+	unruly unruly
 
 	revokedMu sync.Mutex
 	revoked   []*root
@@ -146,6 +148,9 @@ func (g *Generator) Shortfalls() (notes []string) {
 		notes = append(notes,
 			fmt.Sprintf("%d effects were not offered, because no root that could send them was live", n))
 	}
+	if g.unruly.counts.Failure != nil {
+		notes = append(notes, g.unruly.describe())
+	}
 	if g.moves.singly.Load() {
 		notes = append(notes, "the nodes do not know RebindBatch, so each rebind was a call of its own")
 	}
@@ -179,6 +184,10 @@ func (g *Generator) random(stream, n int) *rand.Rand {
 // Run sends timed traffic from the record's Start to its End, runs alongside at
 // the same time, and returns when both are over and every request has ended.
 func (g *Generator) Run(alongside func(context.Context) error) error {
+	if err := g.startUnruly(); err != nil {
+		return err
+	}
+	defer g.endUnruly()
 	g.startLive()
 	g.startPeaks()
 	for i, s := range g.surges {

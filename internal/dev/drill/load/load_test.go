@@ -29,9 +29,9 @@ func TestDueTimesFollowFromTheSeedAlone(t *testing.T) {
 	dueTimes := func(seed int64, draws int) (due []record.Time) {
 		var mu sync.Mutex
 		g := idle(t, seed)
-		g.poisson(streamLive, 0, 3*ratePerSender, time.Second, 2*time.Second, func(rng *rand.Rand, at record.Time) {
+		g.poisson(streamLive, 0, 3*ratePerSender, time.Second, 2*time.Second, func(ahead *lookahead, at record.Time) {
 			for range draws {
-				rng.Uint64()
+				ahead.rng.Uint64()
 			}
 			mu.Lock()
 			defer mu.Unlock()

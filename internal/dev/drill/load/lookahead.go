@@ -19,8 +19,8 @@ type lookahead struct {
 	rng   *rand.Rand
 	drawn [32]sender
 	left  int
-	// touched keeps the compiler from dropping the reads.
-	touched byte
+	// noTokens is set if another goroutine will read the tokens.
+	noTokens bool
 }
 
 // next returns a sender whose root is nil if it has left its rank since it was drawn.
@@ -40,7 +40,6 @@ var nobody = sender{worker: record.NoCarrier}
 func (l *lookahead) refill() {
 	var workers [len(l.drawn)][]record.CarrierID
 	var ranks [len(l.drawn)]int
-	var tokens [len(l.drawn)]string
 	for i := range l.drawn {
 		l.drawn[i] = sender{l.g.ranks.draw(l.rng), record.NoCarrier}
 	}
@@ -59,16 +58,8 @@ func (l *lookahead) refill() {
 			l.drawn[i].worker = those[ranks[i]]
 		}
 	}
-	for i, s := range l.drawn {
-		if s.worker != record.NoCarrier {
-			tokens[i] = l.g.tokens.token(s.worker)
-		}
-	}
-	const cacheLine = 64
-	for _, token := range tokens {
-		for at := 0; at < len(token); at += cacheLine {
-			l.touched ^= token[at]
-		}
+	if !l.noTokens {
+		l.g.tokens.fetch(len(l.drawn), func(i int) record.CarrierID { return l.drawn[i].worker })
 	}
 	l.left = len(l.drawn)
 }

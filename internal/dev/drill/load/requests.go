@@ -85,7 +85,6 @@ func (g *Generator) insist(ctx context.Context, call func(context.Context) error
 type delivery struct {
 	retries
 	g       *Generator
-	via     *client.Client
 	id      record.EffectID
 	reply   *record.Reply
 	node    string
@@ -96,15 +95,9 @@ type delivery struct {
 
 // deliver sends an effect, and fills in the reply. Then, if not nil, runs when that has ended.
 func (g *Generator) deliver(id record.EffectID, reply *record.Reply, attempts int, node string, then func()) {
-	g.deliverVia(g.Client, id, reply, attempts, node, then)
-}
-
-func (g *Generator) deliverVia(
-	via *client.Client, id record.EffectID, reply *record.Reply, attempts int, node string, then func(),
-) {
 	e := g.rec.Effects.At(id)
 	d := &delivery{
-		retries: retries{limit: attempts}, g: g, via: via, id: id, reply: reply, node: node, then: then,
+		retries: retries{limit: attempts}, g: g, id: id, reply: reply, node: node, then: then,
 		service: &g.services[e.Service()],
 	}
 	d.request.Token, d.request.Key, d.request.Payload = g.tokens.token(e.Carrier), record.Key(id), g.Payload(id)
@@ -119,7 +112,7 @@ func (d *delivery) attempt() {
 		return
 	}
 	options := client.Options{Once: true, Timeout: d.timeout(d.service.timeout), Node: d.node}
-	d.via.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
+	d.g.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
 }
 
 // workerDown reports whether a fault has stopped the worker that began this delivery, and until when.
@@ -153,13 +146,12 @@ func (d *delivery) answered(response *apiv1.CommitResponse, err error) {
 		d.g.later(restart, d.attempt)
 		return
 	}
-	receipt := response.GetReceipt()
-	outcome := ident.ParseOutcome(receipt.GetOutcome())
-	if outcome == ident.Failed {
+	if failedAtUpstream(response.GetReceipt()) {
 		err = errNotDone
 	}
 	if err == nil {
-		d.confirmed(receipt, outcome)
+		d.g.keepReceipt(d.reply, d.service, response.GetReceipt())
+		d.end(record.Confirmed)
 		return
 	}
 	if callersMistake(err) {
@@ -184,15 +176,17 @@ func (g *Generator) noteRefusal(e *record.Effect, spawn bool, err error) {
 	}
 }
 
-func (d *delivery) confirmed(receipt *apiv1.Receipt, outcome ident.Outcome) {
-	rec := d.g.rec
-	d.reply.Receipt, d.reply.Root, d.reply.Outcome = rec.Receipt(receipt.GetId()), rec.RootNamed(receipt.GetRoot(),
-		receipt.GetEpoch()), outcome
-	if d.reply.Receipt == 0 || outcome == 0 {
-		rec.Complaints.Add(record.Progress, "a receipt is malformed", receipt.String)
+func failedAtUpstream(receipt *apiv1.Receipt) bool {
+	return ident.ParseOutcome(receipt.GetOutcome()) == ident.Failed
+}
+
+func (g *Generator) keepReceipt(reply *record.Reply, at *service, receipt *apiv1.Receipt) {
+	reply.Receipt, reply.Outcome = g.rec.Receipt(receipt.GetId()), ident.ParseOutcome(receipt.GetOutcome())
+	reply.Root = g.rec.RootNamed(receipt.GetRoot(), receipt.GetEpoch())
+	if reply.Receipt == 0 || reply.Outcome == 0 {
+		g.rec.Complaints.Add(record.Progress, "a receipt is malformed", receipt.String)
 	}
-	d.service.confirmed.Add(1)
-	d.end(record.Confirmed)
+	at.confirmed.Add(1)
 }
 
 func (d *delivery) end(answer record.Answer) {
@@ -207,7 +201,6 @@ func (d *delivery) end(answer record.Answer) {
 type spawnCall struct {
 	retries
 	g        *Generator
-	via      *client.Client
 	siblings []record.CarrierID
 	sent     record.Time
 	then     func(error)
@@ -218,17 +211,15 @@ type spawnCall struct {
 
 // spawn asks for carriers that have been described. Then runs when that has ended.
 func (g *Generator) spawn(r *root, siblings []record.CarrierID, attempts int, then func(error)) {
-	g.spawnVia(g.Client, r, siblings, attempts, then)
-}
-
-func (g *Generator) spawnVia(via *client.Client, r *root, siblings []record.CarrierID, attempts int, then func(error)) {
-	(&spawnCall{retries: retries{limit: attempts}, g: g, via: via, siblings: siblings, then: then}).start(r)
+	b := &spawnCall{retries: retries{limit: attempts}, g: g, siblings: siblings, then: then}
+	b.start(r)
 }
 
 // spawnFor asks for the carrier of a one-shot effect.
 func (g *Generator) spawnFor(e *record.Effect, r *root, then func(error)) {
 	siblings := []record.CarrierID{e.Carrier}
-	(&spawnCall{retries: retries{limit: liveAttempts}, g: g, via: g.Client, siblings: siblings, then: then, oneShot: e}).start(r)
+	b := &spawnCall{retries: retries{limit: liveAttempts}, g: g, siblings: siblings, then: then, oneShot: e}
+	b.start(r)
 }
 
 func (b *spawnCall) start(r *root) {
@@ -240,8 +231,7 @@ func (b *spawnCall) start(r *root) {
 	specs := make([]apiv1.CarrierSpec, len(siblings))
 	b.request.Carriers = make([]*apiv1.CarrierSpec, len(siblings))
 	for i, id := range siblings {
-		specs[i].Name, specs[i].Kind, specs[i].Services = record.CarrierName(id), kinds[int(id)%len(kinds)],
-			g.serviceNames
+		g.specify(&specs[i], id)
 		b.request.Carriers[i] = &specs[i]
 	}
 	g.busy.Add(1)
@@ -251,13 +241,18 @@ func (b *spawnCall) start(r *root) {
 
 var kinds = []string{"task", "job", "callback", "reservation", "call"}
 
+func (g *Generator) specify(spec *apiv1.CarrierSpec, id record.CarrierID) {
+	spec.Name, spec.Kind, spec.Services = record.CarrierName(id), kinds[int(id)%len(kinds)], g.serviceNames
+}
+
 func (b *spawnCall) attempt() {
-	b.via.SpawnFunc(b.g.ctx, &b.request, client.Options{Once: true, Timeout: b.timeout(time.Second)}, b.answered)
+	options := client.Options{Once: true, Timeout: b.timeout(time.Second)}
+	b.g.Client.SpawnFunc(b.g.ctx, &b.request, options, b.answered)
 }
 
 func (b *spawnCall) answered(response *apiv1.SpawnResponse, err error) {
 	if err == nil {
-		err = b.keep(response.GetCarriers())
+		err = b.g.keepCarriers(b.siblings, response.GetCarriers())
 	}
 	end := record.Confirmed
 	if err != nil {
@@ -284,21 +279,21 @@ func (b *spawnCall) answered(response *apiv1.SpawnResponse, err error) {
 	b.g.busy.Done()
 }
 
-func (b *spawnCall) keep(spawned []*apiv1.SpawnedCarrier) error {
-	if len(spawned) != len(b.siblings) {
+func (g *Generator) keepCarriers(siblings []record.CarrierID, spawned []*apiv1.SpawnedCarrier) error {
+	if len(spawned) != len(siblings) {
 		return fmt.Errorf("%w: %d carriers were asked for, and %d came back",
-			reason.Invalid, len(b.siblings), len(spawned))
+			reason.Invalid, len(siblings), len(spawned))
 	}
-	for i, id := range b.siblings {
-		born, ordinal := b.g.rec.ParseAddress(spawned[i].Id)
+	for i, id := range siblings {
+		born, ordinal := g.rec.ParseAddress(spawned[i].Id)
 		if born == record.NoRoot || spawned[i].Token == "" {
 			return fmt.Errorf("%w: the new carrier %q has no token, or is under no root of this run",
 				reason.Invalid, spawned[i].Id)
 		}
-		c := b.g.rec.Carriers.At(id)
+		c := g.rec.Carriers.At(id)
 		c.Root, c.Ordinal = born, ordinal
 		if !c.Excess {
-			b.g.tokens.put(id, spawned[i].Token)
+			g.tokens.put(id, spawned[i].Token)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"runtime"
 	"sync"
 	"unsafe"
 
@@ -49,4 +50,24 @@ func (w *tokenStore) put(id record.CarrierID, token string) {
 func (w *tokenStore) token(id record.CarrierID) string {
 	p := w.slots.At(id)
 	return unsafe.String(&w.text.At(p.cell)[0], p.length)
+}
+
+// fetch returns n carriers' tokens, and brings them into the processor's cache. Each is a chain of
+// misses, which the processor overlaps only when one step is taken for many in a row.
+func (w *tokenStore) fetch(n int, carrier func(i int) record.CarrierID) []string {
+	const cacheLine = 64
+	tokens := make([]string, n)
+	for i := range tokens {
+		if id := carrier(i); id != record.NoCarrier {
+			tokens[i] = w.token(id)
+		}
+	}
+	var touched byte
+	for _, token := range tokens {
+		for at := 0; at < len(token); at += cacheLine {
+			touched ^= token[at]
+		}
+	}
+	runtime.KeepAlive(touched) // Or the compiler would drop the reads.
+	return tokens
 }

@@ -16,12 +16,12 @@ import (
 const ratePerSender = 25_000
 
 // poisson starts goroutines that call send for each arrival between from and until.
-func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*rand.Rand, record.Time)) {
+func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*lookahead, record.Time)) {
 	senders := int(math.Ceil(rate / ratePerSender))
 	for index := range senders {
 		// Arrivals have their own stream, since what send draws depends on which roots are live.
-		choices := g.random(stream, n<<24|index)
-		arrivals := fork(choices)
+		ahead := &lookahead{g: g, rng: g.random(stream, n<<24|index), noTokens: stream == streamOverloadEffects}
+		arrivals := fork(ahead.rng)
 		g.busy.Go(func() {
 			gap, now := float64(time.Second)*float64(senders)/rate, record.Time(0)
 			for at := float64(from) + arrivals.ExpFloat64()*gap; at < float64(until) &&
@@ -33,7 +33,7 @@ func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time
 						g.pause(max(due-now, tick))
 					}
 				}
-				send(choices, due)
+				send(ahead, due)
 			}
 		})
 	}
@@ -113,9 +113,7 @@ func (g *Generator) History() error {
 
 func (g *Generator) startLive() {
 	if g.InFlight == 0 {
-		g.poisson(streamLive, 0, g.w.EffectsPerSecond, g.rec.Start, g.rec.End, func(rng *rand.Rand, due record.Time) {
-			g.sendLive(rng, nobody, due, nil)
-		})
+		g.poisson(streamLive, 0, g.w.EffectsPerSecond, g.rec.Start, g.rec.End, g.sendDue)
 		return
 	}
 	g.later(g.rec.Start, func() {
@@ -130,10 +128,12 @@ func (g *Generator) startPeaks() {
 	for n, p := range g.w.Peaks {
 		from := g.rec.Start + p.At.Duration()
 		until := min(from+p.For.Duration(), g.rec.End)
-		g.poisson(streamPeak, n, p.EffectsPerSecond, from, until, func(rng *rand.Rand, due record.Time) {
-			g.sendLive(rng, nobody, due, nil)
-		})
+		g.poisson(streamPeak, n, p.EffectsPerSecond, from, until, g.sendDue)
 	}
+}
+
+func (g *Generator) sendDue(ahead *lookahead, due record.Time) {
+	g.sendLive(ahead.rng, ahead.next(), due, nil)
 }
 
 // sendLive offers one live effect, from the sender if that has been drawn. If no root is live, it waits for one.

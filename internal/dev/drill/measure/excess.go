@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/dev/drill/raw"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
@@ -41,6 +42,15 @@ func (t *taker) inFlood(due record.Time) bool {
 // takeRequest counts an effect or a spawn in the seconds in which it was sent and confirmed.
 func (t *taker) takeRequest(s *Samples, r record.Request, answer record.Answer, excess bool) {
 	if r.Sent < t.Start || r.Sent >= t.End {
+		return
+	}
+	if excess {
+		t.second(s, r.Sent).Excess++
+	}
+	if excess && answer == record.Unsent {
+		// No stream would take it. That is a refusal too, and a slow one.
+		t.second(s, r.Sent).HeldBack++
+		s.Waits[refusal].Add(max(r.Done-r.Sent, raw.Patience))
 		return
 	}
 	t.second(s, r.Sent).Sent++
@@ -80,6 +90,8 @@ func (s *Samples) addExcess(m map[string]Value, calm Value) {
 	}
 	m["best_confirmed_per_second"], m["overload_loss_fraction"] = best, loss
 	m["overload_sent_per_second"], m["overload_confirmed_per_second"] = sent, confirmed
+	whole := sum(s.Seconds)
+	m["excess_held_back_fraction"] = ratio(Value(whole.HeldBack), Value(whole.Excess))
 	m["back_to_normal_ms"] = backToNormal
 	m["refusal_p50_ms"], m["refusal_p99_ms"] = s.Waits[refusal].Percentile(50), s.Waits[refusal].Percentile(99)
 	m["live_flood_p99_ms"] = s.Waits[flooded].Percentile(99)

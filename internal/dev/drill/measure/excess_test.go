@@ -45,6 +45,16 @@ func TestAnOverloadIsHeldAgainstTheBestRate(t *testing.T) {
 	requireMeasures(t, r, map[string]Value{"back_to_normal_ms": Infinite})
 }
 
+func TestExcessThatNoStreamTookIsNotCountedAsSent(t *testing.T) {
+	r := newRun()
+	r.w.Overloads = []workload.Overload{{At: 10, For: 10}}
+	r.excess(10*sec, 20*sec, ms, record.Refused)
+	r.excess(10*sec, 20*sec, ms, record.Unsent)
+	requireMeasures(t, r, map[string]Value{
+		"overload_sent_per_second": 100, "excess_held_back_fraction": 0.5, "refusal_p99_ms": 1000,
+	})
+}
+
 func TestAFloodIsHeldAgainstCalm(t *testing.T) {
 	r := newRun()
 	r.w.Floods = []workload.Flood{{At: 10, For: 10}}

@@ -22,8 +22,6 @@ const (
 	maxSeconds  = 86_400
 	maxMillis   = maxSeconds * 1000
 	maxSkew     = 20
-	// maxFlooders bounds the clients that the drill opens.
-	maxFlooders = 100
 	// maxPayloadP99 is a quarter of the product's largest payload, since sizes reach four times the p99.
 	maxPayloadP99 = 1 << 18
 )
@@ -184,7 +182,7 @@ func (w *Workload) validateStorm(p *problems, key string, s Storm) {
 func (w *Workload) validateFlood(p *problems, key string, f Flood) {
 	within(p, key+"at_s", f.At, 0, w.Duration)
 	within(p, key+"for_s", f.For, 0, maxSeconds)
-	within(p, key+"roots", f.Roots, 0, min(w.Roots, maxFlooders))
+	within(p, key+"roots", f.Roots, 0, w.Roots)
 	oneOf(p, key+"of", f.Of, Effects, Spawns)
 	within(p, key+"per_second", f.PerSecond, 0, maxEffects/max(float64(f.For), 1))
 	within(p, key+"payload_bytes", f.PayloadBytes, 0, 4*maxPayloadP99)

@@ -130,7 +130,7 @@ const (
 	Spawns  Requests = "spawns"
 )
 
-// Flood is a surge by hostile agents: each of its roots has a client of its own.
+// Flood is a surge by hostile agents, over raw streams.
 type Flood struct {
 	At        Seconds  `json:"at_s"`
 	For       Seconds  `json:"for_s"`
