@@ -8,29 +8,17 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/guides"
 )
 
 func TestTheGuideToGrowing(t *testing.T) { guides.Run(t, "docs/growing.md") }
 
-func grow(f *fleet.Fleet, partitions uint32) {
-	f.Helper()
-	cluster := f.Client.Cluster(client.Options{})
-	for _, service := range fleet.Services {
-		_, err := cluster.GrowService(f.Ctx, &apiv1.GrowServiceRequest{Service: service, Partitions: partitions})
-		f.Must(err)
-	}
-	f.Until("the added partitions have started", func() bool {
-		health, err := cluster.GetHealth(f.Ctx, &apiv1.GetHealthRequest{})
-		f.Must(err)
-		behind := func(n *apiv1.NodeHealth) bool { return n.Status.GetMapVersion() < health.MapVersion }
-		added := slices.DeleteFunc(health.Groups, func(g *apiv1.GroupHealth) bool { return g.Starting || g.Service == "" })
-		return len(added) == int(partitions)*len(fleet.Services) && !slices.ContainsFunc(health.Nodes, behind)
-	})
-}
+func grow(f *fleet.Fleet, partitions uint32) { localtest.Grow(f, f.Client, partitions, fleet.Services...) }
 
 // The roots of the traffic are in layout 0 and in added partitions, and the successor adopts carriers of them all.
 // The services grow again under it, and then each of their nodes loses its disk in turn.
@@ -80,5 +68,35 @@ func TestARootKeepsItsStateWhenItsServiceGrows(t *testing.T) {
 		if got := f.Commit("tickets", fleet.Effect(spawned.Carriers[0], "k")).Receipt; string(got.Result) != "2" {
 			t.Errorf("the second ticket of %s is %v", root, got)
 		}
+	}
+}
+
+// A person names a permit, and then a carrier, and neither is in layout 0.
+func TestAPersonSettlesAndAmendsAtAnAddedPartition(t *testing.T) {
+	f := fleet.Start(t, local.Spec{Colocate: true, Partitions: 1, Services: fleet.StandIns("crm")})
+	localtest.Grow(t, f.Client, 4, "crm")
+	carrier := f.Root("run-1", 1, "crm")[0]
+	admitted, err := f.Client.Sink("crm", client.Options{}).Admit(f.Ctx, &apiv1.AdmitRequest{
+		Token: carrier.Token, Key: "k", Holder: "holder", PayloadDigest: make([]byte, 32),
+	})
+	f.Must(err)
+	f.Pending(fleet.Revocation("run-1"))
+	listed, err := f.Client.ListPermits(f.Ctx, &apiv1.ListPermitsRequest{Service: "crm"})
+	if err != nil || len(listed.Permits) != 1 || listed.Permits[0].Permit != admitted.Permit {
+		t.Fatalf("the open permits are %v, %v", listed, err)
+	}
+	_, err = f.Client.SettlePermit(f.Ctx, &apiv1.SettlePermitRequest{
+		Permit: admitted.Permit, Outcome: "unknown", UpstreamFinished: true, Note: "the call timed out",
+	})
+	f.Must(err)
+	f.Acknowledge("run-1")
+	f.Certified("run-1", carrier, certificate.Indeterminate, 0)
+
+	_, err = f.Client.AmendOutcome(f.Ctx, &apiv1.AmendOutcomeRequest{
+		Service: "crm", Carrier: carrier.Id, Key: "k", Outcome: "committed", Note: "the CRM has it",
+	})
+	f.Must(err)
+	if c := f.Certified("run-1", carrier, certificate.AcceptedBeforeCut, 1); len(c.Layouts) == 0 {
+		t.Errorf("the root is in layout 0, so choose another id: %v", c.Cut.Fences)
 	}
 }

@@ -37,6 +37,12 @@ func Run(t *testing.T, driver Driver) {
 	run("the life of a root", small, lifeOfARoot)
 	run("a forced revoke", small, forcedRevoke)
 	run("a revoke races load while nodes fail", small, revokeRacesLoad)
+	t.Run("calls at added partitions", func(t *testing.T) {
+		calls(newGrownWorld(t, driver, local.Spec{TLS: true, Partitions: 1}, 4))
+	})
+	t.Run("resolving at an added partition", func(t *testing.T) {
+		killedAfterItsEffect(newGrownWorld(t, driver, small, 4))
+	})
 	t.Run("a protected API", func(t *testing.T) { protectedAPI(t, driver) })
 }
 

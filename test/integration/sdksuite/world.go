@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
 )
 
 const (
@@ -39,6 +40,12 @@ type world struct {
 
 func newWorld(t testing.TB, driver Driver, spec local.Spec) *world {
 	t.Helper()
+	return newGrownWorld(t, driver, spec, 0)
+}
+
+// newGrownWorld first gives each service that many partitions, unless it is 0.
+func newGrownWorld(t testing.TB, driver Driver, spec local.Spec, partitions uint32) *world {
+	t.Helper()
 	spec.Services = append(spec.Services, local.StandIn(atomicService), local.StandIn(externalService))
 	var names []string
 	for _, s := range spec.Services {
@@ -46,7 +53,13 @@ func newWorld(t testing.TB, driver Driver, spec local.Spec) *world {
 	}
 	w := &world{t: t, driver: driver, cluster: localtest.Start(t, spec), upstream: startUpstream(t)}
 	w.operator = localtest.Connect(t, w.cluster.File)
+	if partitions > 0 {
+		localtest.Grow(t, w.operator, partitions, names...)
+	}
 	w.token = localtest.Carrier(t, w.operator, epoch.Root, names...)
+	if partitions > 0 && must.Get(token.Parse(w.token)).Layout(externalService) == 0 {
+		t.Fatal("the root is at no added partition; choose another number of them")
+	}
 	created, err := w.operator.Cluster(client.Options{}).CreateKey(t.Context(),
 		&apiv1.CreateKeyRequest{Name: "workers", Roles: []string{"service:" + externalService}})
 	must.Do(t, err)
