@@ -184,7 +184,7 @@ func (s *fakeSink) ListPermits(_ context.Context, r *apiv1.ListPermitsRequest) (
 			if a.receipt == nil {
 				page.Permits = append(page.Permits, &apiv1.Permit{
 					Permit: a.id, AttemptId: a.id, Carrier: carrier.String(), Key: a.key, Holder: a.holder,
-					Voidable: a.voidable,
+					Voidable: a.voidable, Fenced: s.fenced,
 				})
 			}
 		}

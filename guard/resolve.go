@@ -21,6 +21,10 @@ const (
 	busyPollInterval = 20 * time.Millisecond
 	resolveTimeout   = 5 * time.Second
 	maxResolving     = 256
+	// A revoke waits for all of its root's permits, so while one is undecided the others need no haste. A root's
+	// permits are tried again one at a time, repeatInterval apart, and each that settles lets repeatBurst more go.
+	repeatInterval = 100 * time.Millisecond
+	repeatBurst    = 4
 	// maxListed bounds one poll. The rest are listed once these have settled.
 	maxListed = 1 << 16
 )
@@ -34,7 +38,7 @@ var errStillAtWork = errors.New("the upstream has not finished with the attempt"
 // those that a revoke waits for, if they were admitted as voidable. Every process of a service may run it.
 //
 // It polls five times a second and at each fence, resolves up to 256 permits at once, and gives
-// each 5 s. A permit that it could not resolve goes behind all others.
+// each 5 s. It repeats at most ten questions a second for one root, and more only as its permits settle.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 	g.hasResolver.Store(true)
 	var workers sync.WaitGroup
@@ -152,32 +156,46 @@ type schedule struct {
 	queue    []*apiv1.Permit
 	running  map[string]bool
 	setbacks map[string]setback
+	// repeats is by root id.
+	repeats map[string]*repeats
+}
+
+// repeats has a root's permits that wait to be tried again, and when one last was.
+type repeats struct {
+	waiting []*apiv1.Permit
+	last    time.Time
 }
 
 // replace takes a new listing. Permits that have failed least go first,
 // and among those the ones that a revoke waits for.
 func (s *schedule) replace(permits []*apiv1.Permit, now time.Time) {
-	setbacks := map[string]setback{}
-	s.queue = nil
-	for _, p := range permits {
-		if b, ok := s.setbacks[p.AttemptId]; ok {
-			if b.seen != circumstancesOf(p) {
-				b.until = now
-			}
-			setbacks[p.AttemptId] = b
-		}
-		if !s.running[p.AttemptId] && !now.Before(setbacks[p.AttemptId].until) {
-			s.queue = append(s.queue, p)
-		}
-	}
-	s.setbacks = setbacks
+	old := *s
+	s.queue, s.setbacks, s.repeats = nil, map[string]setback{}, map[string]*repeats{}
 	rank := func(p *apiv1.Permit) int {
 		if p.Fenced {
-			return 2 * setbacks[p.AttemptId].failures
+			return 2 * old.setbacks[p.AttemptId].failures
 		}
-		return 2*setbacks[p.AttemptId].failures + 1
+		return 2*old.setbacks[p.AttemptId].failures + 1
 	}
-	slices.SortStableFunc(s.queue, func(a, b *apiv1.Permit) int { return cmp.Compare(rank(a), rank(b)) })
+	slices.SortStableFunc(permits, func(a, b *apiv1.Permit) int { return cmp.Compare(rank(a), rank(b)) })
+	for _, p := range permits {
+		b, hasFailed := old.setbacks[p.AttemptId]
+		if hasFailed {
+			s.setbacks[p.AttemptId] = b
+		}
+		if s.repeats[p.Root] == nil {
+			s.repeats[p.Root] = &repeats{last: cmp.Or(old.repeats[p.Root], &repeats{}).last}
+		}
+		switch root := s.repeats[p.Root]; {
+		case s.running[p.AttemptId]:
+		case !hasFailed || b.seen != circumstancesOf(p):
+			s.queue = append(s.queue, p)
+		case now.Before(b.until) || now.Sub(root.last) < repeatInterval:
+			root.waiting = append(root.waiting, p)
+		default:
+			s.queue, root.last = append(s.queue, p), now
+		}
+	}
 }
 
 // next returns a permit to resolve now, or nil.
@@ -198,9 +216,17 @@ func (s *schedule) finish(r resolved, now time.Time) int {
 	id := r.permit.AttemptId
 	delete(s.running, id)
 	if r.err == nil {
+		if root := s.repeats[r.permit.Root]; root != nil {
+			n := min(repeatBurst, len(root.waiting))
+			s.queue, root.waiting = append(s.queue, root.waiting[:n]...), root.waiting[n:]
+		}
 		return 0
 	}
 	failures := s.setbacks[id].failures + 1
-	s.setbacks[id] = setback{failures, now.Add(backoff.Delay(failures)), circumstancesOf(r.permit)}
+	delay := backoff.Delay(failures)
+	if r.permit.Fenced {
+		delay = min(delay, 2*pollInterval)
+	}
+	s.setbacks[id] = setback{failures, now.Add(delay), circumstancesOf(r.permit)}
 	return failures
 }

@@ -89,6 +89,28 @@ func TestStuckPermitsDoNotHoldUpOthers(t *testing.T) {
 	}
 }
 
+func TestARootsManyTasksAreAskedAboutRarelyAndEndPromptly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tasks, running = 200, 100 * time.Second
+		sink, finish := &fakeSink{fenced: true}, time.Now().Add(running)
+		for i := range tasks {
+			sink.open(strconv.Itoa(i), nil)
+		}
+		var questions atomic.Int64
+		ledger := resolveFor(t, running+time.Second, sink, func(context.Context, guard.Attempt) (guard.Resolution, error) {
+			time.Sleep(50 * time.Millisecond)
+			if time.Now().After(finish) {
+				return guard.Resolution{Outcome: ident.Committed}, nil
+			}
+			questions.Add(1)
+			return guard.Resolution{Outcome: ident.Open}, nil
+		})
+		if most := tasks + 10*int64(running.Seconds()); questions.Load() > most || slices.Contains(ledger, "open") {
+			t.Errorf("after %d questions, and at most %d, the ledger has %v", questions.Load(), most, ledger)
+		}
+	})
+}
+
 func TestAGuardSaysWhyItsResolverLeavesAPermitOpen(t *testing.T) {
 	var logged strings.Builder
 	g := guard.New(&fakeSink{}, slog.New(slog.NewTextHandler(&logged, nil)))
