@@ -2,6 +2,7 @@ package httpguard_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -112,17 +113,23 @@ func TestLargeBodies(t *testing.T) {
 		}
 		r.checkLedger(t, root)
 	})
-	t.Run("a slow reader holds no revoke", func(t *testing.T) {
+	t.Run("a slow reader holds no permit", func(t *testing.T) {
 		const size = 64 << 20
 		root := r.root(t)
 		// This server has no limit on how long a reader may take.
 		url := fmt.Sprint(r.embed(t, httpguard.Config{}), "/?type=text/event-stream&size=", size)
 		response := open(t, url, root.Token, empty) //nolint:bodyclose // open does.
-		r.checkLedger(t, root, "committed")
+		localtest.Eventually(t, func() error {
+			if len(root.OpenPermits()) > 0 {
+				return errors.New("the permit is open")
+			}
+			return nil
+		})
 		if got := checksum(response.Body); got != checksum(noise(size)) || response.Trailer.Get("X-Last") != "word" ||
 			response.Trailer.Get("Rootfence-Receipt") == "" {
 			t.Errorf("got %s with %v", got, response.Trailer)
 		}
+		r.checkLedger(t, root, "committed")
 	})
 	for _, query := range []string{"type=text/event-stream", "type=text/plain", "break", "length=200000"} {
 		t.Run("an answer is relayed before its end, with "+query, func(t *testing.T) {
@@ -188,7 +195,7 @@ func TestRoomForBodiesIsBoundedAndSharedOut(t *testing.T) {
 	unfinished.send(t, proxy, reason.Forbidden)
 	unfinished.send(t, r.proxies[0], reason.Forbidden)
 
-	put(other.Token).send(t, r.embed(t, httpguard.Config{}, httpguard.LimitRoom(4*share), httpguard.FillDisk),
+	put(other.Token).send(t, r.embed(t, httpguard.Config{}, httpguard.LimitRoom(4*share), httpguard.FreeDisk(1<<20)),
 		reason.Overloaded)
 }
 

@@ -3,30 +3,25 @@ package httpguard
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
-	"time"
+	"slices"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/diskreserve"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
-)
-
-// An agent has uploadTimeout for each uploadStep bytes of a large body.
-const (
-	uploadStep    = 256 << 10
-	uploadTimeout = 30 * time.Second
 )
 
 var (
 	errNoToken = reason.Unauthenticated.Errorf("the request needs one %s header; send the carrier's token in it",
 		gate.TokenHeader)
-	errTooLarge = reason.TooLarge.Errorf("the body has more than %d bytes; send less", MaxBody)
 	errTrailers = reason.Invalid.Errorf("the request has trailers, which this proxy does not pass; send headers")
 )
 
@@ -43,8 +38,8 @@ type call struct {
 	body   *spool.Body
 	// wanted is the agent's Range, if the upstream is asked for a wider one.
 	wanted *byteRange
-	// multipart says that the digest is one of parts.
-	multipart bool
+	// oldDigests are what earlier versions would have admitted the request with, newest first, if not its digest.
+	oldDigests [][]byte
 	// refusal is why the request must not be sent. Its key may still have an answer to
 	// replay, from a time when the owner's settings or the program let the request pass.
 	refusal error
@@ -70,17 +65,24 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Voidable: h.Resolver != nil,
+		Exclusive: !c.keyless,
 		// The query stays out of the ledger, since it may hold personal data.
 		Operation: r.Method + " " + r.URL.EscapedPath(),
 	}
 	if c.keyless {
 		c.effect.Key, c.effect.VoidScope = rand.Text(), keylessScope
 	}
-	c.body, c.refusal = h.room.NewBody(c.root), h.prepare(r, c)
+	c.body, c.refusal = h.newBody(r, c), h.prepare(r, c)
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}
 	return c, nil
+}
+
+func (h *handler) newBody(r *http.Request, c *call) *spool.Body {
+	body := h.room.NewBody(c.root)
+	body.Reserve = diskreserve.Bytes(r.Context())
+	return body
 }
 
 // prepare makes the target and the headers for the upstream, or says why the request cannot pass.
@@ -98,64 +100,74 @@ func (h *handler) prepare(r *http.Request, c *call) (err error) {
 	return err
 }
 
-// readBody stores the whole body before any permit is opened, and then checks and digests it.
-func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) (err error) {
-	if err := h.storeBody(w, r, c); err != nil {
-		return err
-	}
-	if len(r.Trailer) > 0 {
-		c.refusal = errTrailers
-	}
-	// The body is checked as the type that the upstream will be told.
-	contentType := r.Header.Get("Content-Type")
-	if c.refusal == nil {
-		owners, _ := h.upstream.Sets("Content-Type")
-		contentType = cmp.Or(owners, c.header.Get("Content-Type"))
-	}
-	var bodyErr error
-	if isMultipart(contentType) && c.body.Size() > 0 {
-		c.effect.PayloadDigest, bodyErr = digestParts(requestLine(r), contentType, c.body.Reader(), h.parameters)
-		c.multipart = bodyErr == nil
-	} else {
-		bodyErr = h.parameters.checkBody(contentType, c.body.Reader())
-	}
-	c.refusal = cmp.Or(c.refusal, bodyErr)
-	if c.keyless && c.refusal != nil {
-		return c.refusal
-	}
-	if !c.multipart {
-		c.effect.PayloadDigest, err = digestBytes(requestLine(r), c.body.Reader())
-	}
-	return err
-}
-
-func (h *handler) storeBody(w http.ResponseWriter, r *http.Request, c *call) error {
+// readBody stores the whole body before any permit is opened, and meanwhile checks and digests it.
+func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) error {
 	if r.ContentLength > MaxBody {
 		return errTooLarge
 	}
-	if r.ContentLength == 0 {
-		return nil
-	}
-	buffer := h.buffers.Get().(*[]byte)
-	defer h.buffers.Put(buffer)
-	for step := int64(spool.Small); ; step = uploadStep {
-		n, err := io.CopyBuffer(c.body, io.LimitReader(r.Body, step), *buffer)
-		switch {
-		case errors.Is(err, spool.ErrTooLarge):
-			return errTooLarge
-		case errors.Is(err, spool.ErrNoRoom):
-			return reason.Overloaded.Errorf("the request was not sent, since %v; send fewer large bodies at once", err)
-		case err != nil:
-			return reason.Invalid.Errorf("the body did not arrive whole (%v); send it again", err)
-		case n < step:
-			return nil
-		case step == spool.Small:
-			// Room is shared out by root, so a caller must prove its root before it takes any.
-			if err := h.guard.Authenticate(r.Context(), c.effect.Token); err != nil {
-				return err
-			}
+	sum := sha256.New()
+	sum.Write([]byte(requestLine(r)))
+	var ofParts []byte
+	if r.ContentLength != 0 {
+		buffer := h.buffers.Get().(*[]byte)
+		defer h.buffers.Put(buffer)
+		u := &upload{handler: h, w: w, r: r, call: c, renewAt: spool.Small}
+		var bodyErr error
+		ofParts, bodyErr = u.inspect(io.TeeReader(u, sum), *buffer)
+		// An error is the upload's own, which it keeps.
+		_, _ = io.CopyBuffer(sum, u, *buffer)
+		if u.stopWatching != nil {
+			u.stopWatching()
 		}
-		// A server that has no deadlines sets no limit.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
+		if u.err != nil {
+			return u.err
+		}
+		if len(r.Trailer) > 0 {
+			bodyErr = errTrailers
+		}
+		c.refusal = cmp.Or(u.fenced, c.refusal, bodyErr)
 	}
+	if c.keyless && c.refusal != nil {
+		return c.refusal
+	}
+	digests := [][]byte{sum.Sum(nil)}
+	if ofParts != nil {
+		digests = slices.Insert(digests, 0, ofParts)
+	}
+	if meaningful := h.headers.meaningful(r.Header); meaningful != nil {
+		digests = slices.Insert(digests, 0, digestWithHeaders(digests[0], meaningful))
+	}
+	c.effect.PayloadDigest, c.oldDigests = digests[0], digests[1:]
+	return nil
+}
+
+// inspect checks the body as what the upstream will be told that it is. It returns a multipart body's digest.
+func (u *upload) inspect(body io.Reader, buffer []byte) (ofParts []byte, err error) {
+	header := u.r.Header
+	if u.call.refusal == nil {
+		header = u.call.header
+	}
+	owners, _ := u.upstream.Sets("Content-Type")
+	contentType := cmp.Or(owners, header.Get("Content-Type"))
+	scanner := u.parameters.scannerFor(contentType)
+	if scanner == nil && !isMultipart(contentType) {
+		return nil, nil
+	}
+	owners, _ = u.upstream.Sets("Content-Encoding")
+	if encoding := cmp.Or(owners, encodingOf(header)); encoding != "" {
+		// A small body can be much work to decode.
+		u.checkToken()
+		body, err = decoded(encoding, body)
+	}
+	switch err = cmp.Or(err, checkCharset(contentType)); {
+	case err != nil:
+	case scanner == nil:
+		return digestParts(requestLine(u.r), contentType, body, u.parameters)
+	default:
+		_, err = io.CopyBuffer(scanner, body, buffer)
+	}
+	if _, hasReason := errors.AsType[*reason.Error](err); err != nil && !hasReason {
+		err = errUnreadable("it does not decode to 1 GiB or less", "check its Content-Encoding")
+	}
+	return nil, err
 }

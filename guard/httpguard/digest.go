@@ -13,15 +13,19 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// Ledgers hold these digests, so they must never change. A plain request's is the SHA-256 of its line and its body.
+// The others begin with a line break, which no request line does.
+
 // requestLine is how a digest begins. Neither a method nor a target can hold a space or a line break.
 func requestLine(r *http.Request) string { return r.Method + " " + r.URL.RequestURI() + "\n" }
 
-// digestBytes returns the SHA-256 of the request line and the body. Ledgers hold these, so it must never change.
-func digestBytes(line string, body io.Reader) ([]byte, error) {
+// digestWithHeaders adds to a digest the headers that change what its request means.
+func digestWithHeaders(digest []byte, meaningful http.Header) []byte {
 	sum := sha256.New()
-	sum.Write([]byte(line))
-	_, err := io.Copy(sum, body)
-	return sum.Sum(nil), err
+	fmt.Fprintf(sum, "\nheaders\n%x\n", digest)
+	// A hash takes any write.
+	_ = meaningful.Write(sum)
+	return sum.Sum(nil)
 }
 
 func isMultipart(contentType string) bool {
@@ -37,9 +41,8 @@ func digestParts(line, contentType string, body io.Reader, rules parameterRules)
 		return nil, errBadMultipart(err)
 	}
 	sum, content := sha256.New(), sha256.New()
-	// No request line begins with a line break, so digestBytes never digests the same text.
 	fmt.Fprintf(sum, "\n%s\n%s", mediaType, line)
-	buffer := make([]byte, 32<<10)
+	buffer := make([]byte, bufferSize)
 	for parts := multipart.NewReader(body, options["boundary"]); ; {
 		part, err := parts.NextRawPart()
 		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a body that ends too soon.
@@ -47,10 +50,15 @@ func digestParts(line, contentType string, body io.Reader, rules parameterRules)
 		} else if err != nil {
 			return nil, errBadMultipart(err)
 		}
-		// Some servers take a name with any disposition. A header that does not parse has none.
-		_, disposition, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition"))
-		if err := rules.check(disposition["name"]); err != nil {
-			return nil, err
+		// Some servers take a name with any disposition.
+		for _, value := range part.Header["Content-Disposition"] {
+			_, disposition, err := mime.ParseMediaType(value)
+			if err != nil {
+				return nil, errUnreadable("a part's Content-Disposition is malformed", "put its name in quotes, once")
+			}
+			if err := rules.check(disposition["name"]); err != nil {
+				return nil, err
+			}
 		}
 		content.Reset()
 		_, err = io.CopyBuffer(content, part, buffer)

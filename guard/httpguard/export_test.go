@@ -5,5 +5,10 @@ func LimitRoom(disk int64) func(*Proxy) {
 	return func(p *Proxy) { p.room.Memory.Limit, p.room.Disk.Limit = 0, disk }
 }
 
-// FillDisk makes a proxy find its disk nearly full.
-func FillDisk(p *Proxy) { p.room.FreeDisk = func() int64 { return 1 << 20 } }
+// FreeDisk makes a proxy find so many bytes free.
+func FreeDisk(bytes int64) func(*Proxy) {
+	return func(p *Proxy) { p.room.FreeDisk = func() int64 { return bytes } }
+}
+
+// DiskUsed returns what large bodies have of the proxy's disk.
+func (p *Proxy) DiskUsed() int64 { return p.room.Disk.Used() }

@@ -2,15 +2,13 @@ package httpguard
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/guard"
@@ -24,6 +22,7 @@ const timePerByte = time.Second >> 20
 
 var (
 	errTimeout = errors.New("the upstream took too long")
+	errEvicted = errors.New("it is large, and the carrier has been revoked")
 	errEncoded = errors.New("it is compressed although the proxy asked for no encoding, " +
 		"and it holds the service's credential or cannot be searched for it")
 )
@@ -39,6 +38,12 @@ type exchange struct {
 	answer *answer
 	// ended says that the answer did not break off.
 	ended bool
+	// fenced ends when a revoke waits for the attempt.
+	fenced func() context.Context
+	// stopWatching is set once the answer is too large to keep. evicted is set if its carrier is then fenced.
+	stopWatching func()
+	storing      sync.Mutex
+	evicted      bool
 
 	timeout  *time.Timer
 	deadline time.Time
@@ -48,7 +53,7 @@ type exchange struct {
 
 // act makes the one request of an attempt, and reads the answer to its end.
 func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-	x.attempt = attempt.ID
+	x.attempt, x.fenced = attempt.ID, attempt.Fenced
 	if x.call.refusal != nil {
 		return guard.Result{}, guard.NotDone(x.call.refusal)
 	}
@@ -69,19 +74,19 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	if response.StatusCode < http.StatusOK {
 		return guard.Result{}, fmt.Errorf("its status was %d", response.StatusCode)
 	}
-	if err := x.receive(response); err != nil {
+	kind := guard.KindOfAnswer(response.StatusCode, response.Header)
+	if err := x.receive(response); errors.Is(err, outbound.ErrCutShort) && kind == guard.Done {
+		return guard.Result{}, guard.ResultLost(err)
+	} else if err != nil {
 		return guard.Result{}, err
 	}
 	x.ended = true
 	if !endIsProved(response, x.call.method) {
 		return guard.Result{Kind: guard.NoAnswer}, nil
 	}
-	result := guard.Result{Kind: guard.KindOfStatus(response.StatusCode), Status: response.StatusCode}
+	result := guard.Result{Kind: kind, Status: response.StatusCode}
 	if x.call.keyless {
 		return result, nil
-	}
-	if response.StatusCode == http.StatusConflict {
-		result.Kind = x.kindOfConflict(ctx, attempt)
 	}
 	result.Body = x.answer.kept()
 	if result.Kind == guard.Started {
@@ -99,6 +104,9 @@ func (x *exchange) request(attempt guard.Attempt) *http.Request {
 	request.Header[attemptHeader] = []string{attempt.ID}
 	// The agent's own key would make an upstream that deduplicates mix up the agents of different roots.
 	request.Header[gate.KeyHeader] = []string{attempt.UpstreamKey()}
+	if _, sent := request.Header[gate.OtherKeyHeader]; sent {
+		request.Header[gate.OtherKeyHeader] = request.Header[gate.KeyHeader]
+	}
 	return request
 }
 
@@ -109,12 +117,13 @@ func endIsProved(response *http.Response, method string) bool {
 
 // receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
 func (x *exchange) receive(response *http.Response) error {
-	a := &answer{status: response.StatusCode, header: response.Header, body: x.room.NewBody(x.call.root)}
+	a := &answer{status: response.StatusCode, header: response.Header, body: x.newBody(x.relay.r, x.call)}
 	x.answer = a
 	a.withheld = x.prepareHead(response)
-	encoded := x.margin > 0 && slices.ContainsFunc(a.header["Content-Encoding"], isCompression)
+	encoded := x.margin > 0 && encodingOf(a.header) != ""
+	mayBeCut := x.margin > 0 && x.call.mayBeCut(a, response.ContentLength)
 	isSmall := response.ContentLength >= 0 && response.ContentLength <= spool.Small && x.call.method != http.MethodHead
-	if a.withheld == nil && !encoded && !isSmall {
+	if a.withheld == nil && !encoded && !mayBeCut && !isSmall {
 		x.relay.start(a, x.attempt)
 	}
 	if a.withheld == nil {
@@ -123,7 +132,7 @@ func (x *exchange) receive(response *http.Response) error {
 		x.buffers.Put(buffer)
 	}
 	if errors.Is(a.withheld, outbound.ErrNoAnswer) {
-		return outbound.ErrNoAnswer
+		return a.withheld
 	}
 	if a.withheld != nil {
 		x.keep = 0
@@ -132,8 +141,12 @@ func (x *exchange) receive(response *http.Response) error {
 	}
 	a.trailer = response.Trailer
 	a.withheld = prepareForAgent(a.trailer, x.upstream.Credential)
-	if encoded && a.body.Size() > 0 && !x.isCleanGzip(a) {
+	switch {
+	case a.body.Size() == 0:
+	case encoded && !x.isCleanDecoded(a):
 		a.withheld = errEncoded
+	case mayBeCut && (encoded || x.mayCutSecret(a.body)):
+		a.withheld = errUncheckedRange
 	}
 	return nil
 }
@@ -144,7 +157,7 @@ func (x *exchange) prepareHead(response *http.Response) (err error) {
 	x.keep = MaxBody + 1
 	if x.call.method == http.MethodHead {
 		x.keep = 0
-	} else if x.margin > 0 && isByteRange(a) {
+	} else if x.margin > 0 && isByteRange(a, x.call.wanted) {
 		if x.skip, x.keep, err = x.call.wanted.narrow(a, x.margin); err != nil {
 			return err
 		}
@@ -178,15 +191,25 @@ func (x *exchange) Write(p []byte) (int, error) {
 }
 
 // store adds to the answer. With no room it goes at the agent's speed, and keeps only what the agent has yet to get.
-// It gives up on a slow agent in time to read the rest, since only the answer's end settles the permit.
+// It gives up on a slow agent at a fence, or else in time to read the rest: only the answer's end settles the permit.
 func (x *exchange) store(part []byte) error {
 	body := x.answer.body
+	if x.stopWatching == nil && body.Size()+int64(len(part)) > guard.MaxResult {
+		x.stopWatching = x.onFence(x.call.effect.Token, x.evict)
+	}
+	x.storing.Lock()
+	defer x.storing.Unlock()
+	if x.evicted {
+		return errEvicted
+	}
 	_, err := body.Write(part)
 	if !errors.Is(err, spool.ErrNoRoom) {
 		return err
 	}
 	deadline := x.deadline.Add(time.Duration(x.received)*timePerByte - x.Proxy.timeout/2)
-	if !x.relay.catchUp(body.Size(), deadline) {
+	patience, cancel := context.WithDeadline(x.fenced(), deadline)
+	defer cancel()
+	if !x.relay.catchUp(patience, body.Size()) {
 		return err
 	}
 	body.Forget()
@@ -194,22 +217,25 @@ func (x *exchange) store(part []byte) error {
 	return err
 }
 
-func isCompression(encoding string) bool {
-	return encoding != "" && !strings.EqualFold(encoding, "identity")
+// evict frees a large answer's room, and breaks it off if the agent is reading it.
+func (x *exchange) evict(error) {
+	x.storing.Lock()
+	defer x.storing.Unlock()
+	x.evicted = true
+	x.answer.body.Forget()
+	// A server that has no deadlines finds the body gone at its next write.
+	_ = http.NewResponseController(x.relay.w).SetWriteDeadline(time.Now())
 }
 
-// isCleanGzip reports whether the body is gzip whose content is the same when it is masked.
-func (x *exchange) isCleanGzip(a *answer) bool {
-	if !strings.EqualFold(strings.Join(a.header["Content-Encoding"], ","), "gzip") {
-		return false
-	}
-	content, err := gzip.NewReader(a.body.Reader())
+// isCleanDecoded reports whether the body's content is the same when it is masked.
+func (x *exchange) isCleanDecoded(a *answer) bool {
+	content, err := decoded(encodingOf(a.header), a.body.Reader())
 	if err != nil {
 		return false
 	}
 	buffer := x.buffers.Get().(*[]byte)
 	defer x.buffers.Put(buffer)
-	plain, masked, limited := sha256.New(), sha256.New(), &io.LimitedReader{R: content, N: MaxBody + 1}
-	err = x.upstream.CopyMasked(masked, io.TeeReader(limited, plain), *buffer)
-	return err == nil && limited.N > 0 && bytes.Equal(plain.Sum(nil), masked.Sum(nil))
+	plain, masked := sha256.New(), sha256.New()
+	err = x.upstream.CopyMasked(masked, io.TeeReader(content, plain), *buffer)
+	return err == nil && bytes.Equal(plain.Sum(nil), masked.Sum(nil))
 }

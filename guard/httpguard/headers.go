@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -28,14 +29,16 @@ var (
 		Forwarded X-Forwarded-* X-Real-Ip X-Original-Forwarded-For X-Original-Host X-Scheme True-Client-Ip Via Cdn-Loop
 		Cf-* Cloudfront-* X-Amz-Cf-Id X-Envoy-* X-Azure-* X-Appgw-* X-Request-Start X-Varnish`)
 
-	// allowedByDefault say nothing about who is calling, or about another method or path.
-	allowedByDefault = newNames(`Accept Accept-Charset Accept-Language Cache-Control Pragma Prefer Priority Date Dnt
-		Content-Type Content-Encoding Content-Language Content-Disposition Content-Range Content-Md5 Content-Digest
-		Repr-Digest Digest Want-Digest Want-Content-Digest Want-Repr-Digest Content-Transfer-Encoding Mime-Version
-		If-Match If-None-Match If-Modified-Since If-Unmodified-Since If-Range Range Range-Unit Last-Event-Id
+	// The next two pass, since they say nothing about who is calling, or about another method or path.
+	// changeMeaning make another effect of the same method, path and body, so they are part of its digest.
+	changeMeaning = newNames(`Content-Range Content-Encoding Content-Language Content-Disposition
+		Content-Transfer-Encoding If-Match If-None-Match If-Modified-Since If-Unmodified-Since If-Range Range Range-Unit
+		Last-Event-Id Prefer Depth Overwrite If Lock-Token Timeout Slug Upload-*`)
+	// incidental describe the client or one try, and may differ between retries.
+	incidental = newNames(`Accept Accept-Charset Accept-Language Cache-Control Pragma Priority Date Dnt
+		Content-Type Content-Md5 Content-Digest Repr-Digest Digest Want-Digest Want-Content-Digest Want-Repr-Digest
 		User-Agent X-User-Agent Origin Referer X-Requested-With Sec-Fetch-* Sec-Ch-* Upgrade-Insecure-Requests
-		Access-Control-Request-Method Access-Control-Request-Headers
-		Depth Overwrite If Lock-Token Timeout Slug Git-Protocol Tus-Resumable Upload-*
+		Access-Control-Request-Method Access-Control-Request-Headers Mime-Version Git-Protocol Tus-Resumable
 		Traceparent Tracestate Baggage B3 X-B3-* Sentry-Trace X-Datadog-* Newrelic X-Amzn-Trace-Id X-Cloud-Trace-Context
 		Request-Id X-Request-Id X-Correlation-Id X-Trace X-Trace-Id Client-Request-Id X-Client-Request-Id
 		X-Ms-Client-Request-Id Postman-Token
@@ -106,7 +109,16 @@ func withHyphens(name string) string {
 func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 	passed := make(http.Header, len(header)+4)
 	for name, values := range header {
-		if isProxys(name) || httpguts.HeaderValuesContainsToken(header["Connection"], name) {
+		if spelled := withHyphens(name); spelled != name && setByProxy.has(spelled) {
+			return nil, reason.Invalid.Errorf("the header %s would be lost; write it as %s", name, spelled)
+		}
+		if isProxys(name) {
+			continue
+		}
+		if httpguts.HeaderValuesContainsToken(header["Connection"], name) {
+			if h.changesMeaning(name) {
+				return nil, reason.Invalid.Errorf("Connection names %s, which would then be lost; take it out", name)
+			}
 			continue
 		}
 		passes, err := h.passes(name, values)
@@ -120,6 +132,10 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 	if len(passed["Content-Type"]) > 1 {
 		return nil, reason.Invalid.Errorf("the request has several Content-Type headers; send one")
 	}
+	if header[gate.OtherKeyHeader] != nil {
+		// It is given the upstream's key once there is one.
+		passed[gate.OtherKeyHeader] = nil
+	}
 	passed["Accept-Encoding"] = []string{"identity"}
 	if passed["User-Agent"] == nil {
 		// This keeps net/http from sending its own.
@@ -128,12 +144,30 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 	return passed, nil
 }
 
+// changesMeaning is true of all that the owner has allowed, since nothing else is known about those.
+func (h *headerRules) changesMeaning(name string) bool {
+	return changeMeaning.has(name) || h.allowedByOwner.has(name) && !incidental.has(name) && !isProxys(name)
+}
+
+// meaningful returns the headers that belong in the request's digest, or nil.
+func (h *headerRules) meaningful(header http.Header) (found http.Header) {
+	for name, values := range header {
+		if h.changesMeaning(name) {
+			if found == nil {
+				found = http.Header{}
+			}
+			found[name] = values
+		}
+	}
+	return found
+}
+
 func (h *headerRules) passes(name string, values []string) (bool, error) {
 	owners, isPublic := h.credential.Sets(withHyphens(name))
 	if owners == "" {
 		owners, isPublic = h.credential.Sets(name)
 	}
-	isDefault := allowedByDefault.has(name)
+	isDefault := incidental.has(name) || changeMeaning.has(name)
 	switch {
 	case owners != "" && isPublic && !isDefault && !slices.Equal(values, []string{owners}):
 		return false, reason.Forbidden.Errorf("the service's owner gives %s another value; leave it out", name)

@@ -13,7 +13,7 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-func TestOnlyA409ForAKeyInUseRunsAgain(t *testing.T) {
+func TestATwinWaitsAndAConflictIsFinal(t *testing.T) {
 	t.Parallel()
 	var running sync.Map
 	var conflicts atomic.Int32
@@ -29,6 +29,7 @@ func TestOnlyA409ForAKeyInUseRunsAgain(t *testing.T) {
 			holds.hold("/held")
 			running.Store(q.Header.Get("Idempotency-Key"), true)
 		} else if finished == false {
+			t.Error("the API got a key that was in use")
 			w.WriteHeader(http.StatusConflict)
 		}
 	}), false)
@@ -36,9 +37,7 @@ func TestOnlyA409ForAKeyInUseRunsAgain(t *testing.T) {
 	release, first := holds.begin(t.Context(), root, r.proxies[0])
 	sibling := order(root, "held")
 	sibling.token = root.Child("other", service)
-	if a := sibling.send(t, r.proxies[1], ""); a.status != http.StatusConflict || a.outcome() != "not_processed" {
-		t.Errorf("while its sibling's request runs, a carrier got %v", a)
-	}
+	sibling.send(t, r.proxies[1], reason.InProgress)
 	deploy := request{line: "POST /deploy", token: root.Token, key: "deploy"}
 	deploy.send(t, r.proxies[0], "")
 	if a := deploy.send(t, r.proxies[1], ""); !a.replayed() || a.outcome() != "refused" || conflicts.Load() != 1 {

@@ -25,7 +25,7 @@ func (m mirrored) runsAgain(t *testing.T) {
 	root := m.root(t)
 	for _, query := range []string{
 		"status=429&header=Retry-After:7", "status=425", "status=307", "status=308",
-		"status=409&body=idempotency_key_in_use", "status=409&header=Retry-After:7",
+		"status=409&header=Stripe-Should-Retry:true", "status=409&header=Retry-After:7",
 	} {
 		q := request{line: "POST /?" + query, token: root.Token, key: query}
 		for _, proxy := range m.proxies {

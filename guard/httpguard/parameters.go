@@ -60,17 +60,17 @@ func (p parameterRules) checkQuery(query string) error {
 	return err
 }
 
-// checkBody checks the fields of a form, and the outermost members of a JSON object.
-func (p parameterRules) checkBody(contentType string, body io.Reader) (err error) {
+// scannerFor returns what checks the fields of a form, or the outermost members of a JSON object, or else nil.
+func (p parameterRules) scannerFor(contentType string) io.Writer {
 	contentType = strings.ToLower(contentType)
 	switch {
 	// Some servers read a body without a type as a form.
 	case contentType == "" || strings.Contains(contentType, "x-www-form-urlencoded"):
-		_, err = io.Copy(&formScanner{rules: p}, body)
+		return &formScanner{rules: p}
 	case strings.Contains(contentType, "/json") || strings.Contains(contentType, "+json"):
-		_, err = io.Copy(&jsonScanner{rules: p}, body)
+		return &jsonScanner{rules: p}
 	}
-	return err
+	return nil
 }
 
 // formScanner checks the names of a query or form of any length that is written to it.
@@ -117,6 +117,8 @@ type jsonScanner struct {
 func (s *jsonScanner) Write(text []byte) (int, error) {
 	for _, c := range text {
 		switch {
+		case c == 0: // Some servers notice UTF-16 and UTF-32 without being told.
+			return 0, errUnreadable("it is not JSON in UTF-8", "send that")
 		case s.inString && !s.escaped && c == '"':
 			s.inString = false
 		case s.inString:

@@ -94,6 +94,11 @@ func TestTheProxy(t *testing.T) {
 	t.Run("takes a new boundary for the same request", m.takesANewBoundary)
 	t.Run("replays what version 1 admitted", m.replaysVersion1)
 	t.Run("gives the upstream one key for one effect", m.derivesTheUpstreamsKey)
+	t.Run("counts a redirect after an effect", m.countsARedirectAfterAnEffect)
+	t.Run("takes either key header", m.takesEitherKeyHeader)
+	t.Run("frees a key only on a signal", m.freesAKeyOnlyOnASignal)
+	t.Run("digests headers that change the meaning", m.digestsHeadersThatChangeTheMeaning)
+	t.Run("inspects encoded bodies", m.inspectsEncodedBodies)
 	t.Run("counts refusals apart", m.countsRefusalsApart)
 	t.Run("runs a key again that was not processed", m.runsAgain)
 	t.Run("gives the upstream's own failures", m.givesFailures)
@@ -217,7 +222,7 @@ func (m mirrored) keepsCredentialsApart(t *testing.T) {
 	q := request{line: line, token: token, key: "k", headers: []string{
 		"Authorization: Bearer agent", "Proxy-Authorization: agent", "Cookie: agent", "X-Api-Key: agent",
 		"X-Forwarded-User: agent", "Accept-Encoding: agent",
-		"Rootfence-Attempt: agent", "rootfence_attempt: agent", "Rootfence-Resolve: agent", "X-Idempotency-Key: agent",
+		"Rootfence-Attempt: agent", "rootfence_attempt: agent", "Rootfence-Resolve: agent",
 		"Connection: Authorization, Rootfence-Attempt, X-Hop", "X-Hop: agent", "X-Trace: kept",
 	}}
 	for _, a := range []reply{q.send(t, m.proxies[0], ""), q.send(t, m.proxies[0], "")} {

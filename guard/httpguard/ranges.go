@@ -3,12 +3,14 @@ package httpguard
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
 
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -20,11 +22,12 @@ var (
 	contentRange = regexp.MustCompile(`^(?i:bytes) (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)$`)
 
 	errUncheckedRange = errors.New("it is a range of bytes that cannot be searched for the service's credential; " +
-		"ask for one range with GET, or for the whole")
+		"ask for one range with GET or, if the API does not say which bytes it sends, for the whole")
 )
 
 // byteRange has the positions of the first and last byte, or else the length of a suffix.
-type byteRange struct{ first, last, suffix int64 }
+// widened is how many bytes the upstream is asked for.
+type byteRange struct{ first, last, suffix, widened int64 }
 
 // widenRange changes a Range header of bytes, and returns what it was. Without a margin there is no secret to find.
 func widenRange(method string, header http.Header, margin int64) (*byteRange, error) {
@@ -41,13 +44,13 @@ func widenRange(method string, header http.Header, margin int64) (*byteRange, er
 	switch {
 	case match[1] == "":
 		header.Set("Range", fmt.Sprintf("bytes=-%d", last+margin))
-		return &byteRange{first: -1, suffix: last}, nil
+		return &byteRange{first: -1, suffix: last, widened: last + margin}, nil
 	case match[2] == "":
 		header.Set("Range", fmt.Sprintf("bytes=%d-", max(first-margin, 0)))
-		return &byteRange{first: first, last: math.MaxInt64}, nil
+		return &byteRange{first: first, last: math.MaxInt64, widened: math.MaxInt64}, nil
 	}
 	header.Set("Range", fmt.Sprintf("bytes=%d-%d", max(first-margin, 0), last+margin))
-	return &byteRange{first: first, last: last}, nil
+	return &byteRange{first: first, last: last, widened: last - first + 1 + 2*margin}, nil
 }
 
 // number returns 0 for text that is not a number.
@@ -56,10 +59,36 @@ func number(digits string) int64 {
 	return n
 }
 
-// isByteRange leaves out ranges of other units, such as a page of rows.
-func isByteRange(a *answer) bool {
+// isByteRange leaves out ranges of other units, such as a page of rows. Some servers answer a range with 200.
+func isByteRange(a *answer, wanted *byteRange) bool {
 	described := strings.ToLower(a.header.Get("Content-Range"))
-	return a.status == http.StatusPartialContent && (described == "" || strings.HasPrefix(described, "bytes"))
+	return a.status == http.StatusPartialContent && described == "" ||
+		strings.HasPrefix(described, "bytes") && (a.status == http.StatusPartialContent ||
+			a.status == http.StatusOK && wanted != nil)
+}
+
+// mayBeCut reports an answer that does not say which bytes it has, and may have only those that were asked for.
+func (c *call) mayBeCut(a *answer, length int64) bool {
+	asked := strings.ToLower(c.header.Get("Range"))
+	if asked == "" || asked == "bytes=0-" || a.status >= http.StatusMultipleChoices {
+		return false
+	}
+	if c.wanted != nil {
+		return !isByteRange(a, c.wanted) && length <= c.wanted.widened
+	}
+	return strings.HasPrefix(asked, "bytes") || a.header.Get("Content-Range") == ""
+}
+
+// mayCutSecret reports whether either end of a body could lie inside a secret.
+func (x *exchange) mayCutSecret(body *spool.Body) bool {
+	for _, offset := range []int64{0, body.Size() - 1} {
+		var edge [1]byte
+		rest, _ := body.From(offset)
+		if _, err := io.ReadFull(rest, edge[:]); err != nil || x.upstream.MayBeInSecret(edge[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 // narrow makes the head of a widened answer that of the range that was wanted.
@@ -91,6 +120,7 @@ func (wanted *byteRange) narrow(a *answer, margin int64) (skip, keep int64, err 
 	if last < first || gotFirst > max(first-margin, 0) {
 		return 0, 0, errUncheckedRange
 	}
+	a.status = http.StatusPartialContent
 	a.header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%s", first, last, match[3]))
 	a.header.Set("Content-Length", strconv.FormatInt(last-first+1, 10))
 	return first - gotFirst, last - first + 1, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -28,8 +29,17 @@ func TestNoRangeOrEncodingShowsTheCredential(t *testing.T) {
 			compressed := gzip.NewWriter(w)
 			defer compressed.Close()
 			_, _ = io.WriteString(compressed, content)
+		case "/v1/ignored":
+			_, _ = io.WriteString(w, "{"+content+"}")
+		case "/v1/sliced", "/v1/described":
+			slice := httptest.NewRecorder()
+			http.ServeContent(slice, r, "", time.Time{}, strings.NewReader(content))
+			if r.URL.Path == "/v1/described" {
+				w.Header().Set("Content-Range", slice.Header().Get("Content-Range"))
+			}
+			_, _ = io.Copy(w, slice.Body)
 		case "/v1/capped":
-			r.Header.Set("Range", "bytes=0-44")
+			r.Header.Set("Range", "bytes=0-55")
 			fallthrough
 		default:
 			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(content))
@@ -51,10 +61,25 @@ func TestNoRangeOrEncodingShowsTheCredential(t *testing.T) {
 		check("GET /", fmt.Sprintf("bytes=%d-%[1]d", at), at, at)
 		check("GET /", fmt.Sprintf("bytes=%d-", at), at, end)
 		check("GET /", fmt.Sprintf("bytes=-%d", at+1), end-at, end)
+		// These two answer a range with 200.
+		check("GET /described", fmt.Sprintf("bytes=%d-%[1]d", at), at, at)
+		for _, method := range []string{"GET", "POST"} {
+			for _, ranges := range []string{fmt.Sprintf("bytes=0-%d", at), fmt.Sprintf("bytes=%d-", at)} {
+				q := request{line: method + " /sliced", token: token, headers: []string{"Range: " + ranges}}
+				if a := q.sendOnce(t.Context(), r.proxies[0]); a.reason() == "" && !strings.Contains(whole, a.body) {
+					t.Fatalf("%s with %s got %v", method, ranges, a)
+				}
+			}
+		}
+	}
+	for _, ranges := range []string{"bytes=0-", "bytes=0-1", "bytes=60-", "bytes=-5"} {
+		if a := get("GET /ignored", ranges, ""); a.status != 200 || a.body != "{"+whole+"}" {
+			t.Errorf("%s, which the API ignores, got %v", ranges, a)
+		}
 	}
 	check("GET /", "bytes=50-5000", 50, end)
 	check("GET /", "bytes=-5000", 0, end)
-	check("GET /capped", "bytes=0-", 0, 44-len(secret)*4/3+1) // Its longest spelling is in base64.
+	check("GET /capped", "bytes=0-", 0, 55-(len(secret)+2*14-1)) // Each of its two hyphens may be escaped.
 	for _, beyond := range []string{fmt.Sprintf("bytes=%d-", len(whole)), "bytes=5000-", "bytes=-0"} {
 		if a := get("GET /", beyond, ""); a.status != 416 {
 			t.Errorf("%s got %v", beyond, a)

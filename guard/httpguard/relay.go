@@ -1,6 +1,7 @@
 package httpguard
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -81,26 +82,23 @@ func (y *relay) run(a *answer, attempt string) {
 	}
 }
 
-// catchUp reports whether the agent has been sent so many bytes by the deadline.
-func (y *relay) catchUp(size int64, deadline time.Time) bool {
+// catchUp reports whether the agent has been sent so many bytes before ctx ends.
+func (y *relay) catchUp(ctx context.Context, size int64) bool {
 	if y.timer == nil {
 		return false
 	}
 	if y.timer.Stop() {
 		y.timer.Reset(0)
 	}
-	late := time.NewTimer(time.Until(deadline))
-	defer late.Stop()
-	for y.sent.Load() < size {
+	for y.sent.Load() < size && ctx.Err() == nil {
 		select {
 		case <-y.progressed:
 		case <-y.stopped:
 			return false
-		case <-late.C:
-			return false
+		case <-ctx.Done():
 		}
 	}
-	return true
+	return ctx.Err() == nil
 }
 
 // cancelUnlessBegun is for an answer that has ended. It does not wait.

@@ -16,7 +16,14 @@ import (
 
 // A receipt keeps an answer as keptPrefix, the status, CRLF, the headers and the trailers as in HTTP, and the body.
 // Version 1 kept a line of JSON, and the body.
-const keptPrefix = "2 "
+const (
+	keptPrefix = "2 "
+	// Version 3 writes the status with a leading zero, which version 2 reads all the same.
+	newPrefix = keptPrefix + "0"
+)
+
+// isOfThisVersion reports that the answer's request had its headers digested.
+func isOfThisVersion(kept []byte) bool { return bytes.HasPrefix(kept, []byte(newPrefix)) }
 
 var errNotKept = errors.New("it was too long to keep for a replay, was withheld, or never reached the proxy")
 
@@ -36,7 +43,7 @@ func (a *answer) kept() []byte {
 		leftOut = notKeptOfHead
 	}
 	text := bytes.NewBuffer(make([]byte, 0, 128+a.body.Size()))
-	text.WriteString(keptPrefix + strconv.Itoa(a.status) + "\r\n")
+	text.WriteString(newPrefix + strconv.Itoa(a.status) + "\r\n")
 	// A buffer takes any write.
 	_ = a.header.WriteSubset(text, leftOut)
 	text.WriteString("\r\n")

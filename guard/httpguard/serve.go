@@ -18,8 +18,9 @@ const (
 	outcomeHeader = "Rootfence-Outcome"
 )
 
-var errKeyReused = reason.KeyReused.Errorf("this key was used for a request with another method, path, query or " +
-	"body, which may have taken effect; to retry that request, send it unchanged. Take a new key only for a new effect")
+var errKeyReused = reason.KeyReused.Errorf("this key was used for a request with another method, path, query, " +
+	"body or header such as Content-Range, which may have taken effect; to retry that request, send it unchanged. " +
+	"Take a new key only for a new effect")
 
 // handler is a proxy on one guard.
 type handler struct {
@@ -77,14 +78,18 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 		effect.Key = keyAfterRedirect(effect)
 		done, err = x.effects.Do(r.Context(), effect, x.act)
 	}
-	if !errors.Is(err, reason.KeyReused) || !x.call.multipart {
-		return done, err
+	for _, digest := range x.call.oldDigests {
+		if !errors.Is(err, reason.KeyReused) {
+			break
+		}
+		// This only looks for what an earlier version admitted.
+		effect.PayloadDigest, x.call.refusal = digest, errKeyReused
+		done, err = x.effects.Do(r.Context(), effect, x.act)
+		if isOfThisVersion(done.GetReceipt().GetResult()) {
+			done, err = nil, errKeyReused
+		}
 	}
-	// Version 1 admitted a multipart request with the digest of its bytes.
-	if effect.PayloadDigest, err = digestBytes(requestLine(r), x.call.body.Reader()); err != nil {
-		return nil, err
-	}
-	return x.effects.Do(r.Context(), effect, x.act)
+	return done, err
 }
 
 // mustGiveAnswer reports whether the agent gets the answer that this exchange read. It does even if
@@ -110,6 +115,9 @@ func (x *exchange) finishRelay(w http.ResponseWriter, done *apiv1.CommitResponse
 
 func (x *exchange) close() {
 	x.relay.stop()
+	if x.stopWatching != nil {
+		x.stopWatching()
+	}
 	x.call.body.Forget()
 	if x.answer != nil {
 		x.answer.body.Forget()

@@ -7,11 +7,13 @@ package gate
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/wire/inflight"
@@ -25,21 +27,33 @@ const (
 	TokenHeader   = "Rootfence-Token"
 	KeyHeader     = "Idempotency-Key"
 	AttemptHeader = "Rootfence-Attempt"
+	// OtherKeyHeader is how some APIs spell KeyHeader.
+	OtherKeyHeader = "X-Idempotency-Key"
 )
 
-// maxInFlight bounds the effects under way. A limit on connections would not, since effects outlive them.
-const maxInFlight = 4096
+// These bound the effects under way. A limit on connections would not, since effects outlive them.
+const (
+	maxInFlight = 4096
+	// maxPayloads counts bytes. A caller may hold several copies of each payload.
+	maxPayloads = 64 << 20
+)
+
+var errNoRoom = reason.Overloaded.Errorf(
+	"too many large calls are waiting for this service's upstream, for this root or in all; slow down and try again")
 
 // Gate runs agents' effects on a guard.
 type Gate struct {
-	guard   *guard.Guard
-	timeout time.Duration
-	places  *inflight.Places
+	guard    *guard.Guard
+	timeout  time.Duration
+	places   *inflight.Places
+	payloads spool.Budget
 }
 
 // New returns a gate that gives each effect so much time. With 0, the effect must bound its own.
 func New(g *guard.Guard, timeout time.Duration) *Gate {
-	return &Gate{guard: g, timeout: timeout, places: inflight.New(maxInFlight)}
+	return &Gate{
+		guard: g, timeout: timeout, places: inflight.New(maxInFlight), payloads: spool.Budget{Limit: maxPayloads},
+	}
 }
 
 // Do is the guard's Do, except that the operation is shortened to fit. Without an error, either act
@@ -54,6 +68,11 @@ func (g *Gate) Do(request context.Context, effect guard.Effect, act guard.Func) 
 		return nil, err
 	}
 	defer g.places.Leave(parsed.Carrier)
+	root, size := parsed.Carrier.Home(), int64(len(effect.Payload))
+	if !g.payloads.Take(root, size) {
+		return nil, errNoRoom
+	}
+	defer g.payloads.GiveBack(root, size)
 	ctx, cancel := connlimit.NewContext(context.Background(), connlimit.FromContext(request)), func() {}
 	if g.timeout > 0 {
 		ctx, cancel = context.WithTimeout(ctx, g.timeout)
@@ -83,12 +102,16 @@ func (g *Gate) Close() { g.places.Close() }
 
 // Key returns the Idempotency-Key, which may be bare or a quoted string of RFC 8941, or "" if there is no such header.
 func Key(header http.Header) (string, error) {
-	values := header.Values(KeyHeader)
+	values := header[KeyHeader]
+	if other := header[OtherKeyHeader]; !slices.Equal(values, other) {
+		values = slices.Concat(values, other)
+	}
 	if len(values) == 0 {
 		return "", nil
 	}
 	if len(values) > 1 {
-		return "", reason.Invalid.Errorf("the request has %d %s headers; send one", len(values), KeyHeader)
+		return "", reason.Invalid.Errorf("the request has %d keys in %s or %s; send one",
+			len(values), KeyHeader, OtherKeyHeader)
 	}
 	key := values[0]
 	if quoted, ok := strings.CutPrefix(key, `"`); ok {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http/httptrace"
 	"sync/atomic"
 )
 
@@ -19,13 +20,32 @@ type body struct {
 	// stopWatching reports false if ctx has aborted the connection.
 	stopWatching func() bool
 	content      io.Reader
-	// keepAlive says that the connection may be used again if the content is read to its end.
-	keepAlive     bool
+	succeeded    bool
+	// sent is closed when no more of the request will be written, and sendErr then says why if it is not whole.
+	sent          chan struct{}
+	sendErr       error
 	ended, closed atomic.Bool
+}
+
+func (b *body) wrote(info httptrace.WroteRequestInfo) {
+	b.sendErr = info.Err
+	close(b.sent)
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.content.Read(p)
+	if errors.Is(err, io.EOF) && b.succeeded {
+		// A server may answer first, and read afterwards.
+		select {
+		case <-b.sent:
+			if b.sendErr != nil && b.ctx.Err() == nil {
+				return n, b.upstream.hide(ErrCutShort, b.sendErr)
+			}
+			err = cmp.Or(b.sendErr, err)
+		case <-b.ctx.Done():
+			err = b.ctx.Err()
+		}
+	}
 	if errors.Is(err, io.EOF) {
 		b.ended.Store(true)
 	} else if err != nil {
@@ -39,13 +59,21 @@ func (b *body) Close() error {
 	if b.closed.Swap(true) {
 		return nil
 	}
-	intact := b.stopWatching()
-	if b.conn.finishWriting() && intact && b.keepAlive && b.ended.Load() {
+	// A connection is available only once net/http has sent the whole request and read the whole answer.
+	if b.stopWatching() && b.ended.Load() && b.conn.Available() > 0 {
 		b.upstream.keep(b.conn)
 	} else {
 		b.conn.abort()
 	}
 	return nil
+}
+
+// untilClosed is an empty body that ends when its connection does.
+type untilClosed struct{ conn io.Reader }
+
+func (r untilClosed) Read([]byte) (int, error) {
+	_, err := io.Copy(io.Discard, r.conn)
+	return 0, cmp.Or(err, io.EOF)
 }
 
 // ReadAnswer reads a body to its end, since only that shows the upstream to be done.

@@ -2,6 +2,7 @@ package outbound
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -101,7 +102,7 @@ func TestAConnectionThatItsServerClosedIsNotUsed(t *testing.T) {
 func hasUnendedConnection(u *Upstream) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.ContainsFunc(u.idle, func(c *conn) bool { return hasNothingToRead(c.socket) })
+	return slices.ContainsFunc(u.idle, func(c *conn) bool { return c.socket.isQuiet() })
 }
 
 func TestAQuietConnectionIsUsedAgain(t *testing.T) {
@@ -118,6 +119,39 @@ func TestAQuietConnectionIsUsedAgain(t *testing.T) {
 		if connections.Load() > requests/2 {
 			t.Errorf("with TLS %v, %d requests took %d connections", secure, requests, connections.Load())
 		}
+	}
+}
+
+func TestARequestGoesThroughAForwardProxy(t *testing.T) {
+	secure := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "through the tunnel")
+	}))
+	defer secure.Close()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodConnect {
+			_, _ = io.WriteString(w, r.RequestURI)
+			return
+		}
+		server := must.Get(net.Dial("tcp", secure.Listener.Addr().String()))
+		defer server.Close()
+		client, _, _ := http.NewResponseController(w).Hijack()
+		defer client.Close()
+		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(client, server) }()
+		_, _ = io.Copy(server, client)
+	}))
+	defer proxy.Close()
+	for server, want := range map[string]string{secure.URL: "through the tunnel", "http://127.0.0.1:1": ""} {
+		upstream := newUpstream(t, server)
+		upstream.proxy = must.Get(ParseURL(proxy.URL))
+		upstream.tls.RootCAs = secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+		request := &http.Request{URL: must.Get(ParseURL(server)), Header: http.Header{}}
+		request.URL.Opaque = "/a|b"
+		response := must.Get(upstream.RoundTrip(request))
+		if got := string(must.Get(io.ReadAll(response.Body))); got != cmp.Or(want, server+"/a|b") {
+			t.Errorf("%s got %q", server, got)
+		}
+		response.Body.Close()
 	}
 }
 

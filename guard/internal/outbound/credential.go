@@ -14,13 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
-const (
-	maxCredentialFile = 32 << 10
-	// minSecret is the shortest value that honest answers do not hold by chance, so that it can be masked.
-	minSecret = 12
-	// minBare is the shortest that is searched for on its own. Nearly every answer would hold a shorter one.
-	minBare = 6
-)
+const maxCredentialFile = 32 << 10
 
 // secrecy says whether agents may see a header's value.
 type secrecy int
@@ -37,25 +31,22 @@ var (
 
 	// publicEndings are the last words of headers that choose a format, or name an account.
 	publicEndings = strings.Fields(`accept type encoding language charset agent origin referer host prefer control
-		version beta format locale timezone region environment profile
+		version beta format method locale timezone tz region environment profile
 		account user username email from sudo role group team organization organisation org company customer
 		tenant workspace project shop store site client app application context`)
 	// secretParts are found in the names of headers that prove who is calling.
-	secretParts = strings.Fields("auth key token secret pass cookie credential signature session jwt bearer")
+	secretParts = strings.Fields("auth key token secret pass cookie credential signature sess jwt bearer")
 )
 
 // Credential is the headers that an upstream trusts.
 type Credential struct {
 	header http.Header
 	public map[string]bool
-	// hidden has each spelling of each value that agents must not see.
-	hidden []hiddenValue
-}
-
-type hiddenValue struct {
-	text []byte
-	// doubt is set if a copy in an answer may be data, which must not be overwritten.
-	doubt error
+	// hidden has each spelling of each value that agents must not see, and longest bounds what those match.
+	hidden  []pattern
+	longest int
+	// inSecrets has the bytes of those spellings.
+	inSecrets [256]bool
 }
 
 // readCredential reads a file of "[secret|public] Name: value" lines. Its errors never quote the file.
@@ -144,54 +135,11 @@ func (c *Credential) add(name, value string, kind secrecy) {
 				`the service's owner must use one of %d bytes or more`, name, minSecret)
 		}
 		for _, spelling := range spellings(name, part) {
-			c.hidden = append(c.hidden, hiddenValue{[]byte(spelling), doubt})
+			c.hide(spelling, doubt)
 		}
 	}
-	// A secret that is part of a longer one is then masked with it.
-	slices.SortStableFunc(c.hidden, func(a, b hiddenValue) int { return len(b.text) - len(a.text) })
-}
-
-// spellings returns the ways in which an answer might quote a secret of the header.
-func spellings(name, part string) []string {
-	if len(part) < minBare {
-		return []string{`"` + part + `"`, name + ": " + part, strings.ToLower(name) + ": " + part}
-	}
-	// The last two are how a URL and some JSON encoders spell it.
-	all := []string{part, url.QueryEscape(part), strings.ReplaceAll(part, "/", `\/`)}
-	// In base64 it has three spellings, by how many bytes precede it. The characters at its ends depend on those.
-	for before := range 3 {
-		first, end := (before*8+5)/6, (before+len(part))*8/6
-		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
-			all = append(all, encoding.EncodeToString(append(make([]byte, before), part...))[first:end])
-		}
-	}
-	slices.Sort(all)
-	return slices.Compact(all)
-}
-
-// secretsIn returns the parts of a header's value that an upstream might quote.
-func secretsIn(name, value string) []string {
-	// What comes before the last space is a scheme, such as "Bearer".
-	parts := []string{value[strings.LastIndexByte(value, ' ')+1:]}
-	if len(parts[0]) < minSecret && parts[0] != value {
-		parts = append(parts, value)
-	}
-	if cookies, err := http.ParseCookie(value); err == nil && name == "Cookie" {
-		for _, cookie := range cookies {
-			if len(cookie.Value) >= minBare {
-				parts = append(parts, cookie.Value)
-			}
-		}
-	}
-	request := http.Request{Header: http.Header{"Authorization": {value}}}
-	if user, password, ok := request.BasicAuth(); ok {
-		// Some APIs take their key as the user, with no password or a placeholder.
-		if len(password) <= 1 {
-			password = user
-		}
-		parts = append(parts, password)
-	}
-	return slices.DeleteFunc(parts, func(part string) bool { return part == "" })
+	rank := map[bool]int{true: 1}
+	slices.SortStableFunc(c.hidden, func(a, b pattern) int { return rank[a.doubt != nil] - rank[b.doubt != nil] })
 }
 
 // Sets returns the value that the credential gives a header, or "", and whether agents may know it.

@@ -2,11 +2,107 @@ package outbound
 
 import (
 	"bytes"
-	"cmp"
+	"fmt"
 	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
 )
 
-// Mask overwrites each literal copy of a value that is not public with asterisks, for an upstream
+// Nothing is decoded. JSON, URLs and HTML, in any number of layers, escape a secret's punctuation and leave its
+// letters and digits alone. So a search takes those as they are, and any escape for each character between them.
+const (
+	// escapeMarks are what escapes have besides letters and digits.
+	escapeMarks = `\%&#;`
+	maxEscape   = 12
+)
+
+// pattern finds one spelling of a secret.
+type pattern struct {
+	*regexp.Regexp
+	// anchor is in every match, and much quicker to look for.
+	anchor []byte
+	// doubt is set if a copy in an answer may be data, which must not be overwritten.
+	doubt error
+}
+
+// hide adds the patterns for one spelling.
+func (c *Credential) hide(text string, doubt error) {
+	anchor := slices.MaxFunc(append(run.FindAllString(text, -1), ""), func(a, b string) int { return len(a) - len(b) })
+	add := func(expression string, longest int) {
+		c.hidden = append(c.hidden, pattern{regexp.MustCompile(expression), []byte(anchor), doubt})
+		c.longest = max(c.longest, longest)
+	}
+	for _, b := range []byte(text) {
+		c.inSecrets[b] = true
+	}
+	inner := strings.TrimFunc(text, isPunctuation)
+	if inner != text || len(inner) < minBare {
+		add(regexp.QuoteMeta(string([]rune(text))), len(text))
+	}
+	if len(inner) < minBare {
+		return
+	}
+	var expression strings.Builder
+	longest := 0
+	for _, r := range inner {
+		switch {
+		case !isPunctuation(r):
+			expression.WriteRune(r)
+			longest++
+			continue
+		case r == '+' || r == ' ':
+			// Forms spell a space as "+".
+			expression.WriteString(`(?:[+ ]`)
+			c.inSecrets['+'], c.inSecrets[' '] = true, true
+		default:
+			fmt.Fprintf(&expression, `(?:\x{%x}`, r)
+		}
+		fmt.Fprintf(&expression, `|[\\%%&][[:alnum:]\\%%&#;\x{%x}]{1,%d}?)`, r, maxEscape-1)
+		longest += maxEscape + 3
+	}
+	add(expression.String(), longest)
+}
+
+func isPunctuation(r rune) bool {
+	return r > unicode.MaxASCII || !unicode.IsLetter(r) && !unicode.IsDigit(r)
+}
+
+// MayBeInSecret reports whether some spelling of a secret could have the byte.
+// Text that is cut next to any other byte has no secret cut in two.
+func (c *Credential) MayBeInSecret(b byte) bool {
+	return len(c.hidden) > 0 && (c.inSecrets[b] || !isPunctuation(rune(b)) || strings.IndexByte(escapeMarks, b) >= 0)
+}
+
+// LongestSecret returns the length of the longest text that Mask looks for, or 0.
+func (c *Credential) LongestSecret() int { return c.longest }
+
+// find returns where text has secrets, and the doubt of one that is no part of a certain one.
+func (c *Credential) find(text []byte) (spans [][]int, err error) {
+	// The patterns with a doubt come last.
+	for _, p := range c.hidden {
+		if !bytes.Contains(text, p.anchor) {
+			continue
+		}
+		for _, span := range p.FindAllIndex(text, -1) {
+			covers := func(other []int) bool { return other[0] <= span[0] && span[1] <= other[1] }
+			if p.doubt != nil && err == nil && !slices.ContainsFunc(spans, covers) {
+				err = p.doubt
+			}
+			spans = append(spans, span)
+		}
+	}
+	return spans, err
+}
+
+func overwrite(text []byte) {
+	for i := range text {
+		text[i] = '*'
+	}
+}
+
+// Mask overwrites each copy of a value that is not public with asterisks, for an upstream
 // that quotes its requests. It returns text.
 func (c *Credential) Mask(text []byte) []byte {
 	// Text is masked with an error too.
@@ -16,62 +112,41 @@ func (c *Credential) Mask(text []byte) []byte {
 
 // MaskSecrets is Mask for a caller that can refuse to pass the text on. An error says that the text
 // held a value that may be a secret or may be data, so that neither form of it is right to pass.
-func (c *Credential) MaskSecrets(text []byte) (err error) {
-	for _, hidden := range c.hidden {
-		for rest := text; ; {
-			at := bytes.Index(rest, hidden.text)
-			if at < 0 {
-				break
-			}
-			copy(rest[at:], bytes.Repeat([]byte("*"), len(hidden.text)))
-			rest = rest[at+len(hidden.text):]
-			err = cmp.Or(err, hidden.doubt)
-		}
+func (c *Credential) MaskSecrets(text []byte) error {
+	spans, err := c.find(text)
+	for _, span := range spans {
+		overwrite(text[span[0]:span[1]])
 	}
 	return err
 }
 
-// LongestSecret returns the length of the longest text that Mask looks for, or 0.
-func (c *Credential) LongestSecret() (longest int) {
-	for _, hidden := range c.hidden {
-		longest = max(longest, len(hidden.text))
-	}
-	return longest
-}
-
-// unfinishedSecret returns the length of the longest end of text that a secret begins with.
-func (c *Credential) unfinishedSecret(text []byte) (longest int) {
-	for _, hidden := range c.hidden {
-		for n := min(len(text), len(hidden.text)-1); n > longest; n-- {
-			if text[len(text)-n] == hidden.text[0] && bytes.HasSuffix(text, hidden.text[:n]) {
-				longest = n
+// CopyMasked copies src to its end through MaskSecrets, however its reads divide a secret. It delays only bytes that
+// could begin a secret, and drops them if src fails. buffer must be longer than LongestSecret.
+func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
+	// The buffer begins with held bytes, of which the first owed are the end of a secret.
+	for held, owed := 0, 0; ; {
+		n, readErr := src.Read(buffer[held:])
+		text, end := buffer[:held+n], held+n
+		for readErr != io.EOF && end > max(len(text)-c.longest+1, 0) && c.MayBeInSecret(text[end-1]) {
+			end--
+		}
+		spans, err := c.find(text)
+		if err != nil {
+			return err
+		}
+		spans, owed = append(spans, []int{0, owed}), 0
+		for _, span := range spans {
+			if span[0] < end || span[0] == 0 {
+				overwrite(text[span[0]:min(span[1], end)])
+				owed = max(owed, span[1]-end)
 			}
 		}
-	}
-	return longest
-}
-
-// CopyMasked copies src to its end through MaskSecrets, however its reads divide a secret. It delays only bytes that
-// may begin a secret, and drops them if src fails. buffer must be longer than LongestSecret.
-func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
-	for held := 0; ; {
-		n, readErr := src.Read(buffer[held:])
-		text := buffer[:held+n]
-		if err := c.MaskSecrets(text); err != nil {
+		if _, err := dst.Write(text[:end]); err != nil || readErr == io.EOF {
 			return err
 		}
-		held = 0
-		if readErr != io.EOF {
-			held = c.unfinishedSecret(text)
-		}
-		if _, err := dst.Write(text[:len(text)-held]); err != nil {
-			return err
-		}
-		if readErr == io.EOF {
-			return nil
-		} else if readErr != nil {
+		if readErr != nil {
 			return readErr
 		}
-		copy(buffer, text[len(text)-held:])
+		held = copy(buffer, text[end:])
 	}
 }

@@ -37,10 +37,30 @@ func TestOnlySecretsAreMasked(t *testing.T) {
 		{"X-Session-Id: sesame-sesame", "sesame-sesame", masked},
 		{"secret X-Account: sesame-sesame", "sesame-sesame", masked},
 		{"Authorization: Bearer sesame", "Bearer sesame", masked},
-		{"Authorization: Bearer sesame/sesame+", `sesame\/sesame+`, masked},
-		{"Authorization: Bearer sesame/sesame+", "sesame%2Fsesame%2B", masked},
+		{"Authorization: Bearer sesame/sesame+", `sesame\/sesame`, masked},
+		{"Authorization: Bearer sesame/sesame+", "sesame%2Fsesame", masked},
 		{"Authorization: Basic c2tfdGVzdF9zZXNhbWU6", "sk_test_sesame", masked},
 		{"Cookie: id=sesame-sesame; theme=dark", "sesame-sesame", masked},
+		{`Authorization: Token token="sesame-sesame", Version="1"`, "sesame-sesame", masked},
+		{`Authorization: Token="sesame-sesame", Version="1"`, "sesame-sesame", masked},
+		{`Authorization: Token="sesame-sesame", Version="2024-06-01"`, `Version="2024-06-01"`, kept},
+		{"Authorization: Token token=sesame-sesame", "sesame-sesame", masked},
+		{"Authorization: Token token=sesame-sesame,email=owner@example.com", "owner@example.com", kept},
+		{"Authorization: ApiKey administrator:sesame-sesame", "sesame-sesame", masked},
+		{"Authorization: ApiKey administrator:sesame-sesame", "administrator", kept},
+		{"Authorization: PVEAPIToken=root@pam!id=7d1e-sesame-sesame", "7d1e-sesame-sesame", masked},
+		{"Authorization: Key sesame-sesame realm-of-the-api", "sesame-sesame", masked},
+		{"Authorization: Bearer sk_live_4eC39HqLyjWDarjt", "4eC39HqLyjWDarjt", masked},
+		{"Authorization: Bearer sk_live_4eC39HqLyjWDarjt", "sk_live_", kept},
+		{"Authorization: Bearer eyJhbGciOiJIUzI1NiJ9.eyJhIjoxfQ.4eC39HqLyjWDarjt", "eyJhbGciOiJIUzI1NiJ9", kept},
+		{"X-Key: sesame=sesame+open", `sesame\u003dsesame\u002Bopen`, masked},
+		{"X-Key: sesame/sesame+open", "sesame&#x2F;sesame%252Bopen", masked},
+		{"X-Key: sesame/sesame+open", `sesame\\\/sesame open`, masked},
+		{"X-Key: sesame-sésame", `sesame-s\u00e9same`, masked},
+		{"X-Key: sesame-sesame", "sesame and sesame", kept},
+		{"Cookie: sid=4eC39HqLyjWDarjt; zone=America/New_York", "America/New_York", kept},
+		{"Cookie: session=sesame-sesame; tz=America/New_York", "America/New_York", kept},
+		{"Cookie: session=sesame-sesame; x=4eC39HqLyjWD", "4eC39HqLyjWD", masked},
 		{"X-Widget: sesame-or-data", "sesame-or-data", refused},
 		{"X-Api-Key: hunter2", "hunter2", refused},
 		{"Authorization: Bearer sesame", "sesame", refused},
@@ -61,9 +81,16 @@ func TestOnlySecretsAreMasked(t *testing.T) {
 	}
 }
 
+func TestAnEscapedEndHidesNoSecret(t *testing.T) {
+	got := credentialOf(t, "X-Key: c2VzYW1lc2VzYW1lcw==").Mask([]byte(`"c2VzYW1lc2VzYW1lcw\u003d\u003d"`))
+	if string(got) != `"******************\u003d\u003d"` {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestAStreamIsMaskedHoweverItIsDivided(t *testing.T) {
 	credential := credentialOf(t, "X-Key: sesame-sesame-1\nX-Token: abababababab")
-	const text = "sesame-sesame-sesame-1 ababababababab sesame-sesame-1sesame"
+	text := "sesame-sesame-sesame-1 ababababababab sesame-sesame-1sesame" + strings.Repeat("sesame%2Dsesame-1xx", 9)
 	want := string(credential.Mask([]byte(text)))
 	for at := range len(text) {
 		var got bytes.Buffer
@@ -78,7 +105,7 @@ func TestAStreamIsMaskedHoweverItIsDivided(t *testing.T) {
 func TestAStreamThatBreaksShowsNoBeginningOfASecret(t *testing.T) {
 	var got bytes.Buffer
 	src := io.MultiReader(strings.NewReader("key: sesame-sesam"), iotest.ErrReader(io.ErrUnexpectedEOF))
-	err := credentialOf(t, "X-Key: sesame-sesame").CopyMasked(&got, src, make([]byte, 64))
+	err := credentialOf(t, "X-Key: sesame-sesame").CopyMasked(&got, src, make([]byte, 256))
 	if err == nil || got.String() != "key: " {
 		t.Errorf("got %q and %v", &got, err)
 	}

@@ -15,8 +15,10 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,17 +40,19 @@ var (
 	ErrNotSent = errors.New("the upstream cannot be reached")
 	// ErrNoAnswer means that the request may have arrived.
 	ErrNoAnswer = errors.New("the connection broke or timed out before the whole answer came")
+	// ErrCutShort is the ErrNoAnswer that ends a whole 2xx, from a server that then took only a part of the request.
+	ErrCutShort = fmt.Errorf("%w: the upstream reported success, and hung up on the rest of the request", ErrNoAnswer)
 )
 
-// Upstream is an http.RoundTripper for one server. It keeps its own pool of HTTP/1.1
-// connections, because http.Transport resends a request whose reused connection breaks.
+// Upstream is an http.RoundTripper for one server, which it reaches through the environment's forward proxy
+// if there is one. It keeps its own pool, because http.Transport resends a request whose reused connection breaks.
 type Upstream struct {
 	// URL has no user or password.
 	URL *url.URL
 	*Credential
 
 	address string
-	// tls is nil for plain HTTP.
+	proxy   *url.URL
 	tls     *tls.Config
 	log     *slog.Logger
 	logging rate.Sometimes
@@ -78,27 +82,24 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 		return nil, err
 	}
 	target.User = nil
-	u := &Upstream{
-		URL: target, Credential: credential, address: Address(target),
+	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target})
+	if err != nil {
+		return nil, errors.New("HTTP_PROXY or HTTPS_PROXY is not a forward proxy's URL; correct it, or unset it")
+	}
+	return &Upstream{
+		URL: target, Credential: credential, address: Address(target), proxy: proxy, tls: new(tls.Config),
 		log: cmp.Or(log, slog.Default()), logging: rate.Sometimes{Interval: time.Second},
-	}
-	if target.Scheme == "https" {
-		u.tls = &tls.Config{ServerName: target.Hostname()}
-	}
-	return u, nil
+	}, nil
 }
 
-// Address returns the host and the port of an http or https URL.
+// Address returns the host and the port of a URL.
 func Address(u *url.URL) string {
-	defaultPort := "80"
-	if u.Scheme == "https" {
-		defaultPort = "443"
-	}
-	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPort))
+	defaults := map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaults[u.Scheme]))
 }
 
-// RoundTrip adds the credential to the request's headers, and sends it to the upstream whatever its URL's host is.
-// Nothing more is sent once it has failed, or the answer's Body is closed.
+// RoundTrip adds the credential to the request's headers, and sends it. Nothing more is sent once it has failed, or
+// the answer's Body is closed. The Body of a 2xx ends only when the whole request has been sent.
 //
 // An answer to HEAD has no body whose end would show that its handler has returned, and a handler may send its
 // headers first. So the server is asked to close the connection when it is done, and the empty Body ends only then.
@@ -112,24 +113,30 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
-	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort)}
+	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort), sent: make(chan struct{})}
+	request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: b.wrote}))
 	request.Close = request.Close || isHead
-	response, err := c.exchange(request)
+	if target := *request.URL; target.Opaque != "" && target.Scheme == "http" && u.proxy != nil &&
+		strings.HasPrefix(u.proxy.Scheme, "http") {
+		// A forward proxy needs the whole URL.
+		target.Opaque = "//" + target.Host + target.Opaque
+		request.URL = &target
+	}
+	response, err := c.RoundTrip(request)
 	if err != nil {
 		b.Close()
 		return nil, u.hide(ErrNoAnswer, cmp.Or(ctx.Err(), err))
 	}
-	b.content = response.Body
+	b.content, b.succeeded = response.Body, response.StatusCode/100 == 2
 	if isHead {
-		b.content = untilClosed{c.reader}
+		b.content = untilClosed{c.stream}
 	}
-	b.keepAlive = !request.Close && !response.Close && response.StatusCode >= http.StatusOK
 	b.ended.Store(b.content == http.NoBody)
 	response.Body = b
 	return response, nil
 }
 
-// checkHeader refuses what Request.Write would change or leave out.
+// checkHeader refuses what cannot be sent, while that still proves that nothing was.
 func checkHeader(header http.Header) error {
 	for name, values := range header {
 		invalid := func(value string) bool { return !httpguts.ValidHeaderFieldValue(value) }
@@ -155,24 +162,25 @@ func (u *Upstream) connect(ctx context.Context) (*conn, error) {
 	}
 	for c := u.takeIdle(); c != nil; c = u.takeIdle() {
 		// The age is checked too, since a process that was paused runs its timers late.
-		if c.expiry.Stop() && time.Since(c.idleSince) < maxIdleTime && c.isQuiet() {
+		if c.expiry.Stop() && time.Since(c.idleSince) < maxIdleTime && c.socket.isQuiet() && c.Reserve() == nil {
 			return c, nil
 		}
 		c.abort()
 	}
-	return dial(ctx, u.address, u.tls)
+	return u.dial(ctx)
 }
 
+// takeIdle passes over a connection that net/http has not yet begun to watch.
 func (u *Upstream) takeIdle() *conn {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	last := len(u.idle) - 1
-	if last < 0 {
-		return nil
+	for i, c := range slices.Backward(u.idle) {
+		if c.socket.drained.Load() {
+			u.idle = slices.Delete(u.idle, i, i+1)
+			return c
+		}
 	}
-	c := u.idle[last]
-	u.idle = slices.Delete(u.idle, last, last+1)
-	return c
+	return nil
 }
 
 func (u *Upstream) keep(c *conn) {
@@ -185,7 +193,7 @@ func (u *Upstream) keep(c *conn) {
 		return
 	}
 	c.expiry = time.AfterFunc(maxIdleTime, func() {
-		c.stream.Close()
+		c.abort()
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.idle = slices.DeleteFunc(u.idle, func(other *conn) bool { return other == c })

@@ -2,7 +2,5 @@
 
 package outbound
 
-import "net"
-
-// hasNothingToRead cannot tell here, so no connection is used twice.
-func hasNothingToRead(net.Conn) bool { return false }
+// isQuiet cannot tell here, so no connection is used twice.
+func (*socket) isQuiet() bool { return false }

@@ -9,13 +9,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/share"
 )
 
 const (
 	// sharedMemory and sharedDisk bound what all of the large bodies take together, in bytes.
 	sharedMemory = 64 << 20
 	sharedDisk   = 16 << 30
-	// minFreeDisk is left alone, since the node's log may be on the same disk.
+	// minFreeDisk is left alone besides a Body's Reserve, since the node's log may be on the same disk.
 	minFreeDisk = 1 << 30
 )
 
@@ -46,7 +47,7 @@ func (r *Room) NewBody(root ident.Slot) *Body {
 	return &Body{room: r, memoryRoot: root, diskRoot: root}
 }
 
-// Budget counts bytes. No root may have more than a quarter, so that a runaway one leaves room for the rest.
+// Budget counts bytes. Roots divide it by share.Fits, and none may have more than a quarter.
 type Budget struct {
 	Limit int64
 
@@ -55,14 +56,21 @@ type Budget struct {
 	byRoot map[ident.Slot]int64
 }
 
-// take reports whether the root has been given the bytes.
-func (b *Budget) take(root ident.Slot, bytes int64) bool {
+// Used returns how many bytes all roots have.
+func (b *Budget) Used() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+// Take reports whether the root has been given the bytes.
+func (b *Budget) Take(root ident.Slot, bytes int64) bool {
 	if bytes == 0 {
 		return true
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.used+bytes > b.Limit || b.byRoot[root]+bytes > b.Limit/4 {
+	if own := b.byRoot[root]; own+bytes > b.Limit/4 || !share.Fits(int(bytes), int(own), int(b.used), int(b.Limit)) {
 		return false
 	}
 	if b.byRoot == nil {
@@ -73,7 +81,8 @@ func (b *Budget) take(root ident.Slot, bytes int64) bool {
 	return true
 }
 
-func (b *Budget) giveBack(root ident.Slot, bytes int64) {
+// GiveBack returns what Take gave.
+func (b *Budget) GiveBack(root ident.Slot, bytes int64) {
 	if bytes == 0 {
 		return
 	}

@@ -33,6 +33,9 @@ var (
 //
 // One goroutine writes, and others may read what has been written.
 type Body struct {
+	// Reserve is the free space that this process needs for more urgent things. Set it before writing.
+	Reserve int64
+
 	room *Room
 	// memoryRoot and diskRoot are whose shares it takes from.
 	memoryRoot, diskRoot ident.Slot
@@ -74,7 +77,7 @@ func (s *Body) takeMemory(size int64) bool {
 	if more <= 0 {
 		return true
 	}
-	if size > maxInMemory || !s.room.Memory.take(s.memoryRoot, more) {
+	if size > maxInMemory || !s.room.Memory.Take(s.memoryRoot, more) {
 		return false
 	}
 	s.memoryTaken += more
@@ -84,11 +87,11 @@ func (s *Body) takeMemory(size int64) bool {
 // writeFile appends to the file, which it makes if there is none, so that it has fileSize bytes.
 func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	for s.diskTaken < fileSize {
-		if s.room.FreeDisk() < minFreeDisk {
-			s.room.warn("no large body is stored, since under 1 GiB is free; free some, or set TMPDIR", nil)
+		if s.room.FreeDisk() < minFreeDisk+s.Reserve {
+			s.room.warn("no large body is stored, since the disk is nearly full; free some, or set TMPDIR", nil)
 			return nil, ErrNoRoom
 		}
-		if !s.room.Disk.take(s.diskRoot, diskStep) {
+		if !s.room.Disk.Take(s.diskRoot, diskStep) {
 			return nil, ErrNoRoom
 		}
 		s.diskTaken += diskStep
@@ -124,7 +127,9 @@ func (s *Body) From(offset int64) (io.Reader, int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	headSize, size := int64(len(s.head)), s.size-s.forgotten
-	offset -= s.forgotten
+	if offset -= s.forgotten; offset < 0 {
+		return forgottenPart{}, size - offset
+	}
 	head := bytes.NewReader(s.head[min(offset, headSize):])
 	if s.file == nil {
 		return head, size - offset
@@ -133,13 +138,18 @@ func (s *Body) From(offset int64) (io.Reader, int64) {
 	return io.MultiReader(head, io.NewSectionReader(s.file, start-headSize, size-start)), size - offset
 }
 
+// forgottenPart fails, so that nobody takes the rest of a body for the whole.
+type forgottenPart struct{}
+
+func (forgottenPart) Read([]byte) (int, error) { return 0, os.ErrClosed }
+
 // ChargeTo moves the body's file to another root's share, and reports whether that had room. The body takes no more.
 // Its memory stays where it is counted, since a root with no memory left loses only speed.
 func (s *Body) ChargeTo(root ident.Slot) bool {
-	if !s.room.Disk.take(root, s.diskTaken) {
+	if !s.room.Disk.Take(root, s.diskTaken) {
 		return false
 	}
-	s.room.Disk.giveBack(s.diskRoot, s.diskTaken)
+	s.room.Disk.GiveBack(s.diskRoot, s.diskTaken)
 	s.diskRoot = root
 	return true
 }
@@ -178,8 +188,8 @@ func (s *Body) Forget() {
 		s.file.Close()
 	}
 	if s.room != nil {
-		s.room.Memory.giveBack(s.memoryRoot, s.memoryTaken)
-		s.room.Disk.giveBack(s.diskRoot, s.diskTaken)
+		s.room.Memory.GiveBack(s.memoryRoot, s.memoryTaken)
+		s.room.Disk.GiveBack(s.diskRoot, s.diskTaken)
 	}
 	s.memoryTaken, s.diskTaken = 0, 0
 	s.mu.Lock()

@@ -258,7 +258,7 @@ func (n *node) serveService(ctx context.Context, port *port, name string, servic
 	if resolver := services.Resolvers[name]; resolver != nil {
 		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
 	}
-	port.drain = effectDrainTimeout
+	port.drain, port.diskReserve = effectDrainTimeout, n.host.ReserveBytes
 	port.serve(ctx, services.Handlers[name](effects), nil)
 	settling, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/diskreserve"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 )
@@ -45,6 +46,8 @@ type port struct {
 	drain    time.Duration
 	// byKey, if set, says who has an API key.
 	byKey func(string) connlimit.Caller
+	// diskReserve, if set, is the free space that handlers must leave to the node.
+	diskReserve func() int64
 }
 
 func newPort(listener net.Listener, security *tls.Config, pool *connlimit.Pool) *port {
@@ -61,6 +64,9 @@ func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 		ReadHeaderTimeout: p.timeout,
 		ReadTimeout:       timeoutPerMessage * p.timeout,
 		IdleTimeout:       rpcserver.IdleTimeout,
+		BaseContext: func(net.Listener) context.Context {
+			return diskreserve.NewContext(context.Background(), p.diskReserve)
+		},
 	}
 	connlimit.Watch(web, p.identify)
 	var servers sync.WaitGroup

@@ -48,7 +48,7 @@ async function whileLive(): Promise<void> {
   // The client sends no key with a DELETE.
   assert.equal((await stripe.customers.del(customer.id)).deleted, true);
 
-  // The test's upstream answers the first refund with 429, and the second with the 409 of a key in use.
+  // The test's upstream answers the first refund with 429, and the second with a 409 that asks for a retry.
   assert.equal((await stripe.refunds.create({ charge: "ch_1", amount: 2000 })).amount, 2000);
 
   await assert.rejects(stripe.rawRequest("POST", "/v1/charges", { amount: "many" }), {

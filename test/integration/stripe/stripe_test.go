@@ -65,7 +65,8 @@ func (a *api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Stripe-Should-Retry", "true")
 		http.Error(w, `{"error": {"code": "lock_timeout"}}`, http.StatusTooManyRequests)
 	case try == 2:
-		http.Error(w, `{"error": {"code": "idempotency_key_in_use"}}`, http.StatusConflict)
+		w.Header().Set("Stripe-Should-Retry", "true")
+		http.Error(w, `{"error": {"code": "conflict"}}`, http.StatusConflict)
 	default:
 		a.mock.ServeHTTP(w, r)
 	}

@@ -1,0 +1,107 @@
+package outbound
+
+import (
+	"encoding/base64"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	// minSecret is the shortest value that honest answers do not hold by chance, so that it can be masked.
+	minSecret = 12
+	// minBare is the shortest that is searched for on its own. Nearly every answer would hold a shorter one.
+	minBare = 6
+	// minRandomRun is longer than the words that a value may be made of.
+	minRandomRun = 16
+)
+
+var (
+	scheme = regexp.MustCompile(`^[A-Za-z][\w-]* +`)
+	// field is a word of a value, or a NAME=WORD. The word may be in quotes.
+	field = regexp.MustCompile(`(?:([\w.-]+)=)?("[^"]*"|[^\s,;&"=][^\s,;&"]*)`)
+	// run is what every way of escaping leaves alone.
+	run = regexp.MustCompile(`[A-Za-z0-9]+`)
+)
+
+// secretsIn returns the parts of a header's value that an upstream might quote, and agents must not see.
+func secretsIn(name, value string) []string {
+	whole := value
+	if strings.HasSuffix(name, "Authorization") || strings.HasPrefix(value, "Bearer ") {
+		value = scheme.ReplaceAllString(value, "")
+	}
+	parts := append(secretFields(value), value)
+	if len(value) < minSecret {
+		parts = append(parts, whole)
+	}
+	request := http.Request{Header: http.Header{"Authorization": {whole}}}
+	if user, password, ok := request.BasicAuth(); ok {
+		// Some APIs take their key as the user, with no password or a placeholder.
+		if len(password) <= 1 {
+			password = user
+		}
+		parts = append(parts, password)
+	}
+	for _, part := range parts {
+		if decoded, err := url.PathUnescape(part); err == nil {
+			parts = append(parts, decoded)
+		}
+		// A key may be quoted without its prefix. The parts of a JWT that begin so are public, and common to many.
+		parts = append(parts, slices.DeleteFunc(run.FindAllString(part, -1), func(r string) bool {
+			return len(r) < minRandomRun || strings.HasPrefix(r, "eyJ")
+		})...)
+	}
+	slices.Sort(parts)
+	return slices.DeleteFunc(slices.Compact(parts), func(part string) bool { return part == "" })
+}
+
+// secretFields returns the secrets in a value that has several fields, such as a Cookie. If the name or the look of
+// any field shows that it is one, the fields that show nothing are data.
+func secretFields(value string) []string {
+	var shown, possible []string
+	for _, match := range field.FindAllStringSubmatch(value, -1) {
+		kind, word := secrecyOf(match[1]), strings.Trim(match[2], `"'`)
+		// A word may be USER:SECRET or ID=SECRET.
+		words := []string{word}
+		if last := word[strings.LastIndexAny(strings.TrimRight(word, "="), ":=")+1:]; len(last) >= minSecret {
+			words = append(words, last)
+		}
+		switch {
+		case kind == public || len(word) < minBare:
+		case kind == secret || len(word) >= minSecret && looksRandom(word):
+			shown = append(shown, words...)
+		case len(word) >= minSecret || match[0] == value:
+			possible = append(possible, words...)
+		}
+	}
+	if len(shown) > 0 {
+		return shown
+	}
+	return possible
+}
+
+func looksRandom(word string) bool {
+	const minMixedRun = 8
+	return slices.ContainsFunc(run.FindAllString(word, -1), func(r string) bool {
+		return len(r) >= minSecret || len(r) >= minMixedRun && strings.ContainsAny(r, "0123456789")
+	})
+}
+
+// spellings returns the ways in which an answer might quote a secret of the header, before any escaping.
+func spellings(name, part string) []string {
+	if len(part) < minBare {
+		return []string{`"` + part + `"`, name + ": " + part, strings.ToLower(name) + ": " + part}
+	}
+	all := []string{part}
+	// In base64 it has three spellings, by how many bytes precede it. The characters at its ends depend on those.
+	for before := range 3 {
+		first, end := (before*8+5)/6, (before+len(part))*8/6
+		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
+			all = append(all, encoding.EncodeToString(append(make([]byte, before), part...))[first:end])
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
