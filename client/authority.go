@@ -25,7 +25,7 @@ const IndexTimePerRoot = 20 * time.Millisecond
 // call about many roots the first one's shard is as good as any.
 func (c *Client) toShardOf(root string) *unary {
 	r := c.routes.Load()
-	return &unary{group: r.shard(ident.SlotOf(root))}
+	return &unary{group: r.shard(ident.SlotOf(root)), spares: r.authorityNodes()}
 }
 
 func (c *Client) writer(root string) apiv1.AuthorityClient {

@@ -83,7 +83,7 @@ func errNotText(cause string) error {
 
 // needsLeader reports that the call follows its group's leader, so its answer shows that the group is well.
 func (c *call) needsLeader() bool {
-	return c.pinned == nil && (c.unary == nil || c.unary.spares == nil)
+	return c.pinned == nil && (c.unary == nil || !c.unary.anyNode)
 }
 
 func (c *call) ended(now instant) bool {

@@ -144,9 +144,9 @@ func (c *Client) Map() *apiv1.ClusterMap { return c.routes.Load().Proto }
 // options.Node, a node that answers is chosen, first among the authority's.
 func (c *Client) Cluster(options Options) apiv1.ClusterClient {
 	r := c.routes.Load()
-	// The seeds may be at addresses that the map has yet to be told of.
-	spares := slices.Concat(r.all, c.seeds)
-	return apiv1.NewClusterClient(&unary{group: r.groups[r.Groups[0].ID], options: options, spares: spares})
+	spares := slices.Concat(r.unlisted, r.hosts, r.all)
+	via := &unary{group: r.groups[r.Groups[0].ID], options: options, spares: spares, anyNode: true}
+	return apiv1.NewClusterClient(via)
 }
 
 // start runs f on a goroutine that Close waits for, unless the client is closed.

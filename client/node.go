@@ -33,6 +33,8 @@ type node struct {
 	operator     *grpc.ClientConn
 	operatorSlow atomic.Bool
 
+	// id is that of the node that last answered here.
+	id atomic.Uint64
 	// suspect is set while the node seems dead, paused or out of reach.
 	suspect atomic.Bool
 	heard   atomic.Int64

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"slices"
 	"time"
 
@@ -31,6 +32,21 @@ type routes struct {
 	byID   map[topology.NodeID]*node
 	byName map[string]*node
 	all    []*node
+	// unlisted has the URLs that the client was given and the map lacks, such as a forwarded port.
+	unlisted []*node
+	// hosts has the nodes that hold a shard.
+	hosts []*node
+}
+
+// authorityNodes returns every way to a node that serves the Authority's calls, for whichever shard.
+func (r *routes) authorityNodes() []*node {
+	nodes := r.hosts
+	for _, n := range r.unlisted {
+		if slices.Contains(r.hosts, r.byID[topology.NodeID(n.id.Load())]) {
+			nodes = slices.Concat([]*node{n}, nodes)
+		}
+	}
+	return nodes
 }
 
 func (r *routes) shard(slot ident.Slot) *group { return r.groups[r.Shard(slot).ID] }
@@ -134,6 +150,7 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	if err != nil {
 		return reason.Unavailable.Errorf("%s answered with a map that cannot be used (%v); check the URL", n.url, err)
 	}
+	n.id.Store(answer.Node)
 	n.hear(now)
 	n.mu.Lock()
 	n.opinion, n.roundTrip = opinion{askedAt, answer.Leaders}, min(now-askedAt, cmp.Or(n.roundTrip, time.Second))
@@ -182,6 +199,8 @@ func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
 		}
 		r.groups[listed.ID].setMembers(r.members(listed))
 	}
+	r.unlisted = slices.DeleteFunc(slices.Clone(c.seeds), func(n *node) bool { return slices.Contains(r.all, n) })
+	r.hosts = r.members(r.Shards...)
 	c.routes.Store(r)
 	return r, nil
 }
@@ -199,4 +218,15 @@ func (c *Client) findPartition(ctx context.Context, service string, at seat) (*g
 		return g, nil
 	}
 	return nil, reason.Invalid.Errorf("this cluster has no service %.60q; check its spelling, or add it", service)
+}
+
+// AskNode asks whatever node is at the URL for its id and its map, once.
+func AskNode(ctx context.Context, url string, config *tls.Config) (*apiv1.GetMapResponse, error) {
+	conn, err := dial(url, config)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	answer, err := apiv1.NewClusterClient(conn).GetMap(ctx, &apiv1.GetMapRequest{})
+	return answer, rpc.FromGRPC(err)
 }

@@ -229,7 +229,8 @@ func (s *Sink) ListPermits(ctx context.Context, request *apiv1.ListPermitsReques
 	}
 	r, own := s.client.routes.Load(), clone(request)
 	own.Service = s.service
-	via := &unary{group: g, options: s.options, reads: true, spares: r.members(r.Partitions(s.service)...)}
+	spares := r.members(r.Partitions(s.service)...)
+	via := &unary{group: g, options: s.options, reads: true, spares: spares, anyNode: true}
 	return apiv1.NewSinkClient(via).ListPermits(ctx, own)
 }
 

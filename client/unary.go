@@ -26,6 +26,8 @@ type unary struct {
 	wait time.Duration
 	// spares can serve the call when no member of the group is awake.
 	spares []*node
+	// anyNode says that a node answers the call whether or not the group has a leader.
+	anyNode bool
 }
 
 func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {

@@ -74,6 +74,12 @@ func (c *Client) sweep() (busy bool) {
 		for _, n := range doubted {
 			c.probe(n, now)
 		}
+		for _, n := range c.routes.Load().unlisted {
+			// It may be the only way in, and no group has it as a member.
+			if len(doubted) > 0 && n.suspect.Load() {
+				c.probe(n, now)
+			}
+		}
 	}
 	return busy
 }

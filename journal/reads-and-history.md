@@ -28,7 +28,6 @@ one run of the command line.
 
 The first start on the old data took 3 s at a load average of 11, and 18 s at 175.
 
-**What still reads history.** A filter over acknowledged roots, such as `certificate --label`, reads every root, and `audit --actor` without
-`--since` reads every event. A selector reads every live root. An index by label would cost each `CreateRoot` up to 33 more keys; it was not built.
+**What still reads history.** A filter over acknowledged roots, such as `certificate --label`, reads every root. A selector reads every live root. An index by label would cost each `CreateRoot` up to 33 more keys; it was not built.
 
 **Caches.** Root records, evidence, pins and the manifests of final roots are now bounded in bytes (`authority/cache.go`).

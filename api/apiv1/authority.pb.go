@@ -1708,7 +1708,9 @@ type ListRootsRequest struct {
 	PageSize  uint32   `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string   `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// contains takes capital and small letters for the same.
-	IgnoreCase    bool `protobuf:"varint,7,opt,name=ignore_case,json=ignoreCase,proto3" json:"ignore_case,omitempty"`
+	IgnoreCase bool `protobuf:"varint,7,opt,name=ignore_case,json=ignoreCase,proto3" json:"ignore_case,omitempty"`
+	// Only the roots of the shard with this name, so that one that is down hides no other's. From cluster version 3.
+	Shard         string `protobuf:"bytes,45,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1790,6 +1792,13 @@ func (x *ListRootsRequest) GetIgnoreCase() bool {
 		return x.IgnoreCase
 	}
 	return false
+}
+
+func (x *ListRootsRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
 }
 
 type ListRootsResponse struct {
@@ -2103,7 +2112,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"revocation\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x02\n" +
 	"\x10ListRootsRequest\x12B\n" +
 	"\x06labels\x18\x01 \x03(\v2*.rootfence.v1.ListRootsRequest.LabelsEntryR\x06labels\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
@@ -2113,7 +2122,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x1f\n" +
 	"\vignore_case\x18\a \x01(\bR\n" +
-	"ignoreCase\x1a9\n" +
+	"ignoreCase\x12\x14\n" +
+	"\x05shard\x18- \x01(\tR\x05shard\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"e\n" +

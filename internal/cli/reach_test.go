@@ -1,24 +1,38 @@
 package cli_test
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 func TestNothingStandsBeforeTheCut(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Shards: 1}, aLeakedToken, anEpochThatTheNewLeaderCannotConfirm)
+	onShift(t, local.Spec{Shards: 1}, aLeakedToken, aForwardedPort, nowhereToKeepTheSet, aBodySentWhole,
+		anEpochThatTheNewLeaderCannotConfirm)
 }
 
 // post makes one JSON call to an authority node, and returns the reason of its refusal.
@@ -123,4 +137,178 @@ func aLeakedToken(s *shift) {
 	keepsSecret(revoke("--from", "list"), 0, "3 of 3 acknowledged")
 	s.are("acknowledged", "leaked-1", "leaked-2")
 	s.are("live", "leaked-0")
+}
+
+// aForwardedPort leaves the map with addresses at which nothing answers the command.
+func aForwardedPort(s *shift) {
+	s.run("root", "create", "tunnelled", "--service", "payments", "--label", "scene=tunnel").ends(0)
+	s.roots("tunnelled-too")
+	port := []string{"--cluster", s.forwardedPort(), "--key", s.cluster.File.OperatorKey}
+	s.run(append(port, "revoke", "--label", "scene=tunnel", "--reason", "leak", "--yes")...).ends(0)
+	s.run(append(port, "revoke", "tunnelled-too", "--reason", "leak", "--yes")...).ends(0)
+	s.run(append(port, "status")...).ends(0)
+	s.are("acknowledged", "tunnelled", "tunnelled-too")
+}
+
+// forwardedPort returns the URL of a port that passes calls on to the first node. In the map that it gives out,
+// every node is at a port of this test that hangs up.
+func (s *shift) forwardedPort() string {
+	listen := func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		s.must(err)
+		s.Cleanup(func() { listener.Close() })
+		return listener
+	}
+	port, wall := listen(), listen()
+	go func() {
+		for conn, err := wall.Accept(); err == nil; conn, err = wall.Accept() {
+			conn.Close()
+		}
+	}()
+	node, err := grpc.NewClient(strings.TrimPrefix(s.cluster.File.Nodes[0].URL, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	s.must(err)
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		method, _ := grpc.MethodFromServerStream(stream)
+		var request, reply proto.Message = &emptypb.Empty{}, &emptypb.Empty{}
+		if method == apiv1.Cluster_GetMap_FullMethodName {
+			reply = &apiv1.GetMapResponse{}
+		}
+		headers, _ := metadata.FromIncomingContext(stream.Context())
+		ctx := metadata.NewOutgoingContext(stream.Context(), metadata.MD{"authorization": headers["authorization"]})
+		if err := cmp.Or(stream.RecvMsg(request), node.Invoke(ctx, method, request, reply)); err != nil {
+			return err
+		}
+		if answer, isMap := reply.(*apiv1.GetMapResponse); isMap {
+			for _, n := range answer.Map.Nodes {
+				n.Url = "http://" + wall.Addr().String()
+			}
+		}
+		return stream.SendMsg(reply)
+	}))
+	go func() { _ = server.Serve(port) }()
+	s.Cleanup(func() { server.Stop(); node.Close() })
+	return "http://" + port.Addr().String()
+}
+
+func nowhereToKeepTheSet(s *shift) {
+	s.roots("homeless", "cluttered")
+	s.write(".cache", "a file in the way")
+	s.run("revoke", "homeless", "--reason", "leak", "--yes").ends(0, "cannot be saved")
+	s.write(".revoke-of-another.json", "{")
+	s.run("revoke", "cluttered", "--reason", "leak", "--yes", "--out", ".").ends(0)
+}
+
+// aBodySentWhole reads nothing until all is sent, as Python's http.client does.
+func aBodySentWhole(s *shift) {
+	for _, size := range []int64{limits.Message + 1, 4 * limits.Message, -1} {
+		body := strings.NewReader(strings.Repeat(" ", int(max(size, -4*size*limits.Message))))
+		request, err := http.NewRequestWithContext(s.Context(), http.MethodPost,
+			s.cluster.File.Nodes[0].URL+"/rootfence.v1.Authority/Spawn", body)
+		s.must(err)
+		request.ContentLength = size
+		request.Header.Set("Content-Type", "application/json")
+		conn, err := net.Dial("tcp", request.URL.Host)
+		s.must(err)
+		s.must(request.Write(conn))
+		response, err := http.ReadResponse(bufio.NewReader(conn), request)
+		s.must(err)
+		_, err = io.ReadAll(response.Body)
+		s.must(errors.Join(err, response.Body.Close(), conn.Close()))
+		if got := response.Header.Get("Rootfence-Reason"); got != "TOO_LARGE" {
+			s.Errorf("a body of %d bytes got %q", size, got)
+		}
+	}
+}
+
+func TestAShardThatIsDownHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	onShift(t, local.Spec{Colocate: true, AuthorityNodes: 5, Shards: 5}, aShardWithoutAMajority)
+}
+
+func aShardWithoutAMajority(s *shift) {
+	m, err := topology.New(s.api.Map())
+	s.must(err)
+	down, stopped := shardToLose(m)
+	if down == nil {
+		s.Fatal("every shard's loss would stop the control group")
+	}
+	// rootAt creates a root at the shard that will be down, or at one that will not.
+	rootAt := func(name string, lost bool) string {
+		for i := 0; ; i++ {
+			id := fmt.Sprint(name, "-", i)
+			if at := m.Shard(ident.SlotOf(id)); lost && at == down || !lost && outlasts(at, stopped) {
+				s.run("root", "create", id, "--service", "payments", "--label", "by="+name).ends(0)
+				return id
+			}
+		}
+	}
+	near, far := rootAt("name", false), rootAt("name", true)
+	nearByLabel, farByLabel := rootAt("label", false), rootAt("label", true)
+	for _, node := range stopped {
+		s.must(s.cluster.Kill(m.NodeName(node)))
+	}
+	revoke := func(wait string, selection ...string) *job {
+		return s.run(append([]string{"revoke", "--reason", "leak", "--yes", "--out", "out", "--wait", wait},
+			selection...)...)
+	}
+	first := revoke("0s", "--label", "by=label")
+	waiting := revoke("1h", far, near).await("1 of 1 acknowledged.*\n.*not cut yet: .*" + down.Name)
+	first.ends(1, down.Name+".* may still be live")
+	s.are("acknowledged", near, nearByLabel)
+
+	for _, node := range stopped {
+		s.must(s.cluster.Restart(m.NodeName(node)))
+	}
+	waiting.ends(0, "2 of 2 acknowledged")
+	revoke("1h", "--label", "by=label").ends(0, "Going on with", "2 of 2 acknowledged")
+	s.are("acknowledged", far, farByLabel)
+}
+
+func outlasts(g *topology.Group, stopped []topology.NodeID) bool {
+	return !slices.Contains(g.Members, stopped[0]) || !slices.Contains(g.Members, stopped[1])
+}
+
+// shardToLose returns a shard, and two of its members without which the control group goes on.
+func shardToLose(m *topology.Map) (*topology.Group, []topology.NodeID) {
+	for _, shard := range m.Shards {
+		for i := range shard.Members {
+			if pair := slices.Delete(slices.Clone(shard.Members), i, i+1); outlasts(m.Group(topology.Control), pair) {
+				return shard, pair
+			}
+		}
+	}
+	return nil, nil
+}
+
+func TestMoreRootsThanOneCallTakes(t *testing.T) {
+	t.Parallel()
+	onShift(t, local.Spec{Colocate: true, Shards: 2}, anIssuerOfManyRoots)
+}
+
+func anIssuerOfManyRoots(s *shift) {
+	const roots = limits.RootsPerRevoke + 2
+	var creating errgroup.Group
+	creating.SetLimit(512)
+	for i := range roots {
+		creating.Go(func() error {
+			_, err := s.api.CreateRoot(s.Context(),
+				&apiv1.CreateRootRequest{Root: fmt.Sprint("many-", i), Services: []string{"payments"}})
+			return err
+		})
+	}
+	s.must(creating.Wait())
+	s.write("list.csv", s.run("root", "list", "--csv").ends(0))
+	s.run("revoke", "--issuer", "operator", "--dry-run").ends(0, fmt.Sprint(roots, " roots"))
+
+	request := &apiv1.RevokeRequest{Issuer: "operator", RequestId: "once", Reason: "leak"}
+	for range 2 {
+		done, err := s.api.RevokeAndWait(s.Context(), request)
+		if err != nil || len(done.Revocations) != roots {
+			s.Fatalf("it revoked %d roots (%v), want %d", len(done.GetRevocations()), err, roots)
+		}
+		s.run("root", "reauthorize", "many-0", "--after-epoch", "1").ends(0)
+	}
+	s.are("live", "many-0")
+	s.run("revoke", "--from", "list.csv", "--reason", "leak", "--yes").ends(0, fmt.Sprint(roots, " acknowledged"))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +19,6 @@ import (
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -47,7 +47,9 @@ func newRevokeCommand() *cobra.Command {
 		Long: `Revoke roots, wait until they have stopped, and save their certificates.
 
 It shows the epochs that it will hit, and asks. If any root is unknown, it names each one and
-revokes nothing. Then it cuts exactly those epochs, and names what it waits for.
+revokes nothing. Then it cuts exactly those epochs, and names what it waits for. If a shard of the
+authority does not answer, it cuts the other roots at once, and that shard's when it does.
+A leaked token may stand for its root.
 
 Interrupt it at any time: what is cut stays cut. The same command then goes on with the same
 epochs, and leaves alone any that began since. The set is kept in --out, or else in your cache
@@ -79,13 +81,13 @@ Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending o
 func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	c, plan, err := r.plan(command, ids)
 	if err == nil && r.dryRun {
-		return r.output.print(command, newRevokeReport(plan.Epochs), func(w io.Writer) error {
+		return errors.Join(r.output.print(command, newRevokeReport(plan.Epochs), func(w io.Writer) error {
 			err := writePreview(w, plan, len(plan.Epochs))
 			for _, line := range survivorLines(plan.Epochs) {
 				say(w, "  %s", line)
 			}
 			return err
-		})
+		}), incomplete(plan.Unreached()))
 	}
 	if err == nil {
 		err = r.confirm(command, plan)
@@ -93,12 +95,13 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	if err != nil {
 		return fmt.Errorf("%w\nnothing was revoked", err)
 	}
-	failure := r.drive(command.Context(), c, plan.Epochs, newProgress(command.ErrOrStderr()))
+	failure := r.drive(command.Context(), c, plan, newProgress(command.ErrOrStderr()))
 	report := newRevokeReport(plan.Epochs)
-	if failure == nil && report.Live+report.Pending == 0 {
+	if failure == nil && report.Live+report.Pending+len(plan.Unreached()) == 0 {
 		failure = plan.Finish(r.folder.Dir != "")
 	}
 	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
+	report.Unreached = plan.Unreached()
 	report.dir, report.reason, report.Next = r.folder.Dir, r.reason, r.cluster.nextSteps(plan.Epochs)
 	return errors.Join(r.output.print(command, report, report.writeText), report.conclude(plan, failure))
 }
@@ -117,19 +120,32 @@ func (r *revokeCommand) plan(command *cobra.Command, ids []string) (*client.Clie
 	if err != nil {
 		return nil, nil, err
 	}
-	if request.Dir != "" {
-		r.folder.Trust, err = r.cluster.trust(command.Context(), *r.trust)
-	} else if request.Dir, err = os.UserCacheDir(); err != nil {
-		err = fmt.Errorf("there is nowhere to keep the set of epochs (%w); give --out DIR", err)
-	} else {
-		request.Dir = filepath.Join(request.Dir, "rootfence")
-	}
-	if err != nil {
+	if request.Dir == "" {
+		request.Dir = cacheDir(command.ErrOrStderr())
+	} else if r.folder.Trust, err = r.cluster.trust(command.Context(), *r.trust); err != nil {
 		return nil, nil, err
 	}
 	plan, err := incident.NewPlan(command.Context(), c, request)
 	writeListNotes(command, request.List)
 	return c, plan, err
+}
+
+// cacheDir returns where sets of epochs are kept without --out, or "" if there is no such place.
+func cacheDir(notes io.Writer) string {
+	dir, err := os.UserCacheDir()
+	if err == nil {
+		dir = filepath.Join(dir, "rootfence")
+		_, err = os.ReadDir(dir)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		warnUnsaved(notes, err)
+		return ""
+	}
+	return dir
+}
+
+func warnUnsaved(notes io.Writer, cause error) {
+	say(notes, "The set of epochs cannot be saved (%v), so another run takes those that are the newest then.", cause)
 }
 
 func checkReason(text string) error {
@@ -142,23 +158,46 @@ func checkReason(text string) error {
 func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) error {
 	err := writePreview(command.ErrOrStderr(), plan, previewRows)
 	if err == nil && !r.yes {
-		err = confirm(command, "Revoke "+count(len(plan.Epochs), "root")+"?")
+		question := "Revoke " + count(len(plan.Epochs), "root")
+		if len(plan.Unreached()) > 0 {
+			question += ", and the rest when their shards answer"
+		}
+		err = confirm(command, question+"?")
 	}
 	if err != nil {
 		return err
 	}
-	if err := plan.Confirm(); err != nil {
+	if err := plan.Confirm(); err != nil && r.folder.Dir != "" {
 		return fmt.Errorf("the set of epochs cannot be saved (%w); give --out a directory that you can write to", err)
+	} else if err != nil {
+		warnUnsaved(command.ErrOrStderr(), err)
 	}
 	return nil
 }
 
+// round revokes the set, and then the roots of each shard that has begun to answer.
+func (r *revokeCommand) round(ctx context.Context, c *client.Client, plan *incident.Plan, deadline time.Time) error {
+	revoke := func() error {
+		return incident.Revoke(ctx, c, plan.Epochs, r.reason, min(max(time.Until(deadline), 0), progressInterval))
+	}
+	err := revoke()
+	if len(plan.Unreached()) == 0 || time.Now().After(deadline) {
+		return err
+	}
+	added, searchErr := plan.Extend(ctx, c)
+	if added > 0 {
+		err = cmp.Or(plan.Confirm(), revoke())
+	}
+	return cmp.Or(searchErr, err)
+}
+
 // drive repeats the revoke until all are final or the wait is over, and saves each certificate as it becomes final.
-func (r *revokeCommand) drive(ctx context.Context, c *client.Client, set incident.Epochs, progress *progress) error {
+func (r *revokeCommand) drive(ctx context.Context, c *client.Client, plan *incident.Plan, progress *progress) error {
 	deadline := time.Now().Add(r.wait)
 	for failures := 0; ; {
-		err := incident.Revoke(ctx, c, set, r.reason, min(max(time.Until(deadline), 0), progressInterval))
-		progress.report(set)
+		err := r.round(ctx, c, plan, deadline)
+		set := plan.Epochs
+		progress.report(set, plan.Unreached())
 		over := time.Now().After(deadline)
 		if r.folder.Dir != "" {
 			// An epoch that may be acknowledged already has no provisional certificate.
@@ -168,11 +207,11 @@ func (r *revokeCommand) drive(ctx context.Context, c *client.Client, set inciden
 		switch {
 		case ctx.Err() != nil:
 			return errInterrupted
-		case over, err == nil && len(set.Where(incident.IsFinal)) == len(set):
+		case over, err == nil && len(set.Where(incident.IsFinal)) == len(set) && len(plan.Unreached()) == 0:
 			return err
 		case err == nil:
 			failures = 0
-		case !isPassing(err):
+		case !incident.IsPassing(err):
 			return err
 		default:
 			say(progress.out, "Trying again after %v", err)
@@ -180,10 +219,4 @@ func (r *revokeCommand) drive(ctx context.Context, c *client.Client, set inciden
 			backoff.Wait(ctx, failures)
 		}
 	}
-}
-
-// isPassing reports that the cluster, not the request or this machine, is at fault.
-func isPassing(err error) bool {
-	r, fromCluster := errors.AsType[reason.Reason](err)
-	return fromCluster && (r.Temporary() || r.Uncertain())
 }

@@ -49,10 +49,20 @@ func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
 	say(w, "%s (%d live, %d already revoked) with %s, reaching %s.",
 		count(len(set), "root"), live, len(set)-live, count(carriers, "carrier"),
 		cmp.Or(strings.Join(slices.Sorted(maps.Keys(services)), ", "), "no service"))
+	for _, line := range unreachedLines(plan.Unreached()) {
+		say(w, "Not shown: %s.", line)
+	}
 	if shared > 0 {
 		say(w, "%s will go on if a live root outside this set holds them.", count(shared, "shared carrier"))
 	}
 	return err
+}
+
+func unreachedLines(shards []string) []string {
+	if len(shards) == 0 {
+		return nil
+	}
+	return []string{"the roots at " + strings.Join(shards, ", ") + ", from which there is no answer"}
 }
 
 func waitText(w *apiv1.Wait) string {
@@ -120,8 +130,11 @@ type progress struct {
 
 func newProgress(out io.Writer) *progress { return &progress{out: out, began: time.Now()} }
 
-func (p *progress) report(set incident.Epochs) {
+func (p *progress) report(set incident.Epochs, unreached []string) {
 	lines := slices.Concat([]string{newRevokeReport(set).tally()}, waitLines(set), pendingLines(set))
+	for _, line := range unreachedLines(unreached) {
+		lines = slices.Insert(lines, 1, "not cut yet: "+line)
+	}
 	if slices.Equal(lines, p.said) && time.Since(p.saidAt) < progressSilence {
 		return
 	}
@@ -152,6 +165,8 @@ type revokeReport struct {
 	Certificates []*incident.Saved           `json:"certificates,omitempty"`
 	// LeftOut has the live epochs that match, and that began after the set was confirmed.
 	LeftOut messages[*apiv1.Revocation] `json:"leftOut,omitempty"`
+	// Unreached names the shards that never answered. Their roots are not cut, and are not in the counts.
+	Unreached []string `json:"unreached,omitempty"`
 
 	set incident.Epochs
 	dir string
@@ -256,6 +271,9 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
 func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
 	const again = "run the same command to go on with the same epochs"
 	switch {
+	case len(r.Unreached) > 0:
+		return errors.Join(failure, fmt.Errorf("the roots at %s may still be live; see `rootfence status`, and %s",
+			strings.Join(r.Unreached, ", "), again))
 	case r.Live > 0:
 		return fmt.Errorf("%w\n%s may still be live (%s); %s", cmp.Or(failure, errors.New("the cut is not confirmed")),
 			count(r.Live, "root"), r.set.Where(incident.IsLive).Some(), again)

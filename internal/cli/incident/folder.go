@@ -147,7 +147,10 @@ func (f *Folder) Saved(set Epochs) []*Saved {
 
 // ConfirmedIn returns the list of every epoch of the cluster that a revoke has confirmed in the directory.
 func ConfirmedIn(dir, cluster string) (*List, error) {
-	records, err := readRecords(dir, cluster)
+	records, damaged, err := readRecords(dir, cluster)
+	if len(damaged) > 0 {
+		err = errDamaged(damaged[0])
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@
 //
 //   - Text is taken for a root only if exactly one way to read it names a root that
 //     exists. One line that cannot be settled refuses the whole list.
+//   - A shard that does not answer keeps no other shard's roots from being cut.
 //   - A revoke names every epoch, and the set is on disk before the first cut, so
 //     running it again cannot reach an epoch that began since.
 //   - No certificate is written before it has been verified.

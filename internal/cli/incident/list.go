@@ -11,14 +11,12 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/internal/base/textfile"
-	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 const (
 	// MaxListSize is the largest list, in bytes.
 	MaxListSize = 64 << 20
-	// maxEntries leaves room for the repeats of a ledger export.
-	maxEntries = 20 * limits.RootsPerRevoke
+	maxEntries  = 1_000_000
 	// headerLines is how far down a header row is looked for.
 	headerLines = 20
 )
@@ -39,6 +37,8 @@ type List struct {
 	titles []entry
 	// meant has each entry with the id that Resolve took it for.
 	meant []string
+	// unasked has the readings that Resolve could not ask about, of the entries for which it found no root.
+	unasked []Ref
 }
 
 type entry struct {

@@ -25,6 +25,8 @@ const (
 	recordSuffix  = ".json"
 	// resumeWindow is how long running a command again plainly means going on with it.
 	resumeWindow = 24 * time.Hour
+	// maxRecordSize holds millions of epochs.
+	maxRecordSize = 1 << 30
 )
 
 // record is a confirmed set, on disk.
@@ -35,6 +37,8 @@ type record struct {
 	ConfirmedAt time.Time `json:"confirmedAt"`
 	Finished    bool      `json:"finished"`
 	Epochs      []Ref     `json:"epochs"`
+	// Unreached names the shards that have not answered yet. Their roots join the set when they do.
+	Unreached []string `json:"unreached,omitempty"`
 	// Replaced has the earlier sets of the same selection, which are still part of the incident.
 	Replaced []Ref `json:"replaced,omitempty"`
 }
@@ -45,7 +49,7 @@ func (r record) everyEpoch() []Ref { return slices.Concat(r.Replaced, r.Epochs) 
 type Request struct {
 	Selection
 	Reason string
-	// Dir keeps the confirmed sets, one for each selection.
+	// Dir keeps the confirmed sets, one for each selection. If it is empty, none is kept.
 	Dir string
 	// Afresh means the epochs that are the newest now, whatever was confirmed before.
 	Afresh bool
@@ -62,23 +66,36 @@ type Plan struct {
 	// LeftOut has the live epochs that the selection names now, and that the earlier run's set lacks.
 	LeftOut Epochs
 
-	reason string
-	record record
-	path   string
+	request Request
+	record  record
+	path    string
+	// patience is that of the next search.
+	patience time.Duration
 }
 
 // NewPlan finds the set: that of an earlier run for the same selection, or else what matches now. It changes nothing.
 func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, error) {
-	now, err := request.ToRevoke(ctx, c)
+	cluster := c.Map().ClusterId
+	if request.List != nil {
+		request.List.checkTokens(cluster)
+	}
+	p := &Plan{request: request, patience: firstPatience}
+	s, now, unreached, err := p.search(ctx, c)
+	for err == nil && len(now) == 0 && len(unreached) > 0 {
+		if s.patience == CallTimeout {
+			return nil, s.cause(unreached[0])
+		}
+		p.patience = CallTimeout
+		s, now, unreached, err = p.search(ctx, c)
+	}
 	if err != nil {
 		return nil, err
 	}
-	cluster := c.Map().ClusterId
-	p := &Plan{
-		Epochs: now, reason: request.Reason, path: filepath.Join(request.Dir,
-			recordPrefix+request.digest(cluster)+recordSuffix),
+	p.Epochs, p.path = now, filepath.Join(request.Dir, recordPrefix+request.digest(cluster)+recordSuffix)
+	records, damaged, err := readRecords(request.Dir, cluster)
+	if err == nil && !request.Afresh && slices.Contains(damaged, p.path) {
+		err = errDamaged(p.path)
 	}
-	records, err := readRecords(request.Dir, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +103,7 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	if found && !request.Afresh && (!earlier.Finished || earlier.Reason == request.Reason) {
 		p.Resumes = !earlier.Finished && earlier.Reason == request.Reason &&
 			time.Since(earlier.ConfirmedAt) < resumeWindow
-		return p, p.adopt(ctx, c, earlier)
+		return p, p.adopt(ctx, s, earlier, unreached)
 	}
 	if len(now) == 0 {
 		return nil, reason.NotFound.Errorf("no root that matches is still to be revoked; " +
@@ -94,7 +111,7 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	}
 	p.record = record{
 		Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(),
-		Replaced: earlier.everyEpoch(),
+		Replaced: earlier.everyEpoch(), Unreached: unreached,
 	}
 	for _, r := range now {
 		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
@@ -105,16 +122,63 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	return p, p.checkOverlap(records)
 }
 
+// search waits twice as long as the last one, so that a shard that is only slow is reached in the end.
+func (p *Plan) search(ctx context.Context, c *client.Client) (s *search, now Epochs, unreached []string, err error) {
+	if s, err = newSearch(c, p.patience); err != nil {
+		return nil, nil, nil, err
+	}
+	p.patience = min(2*p.patience, CallTimeout)
+	now, unreached, err = s.find(ctx, p.request.Selection)
+	return s, now, unreached, err
+}
+
 // adopt replaces what matches now with an earlier run's set.
-func (p *Plan) adopt(ctx context.Context, c *client.Client, earlier record) (err error) {
+func (p *Plan) adopt(ctx context.Context, s *search, earlier record, unreached []string) (err error) {
+	now := p.Epochs
+	p.record, p.ConfirmedAt = earlier, earlier.ConfirmedAt
+	if p.Epochs, err = s.states(ctx, p.path, earlier.Epochs); err != nil {
+		return err
+	}
+	p.add(s, now, unreached)
 	inSet := map[Ref]bool{}
-	for _, ref := range earlier.Epochs {
+	for _, ref := range p.record.Epochs {
 		inSet[ref] = true
 	}
-	p.LeftOut = p.Epochs.Where(func(r *apiv1.Revocation) bool { return IsLive(r) && !inSet[Ref{r.Root, r.Epoch}] })
-	p.record, p.ConfirmedAt = earlier, earlier.ConfirmedAt
-	p.Epochs, err = listOf(p.path, earlier.Epochs).Resolve(ctx, previewOf(c))
-	return err
+	p.LeftOut = now.Where(func(r *apiv1.Revocation) bool { return IsLive(r) && !inSet[Ref{r.Root, r.Epoch}] })
+	return nil
+}
+
+// Unreached names the shards whose roots the set still lacks.
+func (p *Plan) Unreached() []string { return p.record.Unreached }
+
+// Extend asks those shards again, and adds what they have to the set. Confirm it before it is revoked.
+func (p *Plan) Extend(ctx context.Context, c *client.Client) (added int, err error) {
+	s, now, unreached, err := p.search(ctx, c)
+	if err != nil {
+		unreached = p.record.Unreached
+	}
+	before := len(p.Epochs)
+	if len(now) > 0 || err == nil {
+		p.add(s, now, unreached)
+	}
+	return len(p.Epochs) - before, err
+}
+
+// add takes the epochs of the shards that were unreached, but no newer epoch of a root that the set has.
+func (p *Plan) add(s *search, now Epochs, unreached []string) {
+	inSet := map[string]bool{}
+	for _, r := range p.Epochs {
+		inSet[r.Root] = true
+	}
+	for _, r := range now {
+		if !inSet[r.Root] && slices.Contains(p.record.Unreached, s.shardOf(r.Root)) {
+			p.Epochs, p.record.Epochs = append(p.Epochs, r), append(p.record.Epochs, Ref{r.Root, r.Epoch})
+		}
+	}
+	p.Epochs = p.Epochs.distinct()
+	p.record.Unreached = slices.DeleteFunc(slices.Clone(p.record.Unreached), func(shard string) bool {
+		return !slices.Contains(unreached, shard)
+	})
 }
 
 func listOf(source string, refs []Ref) *List {
@@ -125,32 +189,35 @@ func listOf(source string, refs []Ref) *List {
 	return l
 }
 
-// readRecords returns the cluster's records by path.
-func readRecords(dir, cluster string) (map[string]record, error) {
+func errDamaged(path string) error {
+	return fmt.Errorf("%s, the set of an earlier revoke, is unreadable or from a newer rootfence; "+
+		"delete it, or give another --out", path)
+}
+
+// readRecords returns the cluster's records by path, and the paths of those that cannot be read.
+func readRecords(dir, cluster string) (records map[string]record, damaged []string, err error) {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, nil, err
 	}
-	records := map[string]record{}
+	records = map[string]record{}
 	for _, file := range files {
 		if !strings.HasPrefix(file.Name(), recordPrefix) || !strings.HasSuffix(file.Name(), recordSuffix) {
 			continue
 		}
 		var r record
 		path := filepath.Join(dir, file.Name())
-		text, err := textfile.Read(path, MaxListSize)
+		text, err := textfile.Read(path, maxRecordSize)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // Its revoke has just finished.
 		}
 		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion || len(r.Epochs) == 0 {
-			return nil, fmt.Errorf("%s, the set of an earlier revoke, is unreadable or from a newer rootfence; "+
-				"delete it, or give another --out", path)
-		}
-		if r.Cluster == cluster {
+			damaged = append(damaged, path)
+		} else if r.Cluster == cluster {
 			records[path] = r
 		}
 	}
-	return records, nil
+	return records, damaged, nil
 }
 
 // checkOverlap catches a list that was edited between an interruption and the next run.
@@ -158,7 +225,7 @@ func (p *Plan) checkOverlap(records map[string]record) error {
 	confirmed := map[string]uint32{}
 	for _, r := range records {
 		for _, ref := range r.Epochs {
-			if !r.Finished && r.Reason == p.reason {
+			if !r.Finished && r.Reason == p.request.Reason {
 				confirmed[ref.Root] = max(confirmed[ref.Root], ref.Epoch)
 			}
 		}
@@ -177,7 +244,7 @@ func (p *Plan) checkOverlap(records map[string]record) error {
 // Confirm makes the set durable. Call it before Revoke.
 func (p *Plan) Confirm() error {
 	text, err := json.Marshal(p.record)
-	if err != nil {
+	if err != nil || p.request.Dir == "" {
 		return err
 	}
 	return atomicfile.Write(p.path, text, 0o600)
@@ -185,8 +252,8 @@ func (p *Plan) Confirm() error {
 
 // Finish notes that every epoch is final. With keep, the same command goes on meaning the same set.
 func (p *Plan) Finish(keep bool) error {
-	p.record.Finished, p.record.Reason = true, p.reason
-	if keep {
+	p.record.Finished, p.record.Reason = true, p.request.Reason
+	if keep || p.request.Dir == "" {
 		return p.Confirm()
 	}
 	return os.RemoveAll(p.path)

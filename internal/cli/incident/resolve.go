@@ -39,7 +39,16 @@ var hashedID = regexp.MustCompile(`^#[^\s#]\S*$`)
 // Resolve returns the epochs that the list names, sorted and distinct. Unless
 // every line has exactly one meaning, it returns an error that names each that has not.
 func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
-	known, err := l.lookUp(ctx, lookup)
+	set, err := l.resolve(ctx, lookup)
+	if err != nil {
+		return nil, err
+	}
+	return set, nil
+}
+
+// resolve returns the other lines' epochs along with such an error.
+func (l *List) resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
+	known, silent, err := l.lookUp(ctx, lookup)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +56,9 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 	var meant []string
 	var problems []problem
 	passedOver := slices.Clone(l.titles)
+	l.unasked = nil
 	for _, e := range l.entries {
+		unasked := slices.DeleteFunc(e.refs(), func(ref Ref) bool { return !silent[ref] })
 		switch meanings := known.meanings(e); {
 		case len(meanings) == 1:
 			set = append(set, known[meanings[0]])
@@ -56,6 +67,10 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 			problems = append(problems, problem{e.line, fmt.Sprintf(
 				"it may mean %s or %s; take it off the list, and give that id as an argument",
 				meanings[0], meanings[1])})
+		case len(unasked) > 0 && (!e.remark || hashedID.MatchString(cleanest(e.text))):
+			l.unasked = append(l.unasked, unasked...)
+			likeliest := unasked[max(slices.Index(unasked, Ref{cleanest(e.text), e.epoch}), 0)]
+			meant = append(meant, fmt.Sprintf("%s/%d", likeliest.Root, likeliest.Epoch))
 		case e.remark:
 			passedOver = append(passedOver, e)
 		default:
@@ -63,15 +78,12 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 		}
 	}
 	problems = slices.Concat(problems, l.checkUnread(known, set), l.passOver(passedOver, set))
-	if err := l.refusal(problems); err != nil {
-		return nil, err
-	}
-	if len(set) == 0 {
+	if len(meant)+len(problems)+len(l.problems) == 0 {
 		return nil, fmt.Errorf("%s names no root; write one id on each line", l.source)
 	}
 	slices.Sort(meant)
-	set, l.meant = set.distinct(), slices.Compact(meant)
-	return set, limits.Count("roots", len(set), limits.RootsPerRevoke)
+	l.meant = slices.Compact(meant)
+	return set.distinct(), l.refusal(problems)
 }
 
 // checkUnread complains of text that was not read as a root, yet names one that the set lacks.
@@ -110,37 +122,34 @@ func (l *List) passOver(entries []entry, set Epochs) (problems []problem) {
 // directory has each reading of a list, with nil for those that name nothing.
 type directory map[Ref]*apiv1.Revocation
 
-func (l *List) lookUp(ctx context.Context, lookup Lookup) (directory, error) {
+// lookUp also returns the readings whose shard did not answer.
+func (l *List) lookUp(ctx context.Context, lookup Lookup) (known directory, silent map[Ref]bool, err error) {
 	entries := slices.Clip(l.entries)
 	for _, u := range l.unread {
 		entries = append(entries, u.entry)
 	}
-	known, refs, distinct := directory{}, []Ref{}, 0
+	var refs []Ref
+	known, silent = directory{}, map[Ref]bool{}
 	for _, e := range entries {
-		before := len(refs)
 		for _, ref := range e.refs() {
 			if _, asked := known[ref]; !asked {
 				known[ref], refs = nil, append(refs, ref)
 			}
 		}
-		distinct += min(len(refs)-before, 1)
 	}
-	// Resolve applies the limit exactly. This only spares the cluster a file that is far past it.
-	if distinct > 2*limits.RootsPerRevoke {
-		return nil, limits.Count("roots", distinct, limits.RootsPerRevoke)
-	}
-	states := make(Epochs, len(refs))
-	err := each(ctx, len(refs), func(ctx context.Context, i int) (err error) {
+	states, unanswered := make(Epochs, len(refs)), make([]bool, len(refs))
+	err = each(ctx, len(refs), func(ctx context.Context, i int) (err error) {
 		states[i], err = Patiently(ctx, lookup, &apiv1.RootEpoch{Root: refs[i].Root, Epoch: refs[i].Epoch})
-		if errors.Is(err, reason.NotFound) {
+		unanswered[i] = errors.Is(err, errSilent)
+		if unanswered[i] || errors.Is(err, reason.NotFound) {
 			return nil
 		}
 		return err
 	})
 	for i, ref := range refs {
-		known[ref] = states[i]
+		known[ref], silent[ref] = states[i], unanswered[i]
 	}
-	return known, err
+	return known, silent, err
 }
 
 // meanings returns the readings that name a root.

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -25,13 +26,20 @@ func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait 
 	for i, r := range set {
 		places[keyOf(r)] = i
 	}
-	// In order of slot, most calls concern one shard, so a shard that is down holds up few of the others' roots.
-	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) })
-	slices.SortFunc(open, func(a, b *apiv1.Revocation) int {
-		return cmp.Compare(ident.SlotOf(a.Root), ident.SlotOf(b.Root))
-	})
-
-	parts := slices.Collect(slices.Chunk(open, rootsPerCall))
+	shards, err := topology.New(c.Map())
+	if err != nil {
+		return err
+	}
+	// A call concerns one shard, so one that is down holds up none of the others' roots.
+	open := map[*topology.Group]Epochs{}
+	for _, r := range set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) }) {
+		shard := shards.Shard(ident.SlotOf(r.Root))
+		open[shard] = append(open[shard], r)
+	}
+	var parts []Epochs
+	for _, shard := range shards.Shards {
+		parts = slices.AppendSeq(parts, slices.Chunk(open[shard], rootsPerCall))
+	}
 	failures := make([]error, len(parts))
 	var calls sync.WaitGroup
 	for i, part := range parts {

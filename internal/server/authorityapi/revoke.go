@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -207,11 +208,15 @@ func spellWaits(state *apiv1.Revocation) string {
 }
 
 // shorten keeps every epoch of a large revoke, but only its state and its first waits: over gRPC, details travel
-// in a header.
+// in a header. Of a set that is too large even so, it keeps the first epochs that are not acknowledged.
 func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 	const waits = 4
 	if proto.Size(&apiv1.RevokeResponse{Revocations: states}) <= maxDetails {
 		return states
+	}
+	if len(states) > limits.RootsPerRevoke {
+		states = slices.DeleteFunc(slices.Clone(states), (*apiv1.Revocation).GetAcknowledged)
+		states = states[:min(len(states), limits.RootsPerRevoke)]
 	}
 	short := make([]*apiv1.Revocation, len(states))
 	for i, s := range states {

@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -118,15 +119,21 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 			PageSize: uint32(size),
 		}
 	}
+	shards, err := a.shardsNamed(r.Shard)
+	if err != nil {
+		return nil, err
+	}
 	list := relay.ListingOf(filter(0))
-	shards, at, err := list.Resume(r.PageToken, a.config.Caller.Map().Shards)
+	shards, at, err := list.Resume(r.PageToken, shards)
 	if err != nil {
 		return nil, err
 	}
 	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), relay.FullPage)), &apiv1.ListRootsResponse{}
+	// The command line and the console ask for these states before they revoke, which must not wait behind other work.
+	beforeRevoke := slices.Equal(r.States, revocation.Unfinished)
 	for scans := 0; len(shards) > 0 && len(out.Roots) < size && scans < maxScans; scans++ {
 		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.Key}
-		call := &relay.Call{To: shards[0], Background: true}
+		call := &relay.Call{To: shards[0], Urgent: beforeRevoke, Background: !beforeRevoke}
 		page, err := relay.Ask(ctx, a.config.Caller, request, call)
 		if err != nil {
 			return nil, err
@@ -135,6 +142,17 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 		out.Roots, out.NextPageToken = append(out.Roots, page.Roots...), list.Advance(&shards, at)
 	}
 	return out, nil
+}
+
+// shardsNamed returns the shard with that name or, for "", every shard.
+func (a *Server) shardsNamed(name string) ([]*topology.Group, error) {
+	shards := slices.DeleteFunc(slices.Clone(a.config.Caller.Map().Shards), func(shard *topology.Group) bool {
+		return name != "" && shard.Name != name
+	})
+	if len(shards) == 0 {
+		return nil, reason.NotFound.Errorf("no shard is named %.80q; `rootfence status` shows the names", name)
+	}
+	return shards, nil
 }
 
 func checkFilter(r *apiv1.ListRootsRequest) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -72,11 +73,10 @@ func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.R
 	}
 	selector := digestSelector(r, named)
 	// A set that is already pinned wins, since by now the selector may match newer epochs, or none.
-	if pinned, err := a.pin(ctx, r.RequestId, selector, nil); err != nil || len(pinned) > 0 {
-		return pinned, err
+	roots, whole, err := a.pinSet(ctx, r.RequestId, selector, nil)
+	if err != nil || whole {
+		return roots, err
 	}
-	var roots []ident.Root
-	var err error
 	if len(named) > 0 {
 		roots, err = a.resolve(ctx, named)
 	} else {
@@ -84,7 +84,7 @@ func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.R
 	}
 	if err == nil && !r.DryRun {
 		// A concurrent call with the same id may have pinned first, and then its set wins.
-		roots, err = a.pin(ctx, r.RequestId, selector, roots)
+		roots, _, err = a.pinSet(ctx, r.RequestId, selector, roots)
 	}
 	if err == nil && len(roots) == 0 {
 		return nil, reason.NotFound.Errorf(
@@ -124,16 +124,37 @@ func digestSelector(r *apiv1.RevokeRequest, named []ident.Root) []byte {
 	return digest[:]
 }
 
-// pin returns the set that the request id means, which is roots if it meant none yet.
-func (a *Server) pin(
-	ctx context.Context,
-	requestID string,
-	selector []byte,
-	roots []ident.Root,
-) ([]ident.Root, error) {
+// rootsPerPin bounds one entry. A pin of exactly this size is followed by another, which starts with its last epoch.
+const rootsPerPin = limits.RootsPerRevoke + 1
+
+// pinSet returns the set that the request id means, which is roots if it meant none yet.
+// Without roots it only reads, and whole says whether every part was there.
+func (a *Server) pinSet(
+	ctx context.Context, requestID string, selector []byte, roots []ident.Root,
+) (set []ident.Root, whole bool, err error) {
 	if requestID == "" {
-		return roots, nil
+		return roots, false, nil
 	}
+	for id, parts := requestID, 1; ; parts++ {
+		part, err := a.pin(ctx, id, selector, roots[:min(len(roots), rootsPerPin)])
+		set = append(set, part...)
+		if err != nil || len(part) < rootsPerPin {
+			return distinct(set), len(part) > 0, err
+		}
+		if len(roots) > 0 {
+			pinned := make(map[ident.Root]bool, len(part))
+			for _, root := range part {
+				pinned[root] = true
+			}
+			roots = slices.Concat(part[len(part)-1:],
+				slices.DeleteFunc(roots, func(root ident.Root) bool { return pinned[root] }))
+		}
+		id = fmt.Sprintf("%s\n%d", requestID, parts) // No caller's id has a line break.
+	}
+}
+
+// pin returns the epochs that the id means, which are roots if it meant none yet.
+func (a *Server) pin(ctx context.Context, requestID string, selector []byte, roots []ident.Root) ([]ident.Root, error) {
 	request := &pb.Pin{RequestId: requestID, Selector: selector, Roots: keysOf(roots)}
 	call := &relay.Call{To: a.shardOf(requestID), Writes: len(roots) > 0, Urgent: true}
 	stored, err := relay.Ask(ctx, a.config.Caller, request, call)
@@ -193,13 +214,7 @@ func (a *Server) match(ctx context.Context, labels map[string]string, issuer str
 		found[i], err = a.matchIn(ctx, shards[i], labels, issuer)
 		return err
 	}))
-	roots := slices.Concat(found...)
-	if len(roots) > limits.RootsPerRevoke {
-		return nil, reason.TooLarge.Errorf(
-			"the selector matches more than %d epochs, so nothing was revoked; narrow it, and revoke in parts",
-			limits.RootsPerRevoke)
-	}
-	return roots, err
+	return slices.Concat(found...), err
 }
 
 func (a *Server) matchIn(
@@ -216,7 +231,7 @@ func (a *Server) matchIn(
 			return nil, err
 		}
 		roots, after = append(roots, rootsOf(page.Roots)...), page.Next
-		if len(after) == 0 || len(roots) > limits.RootsPerRevoke {
+		if len(after) == 0 {
 			return roots, nil
 		}
 	}

@@ -1799,7 +1799,10 @@ type ListAudit struct {
 	// The number of events to skip, oldest first.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Older events may be skipped too.
-	SinceMs       int64 `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	SinceMs int64 `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// Only the events that match these. From version 3.
+	Actor         string `protobuf:"bytes,45,opt,name=actor,proto3" json:"actor,omitempty"`
+	Action        string `protobuf:"bytes,46,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,13 +1851,29 @@ func (x *ListAudit) GetSinceMs() int64 {
 	return 0
 }
 
+func (x *ListAudit) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *ListAudit) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type AuditPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Consecutive in the log.
+	// Consecutive in the log, unless the request has an actor or an action.
 	Events []*apiv1.AuditEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	More   bool                `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The number of events that come before these.
-	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// If they are not consecutive: the number of each, counted from 1.
+	Numbers       []uint64 `protobuf:"varint,45,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1908,6 +1927,13 @@ func (x *AuditPage) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *AuditPage) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
 }
 
 var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
@@ -2053,14 +2079,17 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"<\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"j\n" +
 	"\tListAudit\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
-	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"g\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12\x14\n" +
+	"\x05actor\x18- \x01(\tR\x05actor\x12\x16\n" +
+	"\x06action\x18. \x01(\tR\x06action\"\x81\x01\n" +
 	"\tAuditPage\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05afterB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
+	"\anumbers\x18- \x03(\x04R\anumbersB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_shard_proto_rawDescOnce sync.Once

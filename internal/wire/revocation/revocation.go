@@ -9,6 +9,9 @@ import (
 	"github.com/rootfence/rootfence/internal/base/phrase"
 )
 
+// Unfinished are the states of the epochs that a revoke by labels or issuer takes.
+var Unfinished = []string{"live", "cut", "fenced"}
+
 // Describe says how far a revoke has come and what it has not stopped, as in
 // "fenced, with 3 calls that may still land".
 func Describe(r *apiv1.Revocation) string {

@@ -1,0 +1,142 @@
+package incident
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// firstPatience is how long a silent shard holds up the cuts at the others. It outlasts most failovers.
+const firstPatience = 2 * time.Second
+
+// errSilent is a Lookup's answer for an epoch whose shard does not answer.
+var errSilent = errors.New("its shard does not answer")
+
+// IsPassing reports that the cluster, not the request or this machine, is at fault.
+func IsPassing(err error) bool {
+	r, fromCluster := errors.AsType[reason.Reason](err)
+	return fromCluster && (r.Temporary() || r.Uncertain())
+}
+
+// search is one attempt to find the epochs of a revoke. It leaves out the shards that do not answer.
+type search struct {
+	client   *client.Client
+	shards   *topology.Map
+	patience time.Duration
+
+	mu sync.Mutex
+	// silent has each such shard's error, by its name.
+	silent map[string]error
+}
+
+func newSearch(c *client.Client, patience time.Duration) (*search, error) {
+	shards, err := topology.New(c.Map())
+	return &search{client: c, shards: shards, patience: patience, silent: map[string]error{}}, err
+}
+
+func (s *search) shardOf(root string) string { return s.shards.Shard(ident.SlotOf(root)).Name }
+
+// cause is why the shard was left out, or nil.
+func (s *search) cause(shard string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.silent[shard]
+}
+
+// ask makes one call that needs the shard, unless an earlier one found it silent.
+func (s *search) ask(ctx context.Context, shard string, call func(context.Context) error) error {
+	if s.cause(shard) != nil {
+		return errSilent
+	}
+	bounded, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	err := call(bounded)
+	if !IsPassing(err) || ctx.Err() != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.silent[shard] = err
+	return errSilent
+}
+
+// lookUp uses a dry run. Unlike GetRevocation, that answers for an epoch that a new leader cannot confirm.
+func (s *search) lookUp(ctx context.Context, epoch *apiv1.RootEpoch) (state *apiv1.Revocation, err error) {
+	err = s.ask(ctx, s.shardOf(epoch.Root), func(ctx context.Context) error {
+		preview, err := s.client.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, DryRun: true})
+		if errors.Is(err, reason.Forbidden) {
+			state, err = s.client.GetRevocation(ctx, epoch) // An auditor may preview too.
+		} else if err == nil {
+			state = preview.Revocations[0]
+		}
+		return err
+	})
+	return state, err
+}
+
+// find returns the listed epochs, or the matching ones that are not yet acknowledged, and the shards that may have
+// more. With a list that needs correcting, it returns the other lines' epochs as well as the error.
+func (s *search) find(ctx context.Context, selection Selection) (set Epochs, unreached []string, err error) {
+	if selection.List == nil {
+		set, err = s.match(ctx, selection)
+		return set, slices.Sorted(maps.Keys(s.silent)), err
+	}
+	set, err = selection.List.resolve(ctx, s.lookUp)
+	for _, ref := range selection.List.unasked {
+		unreached = append(unreached, s.shardOf(ref.Root))
+	}
+	slices.Sort(unreached)
+	return set, slices.Compact(unreached), err
+}
+
+func (s *search) match(ctx context.Context, selection Selection) (Epochs, error) {
+	shards := s.shards.Shards
+	found := make([]Epochs, len(shards))
+	err := each(ctx, len(shards), func(ctx context.Context, i int) error {
+		filter := &apiv1.ListRootsRequest{
+			Labels: selection.Labels, Issuer: selection.Issuer, States: revocation.Unfinished, PageSize: largestPage,
+		}
+		// An older node lists every shard's roots, and only as far as the first that is silent.
+		if s.shards.ClusterVersion() >= topology.ThirdVersion {
+			filter.Shard = shards[i].Name
+		}
+		for {
+			err := s.ask(ctx, shards[i].Name, func(ctx context.Context) error {
+				page, err := s.client.ListRoots(ctx, filter)
+				for _, root := range page.GetRoots() {
+					if s.shardOf(root.Root) == shards[i].Name {
+						found[i] = append(found[i], root.Revocation)
+					}
+				}
+				filter.PageToken = page.GetNextPageToken()
+				return err
+			})
+			if errors.Is(err, errSilent) {
+				return nil
+			} else if err != nil || filter.PageToken == "" {
+				return err
+			}
+		}
+	})
+	return slices.Concat(found...).distinct(), err
+}
+
+// states returns the state of each epoch. One whose shard is silent is not known to be cut, and so counts as live.
+func (s *search) states(ctx context.Context, source string, refs []Ref) (Epochs, error) {
+	list := listOf(source, refs)
+	set, err := list.Resolve(ctx, s.lookUp)
+	for _, ref := range list.unasked {
+		set = append(set, &apiv1.Revocation{Root: ref.Root, Epoch: ref.Epoch, State: "live"})
+	}
+	return set.distinct(), err
+}
