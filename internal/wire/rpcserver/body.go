@@ -1,12 +1,15 @@
 package rpcserver
 
 import (
+	"bytes"
 	"compress/gzip"
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 const (
@@ -36,15 +39,49 @@ func countBody(r *http.Request, memory *connlimit.Hold) error {
 }
 
 type countedBody struct {
-	io.ReadCloser
+	io.Reader
 	memory *connlimit.Hold
 }
 
+// Close leaves the body to drain, and then to the server.
+func (countedBody) Close() error { return nil }
+
 func (b countedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
+	n, err := b.Reader.Read(p)
 	b.memory.Add(n * bodyFactor)
 	if b.memory.Evicted() {
 		return 0, errEvicted
 	}
 	return n, err
+}
+
+// maxDrained is how much of a refused request's body is read and dropped.
+const maxDrained = 8 * limits.Message
+
+// drain drops the rest of a body. Many clients send all of it before they read,
+// and would otherwise get a reset connection in place of the answer.
+func drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, maxDrained) }
+
+// wholeReply holds a reply back, so that it can be sent with its length while the request is still arriving.
+type wholeReply struct {
+	http.ResponseWriter
+	status int
+	body   bytes.Buffer
+}
+
+func (w *wholeReply) WriteHeader(status int)      { w.status = status }
+func (w *wholeReply) Write(p []byte) (int, error) { return w.body.Write(p) }
+
+// sendAndDrain answers at once, and then reads on. Each step fails only when the caller has gone.
+func (w *wholeReply) sendAndDrain(r *http.Request) {
+	control := http.NewResponseController(w.ResponseWriter)
+	_ = control.EnableFullDuplex()
+	w.Header().Set("Content-Length", strconv.Itoa(w.body.Len()))
+	if r.ContentLength < 0 || r.ContentLength > limits.Message {
+		w.Header().Set("Connection", "close")
+	}
+	w.ResponseWriter.WriteHeader(w.status)
+	_, _ = w.body.WriteTo(w.ResponseWriter)
+	_ = control.Flush()
+	drain(r)
 }

@@ -108,11 +108,14 @@ func (s *ConnectServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if err == nil {
 		handler.ServeHTTP(w, call)
+		drain(r)
 		return
 	}
 	s.observe(unknownMethod, err)
 	w.Header().Set(reason.Header, string(reason.Of(err)))
-	_ = s.errors.Write(w, r, toConnect(err)) // it fails only when the caller has gone
+	refusal := &wholeReply{ResponseWriter: w}
+	_ = s.errors.Write(refusal, r, toConnect(err)) // it only writes to memory
+	refusal.sendAndDrain(r)
 }
 
 // route refuses what the Connect library would refuse without a reason.
