@@ -35,6 +35,9 @@ type Log struct {
 	// newest has the latest time in each block. Clocks jump, so events are not in the order of their
 	// times, and a binary search could miss some.
 	newest []int64
+	// The stored index has the first indexed events. places has where in their block each term's later ones are.
+	indexed uint64
+	places  map[term][]byte
 }
 
 // Open returns the log that state holds, under the prefixes 'y' and 'z'.
@@ -56,6 +59,7 @@ func Open(state store.Reader) *Log {
 			return true
 		})
 	}
+	l.openTerms()
 	return l
 }
 
@@ -79,6 +83,7 @@ func (l *Log) index(before uint64, timeMs int64) {
 // Append records an event, which must not change afterwards.
 func (l *Log) Append(event *apiv1.AuditEvent) {
 	l.index(l.count, event.TimeMs)
+	l.indexTerms(l.count, event)
 	l.count++
 	key := encode(l.count)
 	l.counts.Put(countKey, key)
@@ -88,6 +93,9 @@ func (l *Log) Append(event *apiv1.AuditEvent) {
 
 // List returns one page, oldest first. It starts after the blocks that have no event since the request's time.
 func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
+	if request.Actor != "" || request.Action != "" {
+		return l.listMatches(request)
+	}
 	page := &pb.AuditPage{After: request.After}
 	for page.After < l.count && l.newest[page.After/pageSize] < request.SinceMs {
 		page.After = min((page.After/pageSize+1)*pageSize, l.count)
@@ -104,5 +112,6 @@ func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
 
 // Checkpoint freezes the events since the last one.
 func (l *Log) Checkpoint() store.Checkpoint {
+	l.storeTerms(l.count)
 	return store.Checkpoints{l.events.Checkpoint(), l.counts.Checkpoint()}
 }

@@ -35,13 +35,17 @@ func (s *Server) ListAuditEvents(
 	if err != nil {
 		return nil, err
 	}
-	groups := s.config.Cache.Map().Groups
+	m := s.config.Cache.Map()
+	groups := m.Groups
 	pages := make([]*pb.AuditPage, len(groups))
 	var asking sync.WaitGroup
 	for i, g := range groups {
 		// A group that missed a page stays out, or its events would come out of order.
 		if id := uint32(g.ID); !slices.Contains(cursor.Unreachable, id) {
 			list := &pb.ListAudit{After: cursor.Read[id], SinceMs: request.SinceMs}
+			if m.ClusterVersion() >= topology.ThirdVersion {
+				list.Actor, list.Action = request.Actor, request.Action
+			}
 			asking.Go(func() {
 				options := replica.CallOptions{Timeout: callTimeout}
 				pages[i], _ = control.Ask(ctx, s.config.Host, g.ID, list, options)
@@ -99,8 +103,13 @@ func merge(
 		if oldest < 0 {
 			return events, false
 		}
+		id := uint32(groups[oldest].ID)
+		if numbers := pages[oldest].Numbers; len(numbers) > 0 {
+			read[id] = numbers[len(numbers)-len(rest[oldest])]
+		} else {
+			read[id]++
+		}
 		events, rest[oldest] = append(events, rest[oldest][0]), rest[oldest][1:]
-		read[uint32(groups[oldest].ID)]++
 	}
 	return events, true
 }
