@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 func newSetAddressCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
@@ -17,7 +21,8 @@ func newSetAddressCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 		Use:   "set-address NODE --host HOST",
 		Short: "Give a node a new host or new ports, and keep its data",
 		Long: `Give a node a new host or new ports, and keep its data. It rewrites the node's files beside the
-cluster file, and changes the cluster map. The node need not be running.
+cluster file, and changes the cluster map. The node need not be running. It refuses a port that
+is in use, and an authority node without which the authority would stop, so move those one at a time.
 
 If the authority's own nodes have moved, the map cannot change until they meet. Then run it with
 --offline for each node that has moved, copy every node's files, restart all nodes, and run
@@ -31,6 +36,9 @@ the same commands again without --offline.`,
 		}
 		edit := func(plan *config.Plan, dir string) error {
 			relocation, err := plan.Relocate(dir, args[0], site)
+			if err == nil && !cluster.answersAs(command.Context(), relocation.Entry.Url, plan.Node(args[0]).ID) {
+				err = relocation.CheckFree(command.Context())
+			}
 			if err != nil {
 				return err
 			}
@@ -63,6 +71,18 @@ the same commands again without --offline.`,
 		"an authority node's port for operators (default: the one it has, or with --port the last of its ports)")
 	command.Flags().BoolVar(&offline, "offline", false, "only write files, because the authority is out of reach")
 	return command
+}
+
+// answersAs reports that the node runs at the URL already, as when a wrong address is being corrected.
+func (f *clusterFlags) answersAs(ctx context.Context, url string, node topology.NodeID) bool {
+	settings, err := f.config()
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	answer, err := client.AskNode(ctx, url, settings.TLS)
+	return err == nil && topology.NodeID(answer.Node) == node
 }
 
 func writeRelocation(w io.Writer, moved addedNode, offline bool) error {

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"fmt"
+	"net/url"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -89,4 +90,21 @@ func TestTheWholeClusterChangesAddress(t *testing.T) {
 	second := r.commit(token, "second")
 	r.certify("r")
 	r.checkLedger("r", map[string]string{"first": first, "second": second})
+}
+
+func TestAWrongAddressCannotStopTheAuthority(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	r.carrier("r", "tickets")
+	port, portOf := r.freePorts(), func(node int) string {
+		return must.Get(url.Parse(r.File.Nodes[node].URL)).Port()
+	}
+	first := portOf(0)
+	r.refused("node set-address authority-0 --port "+portOf(1), "is in use")
+	r.refused("node set-address authority-0 --operator-port "+first, "one port twice")
+	// Nothing is restarted, so the new ports are wrong.
+	r.run(fmt.Sprint("node set-address authority-0 --port ", port(0)))
+	r.refused(fmt.Sprint("node set-address authority-1 --port ", port(1)), "no answer from authority-0")
+	r.run("revoke r --reason test --yes")
+	r.run("node set-address authority-0 --port " + first)
+	r.awaitHealthy()
 }

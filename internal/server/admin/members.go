@@ -28,7 +28,10 @@ func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*a
 
 // SetAddress implements apiv1.ClusterServer.
 func (s *Server) SetAddress(ctx context.Context, request *apiv1.SetAddressRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_SetAddress{SetAddress: request}}, nil)
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetAddress{SetAddress: request}}
+	return s.changeMap(ctx, change, func(c *cluster) error {
+		return c.checkAuthorityOutlasts(request.Node.Name)
+	})
 }
 
 // AddService implements apiv1.ClusterServer.
@@ -174,6 +177,25 @@ func (c *cluster) checkHosts(add *apiv1.AddServiceRequest) error {
 		case n != nil && !slices.Contains(n.Services, service):
 			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; "+
 				"`rootfence service add` makes nodes that have them", name, service)
+		}
+	}
+	return nil
+}
+
+// checkAuthorityOutlasts refuses a new address that would stop the authority if it were wrong.
+// Nothing could then be revoked, and the address could not be corrected.
+func (c *cluster) checkAuthorityOutlasts(node string) error {
+	for _, g := range c.groups {
+		if g.Kind == topology.KindSink || !slices.Contains(g.Members, node) {
+			continue
+		}
+		silent := slices.DeleteFunc(slices.Clone(g.Members), func(member string) bool {
+			return member == node || c.nodes[member] != nil
+		})
+		if len(silent) > 0 && 2*(len(g.Members)-len(silent)-1) <= len(g.Members) {
+			return reason.Unavailable.Errorf("%s would stop without %s, since there is no answer from %s; "+
+				"first start that at its address, or correct its address, or use --offline",
+				g.Name, node, strings.Join(silent, ", "))
 		}
 	}
 	return nil

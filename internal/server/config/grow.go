@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strconv"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -234,15 +232,8 @@ func (p *Plan) machineAt(site Site) (*machineLoad, error) {
 
 func (p *Plan) nextPort(host string) int {
 	next := p.Description.FirstPort
-	for _, n := range p.Nodes {
-		if n.Host != host {
-			continue
-		}
-		for _, address := range n.listeners() {
-			_, text, _ := net.SplitHostPort(*address)
-			port, _ := strconv.Atoi(text)
-			next = max(next, port+1)
-		}
+	for _, port := range p.portsOn(host, nil) {
+		next = max(next, port+1)
 	}
 	return next
 }

@@ -38,6 +38,7 @@ func newAuthority(clusterID string) (KeyPair, error) {
 }
 
 // issue makes a certificate that names the node and what it hosts to its peers, and its machine to clients.
+// It names loopback too, for an operator who comes through a forwarded port.
 func issue(ca KeyPair, clusterID string, node *Placement) (KeyPair, error) {
 	issuer, err := ca.parse()
 	if err != nil {
@@ -47,11 +48,12 @@ func issue(ca KeyPair, clusterID string, node *Placement) (KeyPair, error) {
 		Subject:     pkix.Name{CommonName: node.Name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		DNSNames:    []string{peer.ServerName},
+		DNSNames:    []string{peer.ServerName, "localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		URIs:        peer.URIs(clusterID, node.ID, node.owners()),
 	}
 	if ip := net.ParseIP(node.Host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
+		template.IPAddresses = append(template.IPAddresses, ip)
 	} else {
 		template.DNSNames = append(template.DNSNames, node.Host)
 	}

@@ -2,17 +2,22 @@ package config
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica/peer"
 )
+
+// probeTimeout is how long CheckFree waits at an address.
+const probeTimeout = 500 * time.Millisecond
 
 // Relocation is a node's planned change of address.
 type Relocation struct {
@@ -24,6 +29,8 @@ type Relocation struct {
 	settings Settings
 	// listed is its peer address in the map that the plan last saw.
 	listed string
+	// claims has the new addresses at which only another program could answer.
+	claims []string
 }
 
 // Relocate plans for a node to be at another host, or at other ports. With no port it keeps those that it has.
@@ -46,6 +53,7 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 	if _, err := p.machineAt(site); err != nil {
 		return nil, err
 	}
+	had, hadHost := r.settings.ports(), r.node.Host
 	r.node.Host = site.Host
 	r.node.OperatorListen = r.settings.OperatorListen
 	r.node.listenAt(site)
@@ -53,9 +61,50 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 	if err := r.settings.check(); err != nil {
 		return nil, fmt.Errorf("node %s: %w", name, err)
 	}
+	if ports := slices.Sorted(slices.Values(r.settings.ports())); len(slices.Compact(ports)) < len(r.settings.ports()) {
+		return nil, fmt.Errorf("%s would listen on one port twice; choose another --operator-port", name)
+	}
 	moved := &Placement{Host: site.Host, Settings: r.settings}
 	r.Entry = &apiv1.Node{Name: name, Url: moved.url(moved.Listen), PeerAddress: moved.address(moved.PeerListen)}
+	others := p.portsOn(site.Host, r.node)
+	for _, port := range r.settings.ports() {
+		// A machine may have changed its address, and then the node itself answers at the ports that it had.
+		if !slices.Contains(had, port) || site.Host != hadHost && slices.Contains(others, port) {
+			r.claims = append(r.claims, net.JoinHostPort(site.Host, strconv.Itoa(port)))
+		}
+	}
 	return r, nil
+}
+
+// CheckFree refuses a new address at which something answers, since the node could not start there.
+func (r *Relocation) CheckFree(ctx context.Context) error {
+	dialer := net.Dialer{Timeout: probeTimeout}
+	for _, address := range r.claims {
+		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
+			return errors.Join(conn.Close(), fmt.Errorf("%s is in use, so %s could not start, and nothing was changed; "+
+				"choose other ports, or first stop what listens there", address, r.node.Name))
+		}
+	}
+	return nil
+}
+
+func (s *Settings) ports() (ports []int) {
+	for _, address := range s.listeners() {
+		_, text, _ := net.SplitHostPort(*address)
+		port, _ := strconv.Atoi(text)
+		ports = append(ports, port)
+	}
+	return ports
+}
+
+// portsOn returns the ports of the host's nodes, except one's.
+func (p *Plan) portsOn(host string, except *Placement) (ports []int) {
+	for _, n := range p.Nodes {
+		if n.Host == host && n != except {
+			ports = append(ports, n.ports()...)
+		}
+	}
+	return ports
 }
 
 // listeners returns every address that the node listens on, in the order of their ports.
