@@ -55,7 +55,7 @@ func encodeEnvelope(payloadType string, content any, limit int, keyID string, si
 	defer payloads.Put(buffer)
 	buffer.Reset()
 	buffer.Write(make([]byte, preAuthRoom))
-	if err := json.MarshalWrite(buffer, content, json.Deterministic(true)); err != nil {
+	if err := writeContent(buffer, content); err != nil {
 		return nil, err
 	}
 	payload := buffer.Bytes()[preAuthRoom:]
@@ -78,6 +78,13 @@ func encodeEnvelope(payloadType string, content any, limit int, keyID string, si
 	at := bytes.Index(empty, []byte(payloadOpens)) + len(payloadOpens)
 	out := append(make([]byte, 0, size), empty[:at]...)
 	return append(base64.StdEncoding.AppendEncode(out, payload), empty[at:]...), nil
+}
+
+func writeContent(buffer *bytes.Buffer, content any) error {
+	if s, ok := content.(*statement); ok {
+		return writeStatement(buffer, s)
+	}
+	return json.MarshalWrite(buffer, content, json.Deterministic(true))
 }
 
 // openEnvelope decodes an envelope's payload, but only once it is known to be the authority's.

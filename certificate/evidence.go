@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 // evidence is a manifest, leaves, amendments and releases that have been found to fit together.
@@ -75,6 +76,8 @@ func wellFormed(r ident.Root) bool {
 func (ev *evidence) addManifest(manifest []Entry) error {
 	ev.displaced, ev.scopes = map[ident.Carrier]*facts{}, [][]string{}
 	scopeOf := map[string]int{}
+	// The ids share a block of memory, of which no byte changes once it is used.
+	ids := make([]byte, 0, len(manifest)*(len(ev.root)+8))
 	for i := range manifest {
 		e, f := &manifest[i], &ev.carriers[i]
 		badParent := e.Parent.Ordinal != 0 && !wellFormed(e.Parent.Birth)
@@ -84,7 +87,9 @@ func (ev *evidence) addManifest(manifest []Entry) error {
 		if ev.find(e.Carrier) != nil {
 			return fmt.Errorf("carrier %q is in the manifest twice", e.Carrier)
 		}
-		f.Entry, f.id = e, e.Carrier.String()
+		from := len(ids)
+		ids = e.Carrier.AppendID(ids)
+		f.Entry, f.id = e, codec.View(ids[from:])
 		if ev.find(e.Carrier) == nil {
 			ev.displaced[e.Carrier] = f
 		}

@@ -1391,6 +1391,121 @@ func (x *GetCertificateRevisionRequest) GetRevision() uint32 {
 	return 0
 }
 
+type StreamCertificatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each needs its epoch, which must be cut.
+	Roots         []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamCertificatesRequest) Reset() {
+	*x = StreamCertificatesRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamCertificatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamCertificatesRequest) ProtoMessage() {}
+
+func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamCertificatesRequest.ProtoReflect.Descriptor instead.
+func (*StreamCertificatesRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StreamCertificatesRequest) GetRoots() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+// One without a root comes four times a second, and only shows that the node is alive.
+type StreamedCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// These two are as in GetCertificateResponse.
+	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Envelope      []byte `protobuf:"bytes,4,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamedCertificate) Reset() {
+	*x = StreamedCertificate{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamedCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamedCertificate) ProtoMessage() {}
+
+func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamedCertificate.ProtoReflect.Descriptor instead.
+func (*StreamedCertificate) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *StreamedCertificate) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *StreamedCertificate) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StreamedCertificate) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StreamedCertificate) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 type SignIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each needs its epoch, and a final certificate. PENDING names those that have none yet.
@@ -1403,7 +1518,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1530,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1543,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1455,7 +1570,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1582,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1595,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1501,7 +1616,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1628,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1641,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1561,7 +1676,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1688,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1701,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -1619,7 +1734,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1746,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1759,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Root) GetRoot() string {
@@ -1717,7 +1832,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1844,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1857,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -1811,7 +1926,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1938,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1951,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -1869,7 +1984,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1996,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2009,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Carrier) GetId() string {
@@ -1948,7 +2063,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2075,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2088,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -2085,7 +2200,14 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x1dGetCertificateRevisionRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"]\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\"J\n" +
+	"\x19StreamCertificatesRequest\x12-\n" +
+	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\"w\n" +
+	"\x13StreamedCertificate\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12\x1a\n" +
+	"\benvelope\x18\x04 \x01(\fR\benvelope\"]\n" +
 	"\x10SignIndexRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x1a\n" +
 	"\bincident\x18\x02 \x01(\tR\bincident\"/\n" +
@@ -2138,7 +2260,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xce\v\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xb2\f\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2153,7 +2275,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\fAmendOutcome\x12!.rootfence.v1.AmendOutcomeRequest\x1a\x15.rootfence.v1.Receipt\x12B\n" +
 	"\rGetRevocation\x12\x17.rootfence.v1.RootEpoch\x1a\x18.rootfence.v1.Revocation\x12O\n" +
 	"\x0eGetCertificate\x12\x17.rootfence.v1.RootEpoch\x1a$.rootfence.v1.GetCertificateResponse\x12k\n" +
-	"\x16GetCertificateRevision\x12+.rootfence.v1.GetCertificateRevisionRequest\x1a$.rootfence.v1.GetCertificateResponse\x12L\n" +
+	"\x16GetCertificateRevision\x12+.rootfence.v1.GetCertificateRevisionRequest\x1a$.rootfence.v1.GetCertificateResponse\x12b\n" +
+	"\x12StreamCertificates\x12'.rootfence.v1.StreamCertificatesRequest\x1a!.rootfence.v1.StreamedCertificate0\x01\x12L\n" +
 	"\tSignIndex\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.SignIndexResponse\x12^\n" +
 	"\x0fListAcceptances\x12$.rootfence.v1.ListAcceptancesRequest\x1a%.rootfence.v1.ListAcceptancesResponse\x126\n" +
 	"\aGetRoot\x12\x17.rootfence.v1.RootEpoch\x1a\x12.rootfence.v1.Root\x12L\n" +
@@ -2173,7 +2296,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
@@ -2199,94 +2322,99 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*AbandonPermitsResponse)(nil),        // 21: rootfence.v1.AbandonPermitsResponse
 	(*GetCertificateResponse)(nil),        // 22: rootfence.v1.GetCertificateResponse
 	(*GetCertificateRevisionRequest)(nil), // 23: rootfence.v1.GetCertificateRevisionRequest
-	(*SignIndexRequest)(nil),              // 24: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 25: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 26: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 27: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 28: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 29: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 30: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 31: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 32: rootfence.v1.ListCarriersResponse
-	nil,                                   // 33: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 34: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 35: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 36: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 37: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 38: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 39: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 40: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 41: rootfence.v1.Receipt
-	(*commonv1.ListPermitsRequest)(nil),   // 42: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil),  // 43: rootfence.v1.ListPermitsResponse
+	(*StreamCertificatesRequest)(nil),     // 24: rootfence.v1.StreamCertificatesRequest
+	(*StreamedCertificate)(nil),           // 25: rootfence.v1.StreamedCertificate
+	(*SignIndexRequest)(nil),              // 26: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 27: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 28: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 29: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 30: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 31: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 32: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 33: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 34: rootfence.v1.ListCarriersResponse
+	nil,                                   // 35: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 36: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 37: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 38: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 39: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.Error)(nil),                // 40: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 41: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 42: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 43: rootfence.v1.Receipt
+	(*commonv1.ListPermitsRequest)(nil),   // 44: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil),  // 45: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	33, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	38, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	40, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	34, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	36, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
 	11, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
 	15, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	38, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	39, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	35, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	40, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	41, // 15: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	39, // 16: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	41, // 17: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	36, // 18: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	40, // 19: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	37, // 20: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	28, // 21: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	31, // 22: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
-	0,  // 23: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
-	1,  // 24: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	4,  // 25: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 26: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 27: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 28: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	16, // 29: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	20, // 30: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	18, // 31: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	19, // 32: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	39, // 33: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	39, // 34: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	23, // 35: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	24, // 36: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	26, // 37: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	39, // 38: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	29, // 39: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	39, // 40: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	42, // 41: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	2,  // 42: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 43: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	6,  // 44: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 45: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 46: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 47: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 48: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	21, // 49: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	41, // 50: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	41, // 51: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	40, // 52: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 53: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 54: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 55: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	27, // 56: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	28, // 57: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	30, // 58: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	32, // 59: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	43, // 60: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	40, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	41, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	37, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	42, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	43, // 15: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	41, // 16: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	41, // 17: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	43, // 18: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	38, // 19: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	42, // 20: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	39, // 21: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	30, // 22: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	33, // 23: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	0,  // 24: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
+	1,  // 25: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
+	4,  // 26: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	8,  // 27: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	11, // 28: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	13, // 29: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	16, // 30: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	20, // 31: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	18, // 32: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	19, // 33: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	41, // 34: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	41, // 35: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	23, // 36: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	24, // 37: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	26, // 38: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	28, // 39: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	41, // 40: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	31, // 41: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	41, // 42: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	44, // 43: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	2,  // 44: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 45: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	6,  // 46: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 47: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 48: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 49: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 50: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	21, // 51: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 52: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 53: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 54: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 55: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 56: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 57: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 58: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 59: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 60: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 61: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	34, // 62: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	45, // 63: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	44, // [44:64] is the sub-list for method output_type
+	24, // [24:44] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_authority_proto_init() }
@@ -2301,7 +2429,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

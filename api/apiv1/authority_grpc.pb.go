@@ -33,6 +33,7 @@ const (
 	Authority_GetRevocation_FullMethodName          = "/rootfence.v1.Authority/GetRevocation"
 	Authority_GetCertificate_FullMethodName         = "/rootfence.v1.Authority/GetCertificate"
 	Authority_GetCertificateRevision_FullMethodName = "/rootfence.v1.Authority/GetCertificateRevision"
+	Authority_StreamCertificates_FullMethodName     = "/rootfence.v1.Authority/StreamCertificates"
 	Authority_SignIndex_FullMethodName              = "/rootfence.v1.Authority/SignIndex"
 	Authority_ListAcceptances_FullMethodName        = "/rootfence.v1.Authority/ListAcceptances"
 	Authority_GetRoot_FullMethodName                = "/rootfence.v1.Authority/GetRoot"
@@ -71,6 +72,8 @@ type AuthorityClient interface {
 	// Returns the newest certificate. Only an amendment makes one that follows a final one.
 	GetCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error)
 	GetCertificateRevision(ctx context.Context, in *GetCertificateRevisionRequest, opts ...grpc.CallOption) (*GetCertificateResponse, error)
+	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC only.
+	StreamCertificates(ctx context.Context, in *StreamCertificatesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamedCertificate], error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*SignIndexResponse, error)
 	ListAcceptances(ctx context.Context, in *ListAcceptancesRequest, opts ...grpc.CallOption) (*ListAcceptancesResponse, error)
@@ -221,6 +224,25 @@ func (c *authorityClient) GetCertificateRevision(ctx context.Context, in *GetCer
 	return out, nil
 }
 
+func (c *authorityClient) StreamCertificates(ctx context.Context, in *StreamCertificatesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamedCertificate], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Authority_ServiceDesc.Streams[1], Authority_StreamCertificates_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StreamCertificatesRequest, StreamedCertificate]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Authority_StreamCertificatesClient = grpc.ServerStreamingClient[StreamedCertificate]
+
 func (c *authorityClient) SignIndex(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*SignIndexResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SignIndexResponse)
@@ -311,6 +333,8 @@ type AuthorityServer interface {
 	// Returns the newest certificate. Only an amendment makes one that follows a final one.
 	GetCertificate(context.Context, *commonv1.RootEpoch) (*GetCertificateResponse, error)
 	GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error)
+	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC only.
+	StreamCertificates(*StreamCertificatesRequest, grpc.ServerStreamingServer[StreamedCertificate]) error
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(context.Context, *SignIndexRequest) (*SignIndexResponse, error)
 	ListAcceptances(context.Context, *ListAcceptancesRequest) (*ListAcceptancesResponse, error)
@@ -366,6 +390,9 @@ func (UnimplementedAuthorityServer) GetCertificate(context.Context, *commonv1.Ro
 }
 func (UnimplementedAuthorityServer) GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCertificateRevision not implemented")
+}
+func (UnimplementedAuthorityServer) StreamCertificates(*StreamCertificatesRequest, grpc.ServerStreamingServer[StreamedCertificate]) error {
+	return status.Error(codes.Unimplemented, "method StreamCertificates not implemented")
 }
 func (UnimplementedAuthorityServer) SignIndex(context.Context, *SignIndexRequest) (*SignIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SignIndex not implemented")
@@ -629,6 +656,17 @@ func _Authority_GetCertificateRevision_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_StreamCertificates_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(StreamCertificatesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AuthorityServer).StreamCertificates(m, &grpc.GenericServerStream[StreamCertificatesRequest, StreamedCertificate]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Authority_StreamCertificatesServer = grpc.ServerStreamingServer[StreamedCertificate]
+
 func _Authority_SignIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SignIndexRequest)
 	if err := dec(in); err != nil {
@@ -823,6 +861,11 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Authority_SpawnStream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "StreamCertificates",
+			Handler:       _Authority_StreamCertificates_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "rootfence/v1/authority.proto",

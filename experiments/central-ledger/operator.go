@@ -19,6 +19,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -127,7 +128,7 @@ func (x *experiment) revokeAll(
 func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Time, err error) {
 	r.doomed.Store(true)
 	shard := x.groups.Shard(r.key.Slot())
-	var leaves []*pb.PartitionLeaf
+	var evidence *pb.Evidence
 	for final := false; !final; {
 		reply, err := x.call(ctx, shard, &pb.Cut{
 			Roots: [][]byte{[]byte(r.key)}, WaitMs: uint32(callTimeout.Milliseconds()),
@@ -138,7 +139,7 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 		switch reply := reply.(type) {
 		case *pb.Delivered:
 			// A partition leaves out a leaf that would wait for the disk, and must be asked again.
-			final, leaves = len(reply.Leaves) > 0, reply.Leaves
+			final, evidence = len(reply.Leaves) > 0, &pb.Evidence{Leaves: reply.Leaves}
 		case *pb.Revocations:
 			final = reply.Revocations[0].Acknowledged
 		}
@@ -153,13 +154,17 @@ func (x *experiment) revoke(ctx context.Context, r *root) (acknowledged time.Tim
 		if err != nil {
 			return acknowledged, err
 		}
-		evidence := reply.(*pb.RootDetail).GetEvidence()
-		final, leaves = evidence.GetFinal(), evidence.GetLeaves()
+		evidence = reply.(*pb.RootDetail).GetEvidence()
+		final = evidence.GetFinal()
+	}
+	leaves, err := authority.SignedLeaves(evidence)
+	if err != nil {
+		return acknowledged, err
 	}
 	r.account = make([]uint32, len(r.confirmed))
 	for _, signed := range leaves {
 		var leaf leafv1.Leaf
-		if err := proto.Unmarshal(signed.Signed.Body, &leaf); err != nil {
+		if err := proto.Unmarshal(signed.Body, &leaf); err != nil {
 			return acknowledged, err
 		}
 		tallies, err := certificate.AppendTallies(nil, r.key, leaf.Counts)

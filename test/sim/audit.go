@@ -42,6 +42,7 @@ func (w *world) audit() {
 		w.awaitReplicas()
 	}
 	each(w, h.Roots, func(root *history.Root) { w.persist(root, func() bool { return w.certify(root) }) })
+	each(w, h.Roots, func(root *history.Root) { w.persist(root, func() bool { return w.certifyOnceFinal(root) }) })
 	w.replayAfterRevoke()
 	w.awaitClients()
 	ledger := w.exportLedger()

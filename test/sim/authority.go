@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -133,6 +134,28 @@ func (w *world) certify(root *history.Root) bool {
 	if err != nil {
 		return false
 	}
+	return w.judgeDetail(root, detail, status, answered)
+}
+
+// certifyOnceFinal is certify for a root that is cut, in the way of a stream of certificates.
+func (w *world) certifyOnceFinal(root *history.Root) bool {
+	status, answered := w.history.Status(root), w.history.Certificate(root)
+	request := &pb.AwaitFinal{Roots: [][]byte{[]byte(root.ID)}, WaitMs: 300}
+	reply, err := call(w, w.shard(root.ID), request)
+	expect(err, request)
+	if len(reply.GetDetails()) == 0 {
+		return false
+	}
+	if !reply.Details[0].Evidence.GetFinal() {
+		history.Violate(history.P4, "the streamed certificate of %s is provisional", root)
+	}
+	return w.judgeDetail(root, reply.Details[0], status, answered)
+}
+
+func (w *world) judgeDetail(
+	root *history.Root, detail *pb.RootDetail,
+	status func(*apiv1.Revocation), answered func(string) *certificate.Certificate,
+) bool {
 	status(detail.Root.Revocation)
 	issued, unstored, err := w.certifier(detail).Render(detail, 0)
 	if errors.Is(err, reason.Invalid) && detail.Cut == nil {

@@ -21,6 +21,7 @@ func TestDeposedLeaderScripts(t *testing.T) {
 	runScriptsOn(t, replicatedShard, []script{
 		{"deposed leader is asked about a root that it thinks live", sinks, deposedLeaderHasALiveRoot},
 		{"deposed leader is asked about a revoke that it thinks pending", sinks, deposedLeaderHasAPendingRevoke},
+		{"deposed leader is asked to stream the certificate of a root that it thinks live", sinks, deposedLeaderStreams},
 		{"deposed leader is asked for a certificate that has been amended", sinks, deposedLeaderLacksAnAmendment},
 	})
 }
@@ -54,6 +55,11 @@ func (w *world) revokeToTheEnd(root *history.Root) {
 func deposedLeaderHasALiveRoot(w *world) {
 	root, _ := w.agent()
 	w.behindItsBack(func() { w.revokeToTheEnd(root) }, func() { w.certify(root) })
+}
+
+func deposedLeaderStreams(w *world) {
+	root, _ := w.agent()
+	w.behindItsBack(func() { w.revokeToTheEnd(root) }, func() { w.certifyOnceFinal(root) })
 }
 
 func deposedLeaderHasAPendingRevoke(w *world) {

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
@@ -27,6 +32,31 @@ func fetchEnvelope(ctx context.Context, c *client.Client, epoch *apiv1.Revocatio
 		return nil, fmt.Errorf("fetching the certificate of %s: %w", Name(epoch), err)
 	}
 	return []byte(response.Envelope), nil
+}
+
+// streamEnvelopes passes the certificates of final epochs to take, many at once. It gives up when none comes for long.
+func streamEnvelopes(
+	ctx context.Context, c *client.Client, set Epochs, take func(*apiv1.Revocation, []byte) error,
+) error {
+	epochs := make(map[Ref]*apiv1.Revocation, len(set))
+	for _, r := range set {
+		epochs[Ref{r.Root, r.Epoch}] = r
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(callsAtOnce)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idle := time.AfterFunc(CallTimeout, cancel)
+	defer idle.Stop()
+	err := c.Certificates(ctx, set.refs(), func(got *apiv1.StreamedCertificate) error {
+		workers.Go(func() error { return take(epochs[Ref{got.Root, got.Epoch}], got.Envelope) })
+		idle.Reset(CallTimeout)
+		return nil
+	})
+	if err != nil {
+		err = fmt.Errorf("fetching the certificates of %s: %w", set.Some(), err)
+	}
+	return cmp.Or(workers.Wait(), err)
 }
 
 // Fetch returns an epoch's certificate, once it is verified and known to be that epoch's.
@@ -94,11 +124,26 @@ func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
 		saved := f.saved[Ref{r.Root, r.Epoch}]
 		return !IsLive(r) && (saved == nil || !saved.Final)
 	})
-	written := make([]*Saved, len(due))
-	err := each(ctx, len(due), func(ctx context.Context, i int) (err error) {
-		written[i], err = f.save(ctx, c, due[i])
+	var mu sync.Mutex
+	var written []*Saved
+	save := func(epoch *apiv1.Revocation, envelope []byte) error {
+		saved, err := f.save(epoch, envelope)
+		mu.Lock()
+		defer mu.Unlock()
+		written = append(written, saved)
 		return err
-	})
+	}
+	pending := due.Where(IsPending)
+	err := streamEnvelopes(ctx, c, due.Where(IsFinal), save)
+	if err == nil {
+		err = each(ctx, len(pending), func(ctx context.Context, i int) error {
+			envelope, err := fetchEnvelope(ctx, c, pending[i])
+			if err != nil {
+				return err
+			}
+			return save(pending[i], envelope)
+		})
+	}
 	if f.saved == nil {
 		f.saved = map[Ref]*Saved{}
 	}
@@ -110,8 +155,8 @@ func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
 	return err
 }
 
-func (f *Folder) save(ctx context.Context, c *client.Client, epoch *apiv1.Revocation) (*Saved, error) {
-	envelope, verified, err := Fetch(ctx, c, f.Trust, epoch)
+func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) {
+	_, verified, err := verifyFetched(envelope, f.Trust, epoch)
 	if err != nil {
 		return nil, err
 	}

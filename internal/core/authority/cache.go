@@ -12,16 +12,18 @@ const (
 	cachedRootBytes     = 32 << 20
 	cachedRecordBytes   = 2 << 20
 	cachedManifestBytes = 8 << 20
+	// cachedSmallBytes is for each table of counters, routes or ids.
+	cachedSmallBytes = 4 << 20
 )
 
 // openRecords returns a table of values that never change once they are stored, and may be large.
 func openRecords[M any, V interface {
 	*M
 	proto.Message
-}](state store.Reader, prefix byte) *store.Table[V] {
+}](state store.Reader, prefix byte, capacity int) *store.Table[V] {
 	// Decoded, a message takes about twice its encoded size.
 	weigh := func(value V) int { return 2 * proto.Size(value) }
-	return store.NewTable[M, V](state, prefix, cachedRecordBytes).Immutable().Weighed(weigh)
+	return store.NewTable[M, V](state, prefix, capacity).Immutable().Weighed(weigh)
 }
 
 // weighRoot runs at each change of a record, so it takes a typical size for each shared carrier.

@@ -37,8 +37,7 @@ func NewestRevision(d *pb.RootDetail) uint32 { return uint32(max(len(d.Revisions
 func (c Certifier) Render(d *pb.RootDetail, number uint32) (*apiv1.GetCertificateResponse, *pb.RootRevision, error) {
 	switch {
 	case d.Cut == nil:
-		return nil, nil, reason.Invalid.Errorf("epoch %d of root %q is live, so it has no certificate; revoke it first",
-			d.Root.Epoch, d.Root.Root)
+		return nil, nil, errLive(rootOfDetail(d))
 	case number > NewestRevision(d):
 		return nil, nil, reason.NotFound.Errorf("the certificate of %s has no revision %d; ask for 0 to %d",
 			rootOfDetail(d), number, NewestRevision(d))
@@ -63,6 +62,11 @@ func (c Certifier) Render(d *pb.RootDetail, number uint32) (*apiv1.GetCertificat
 		Envelope: codec.View(envelope), Final: d.Evidence.GetFinal(), Revision: number,
 	}
 	return response, unstored, nil
+}
+
+func errLive(root ident.Root) error {
+	return reason.Invalid.Errorf("epoch %d of root %q is live, so it has no certificate; revoke it first",
+		root.Epoch(), root.Name())
 }
 
 func (c Certifier) sign(in *certificate.Input, keyID string) (envelope, signature []byte, err error) {
@@ -94,6 +98,13 @@ func AmendmentRequests(d *pb.RootDetail) []AmendmentRequest {
 		}
 	}
 	return requests
+}
+
+// HasAmendments reports that the RootDetail's newest certificate has all of these.
+func HasAmendments(d *pb.RootDetail, amendments []*pb.PartitionAmendments) bool {
+	return all(amendments, func(a *pb.PartitionAmendments) bool {
+		return lastAmendments(d.Revisions, a.Partition).GetThrough() >= a.Through
+	})
 }
 
 // Amend signs the certificate that follows the RootDetail's newest, and returns what the shard must store.
@@ -137,9 +148,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	for entry := range entriesOfDetail(d) {
 		in.Manifest = append(in.Manifest, *entry)
 	}
-	for _, leaf := range e.GetLeaves() {
-		in.Leaves = append(in.Leaves, leaf.Signed)
-	}
+	in.Leaves, _ = SignedLeaves(e) // A certificate that lacks a leaf is refused.
 	for _, r := range e.GetReleases() {
 		in.Releases = append(in.Releases, certificate.Release{
 			Carrier: ident.CarrierFromKey(r.Carrier), HeldBy: ident.Root(r.HeldBy), Abandoned: r.Abandoned,

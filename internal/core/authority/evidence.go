@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -100,7 +103,8 @@ func (e evidence) drained(carrier ident.Carrier, partitions []uint32) (drained, 
 }
 
 func (e evidence) allClosed(partitions []uint32) bool {
-	return len(e.Leaves) == len(partitions) && all(e.Leaves, func(l *pb.PartitionLeaf) bool { return len(l.Open) == 0 })
+	return e.PackedLeaves != nil ||
+		len(e.Leaves) == len(partitions) && all(e.Leaves, func(l *pb.PartitionLeaf) bool { return len(l.Open) == 0 })
 }
 
 // hasMoreThan reports that e would add something to the other.
@@ -110,6 +114,29 @@ func (e evidence) hasMoreThan(other evidence) bool {
 			known := other.leaf(leaf.Partition)
 			return known != nil && len(known.Open) <= len(leaf.Open)
 		})
+}
+
+// pack returns the leaves as one string of bytes, which no replica need decode, or nil if any has something
+// that the shard must know of. A dozen leaves are otherwise a hundred objects in each replica's memory.
+func (e evidence) pack() []byte {
+	signed := &pb.SignedLeaves{Leaves: make([]*leafv1.SignedLeaf, len(e.Leaves))}
+	for i, leaf := range e.Leaves {
+		if leaf.Unknown == nil || explainsNoConfirmation(leaf) {
+			return nil
+		}
+		signed.Leaves[i] = leaf.Signed
+	}
+	return store.Encode(signed)
+}
+
+// SignedLeaves returns the leaves in the evidence, ascending by partition.
+func SignedLeaves(e *pb.Evidence) ([]*leafv1.SignedLeaf, error) {
+	var all pb.SignedLeaves
+	err := proto.Unmarshal(e.GetPackedLeaves(), &all)
+	for _, leaf := range e.GetLeaves() {
+		all.Leaves = append(all.Leaves, leaf.Signed)
+	}
+	return all.Leaves, err
 }
 
 func (e evidence) hasAbandoned() bool {
@@ -135,6 +162,10 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 	for _, r := range p.Releases {
 		gathered[ident.Root(r.Root)].addRelease(r.Release)
 	}
+	packed := make(map[ident.Root][]byte, len(p.Packed))
+	for _, all := range p.Packed {
+		packed[ident.Root(all.Root)] = all.Leaves
+	}
 	for _, key := range p.Roots {
 		root := ident.Root(key)
 		record, e := m.root(root), gathered[root]
@@ -145,6 +176,9 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 			m.releaseBorn(root, record, e)
 		} else {
 			e.addAnsweredReleases(root, record)
+		}
+		if leaves := packed[root]; leaves != nil && e.allReleased(record) {
+			e.Leaves, e.PackedLeaves = nil, leaves
 		}
 		if e.allClosed(record.Partitions) && e.allReleased(record) {
 			e.TimeMs, e.KeyId, e.CertificateFormat = timeMs, p.KeyId, p.CertificateFormat
@@ -201,7 +235,7 @@ func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence
 // finish makes the evidence final. That acknowledges the revoke, unless a permit was abandoned.
 func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	want := len(sharedOrdinals(record)) + len(record.Adopted)
-	if len(e.Releases) != want || len(e.Leaves) != len(record.Partitions) {
+	if len(e.Releases) != want || !e.allClosed(record.Partitions) {
 		panic(fmt.Sprintf("authority: %s ends with %d of %d releases and %d of %d leaves", root, len(e.Releases), want,
 			len(e.Leaves), len(record.Partitions)))
 	}

@@ -14,9 +14,27 @@ import (
 // evidenceWait is how long a request for a certificate waits for evidence that is about to be final.
 const evidenceWait = 750 * time.Millisecond
 
+// readAndInspect first reads from the store what the answer needs of a final epoch.
+func (r reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
+	inspect := func() { r.takeInspect(request, reply, true) }
+	if v := r.revokes[root]; v != nil && v.state.acknowledged() && request.Evidence {
+		// Its evidence is about to be final, which spares the confirmation of the leadership.
+		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.takeInspect(request, reply, false) })
+		return
+	}
+	r.readAhead(replica.Normal, r.fetchRecords(root), func() {
+		if request.Manifest || request.Evidence {
+			r.readAhead(replica.Normal, r.fetchCertificates(root), inspect)
+		} else {
+			inspect()
+		}
+	})
+}
+
 // takeInspect needs no confirmed leadership for an epoch about which nothing can change any more.
 // That is one that is final, and has no outcome that a person could amend.
-func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
 	if record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
@@ -29,7 +47,7 @@ func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Root
 			reply(nil, err)
 			return
 		}
-		r.inspect(root, request, reply, true)
+		r.inspect(root, request, reply, mayWait)
 	})
 }
 

@@ -98,8 +98,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		reply(r.reporter.gauges(), nil)
 	case *pb.Pin:
 		r.takePin(request, replica.AnswerTo(request, reply))
+	case *pb.AwaitFinal:
+		r.reporter.awaitFinal(request, replica.AnswerTo(request, reply))
 	case *pb.Inspect:
-		r.reporter.takeInspect(request, replica.AnswerTo(request, reply))
+		r.reporter.readAndInspect(request, replica.AnswerTo(request, reply))
 	default:
 		r.leader.Read(func() { r.reporter.read(request, reply) })
 	}
@@ -129,6 +131,8 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Releases, func(r *pb.RootRelease) bool { return carrier(r.GetRelease().GetCarrier()) })
 	case *pb.GetEnded:
 		return all(request.Carriers, carrier)
+	case *pb.AwaitFinal:
+		return len(request.Roots) > 0 && all(request.Roots, root)
 	case *pb.CheckRoots:
 		return all(request.Roots, root)
 	case *pb.Cut:

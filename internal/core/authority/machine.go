@@ -43,12 +43,7 @@ type Config struct {
 // entryFormat is the first byte of an entry. A new format takes a new number.
 const entryFormat = 1
 
-const (
-	// cachedKeys bounds the caches of values that are always small.
-	cachedKeys = 1 << 16
-
-	liveRootsKey = "live"
-)
+const liveRootsKey = "live"
 
 type machine struct {
 	config Config
@@ -86,14 +81,14 @@ func Open(config Config) replica.Open {
 			config:         config,
 			group:          group,
 			roots:          store.NewTable[pb.RootRecord](state, 'r', cachedRootBytes).Weighed(weighRoot),
-			counters:       store.NewTable[pb.Counter](state, 'n', cachedKeys).Immutable(),
+			counters:       openRecords[pb.Counter](state, 'n', cachedSmallBytes),
 			unacknowledged: openRootSet(state, 'u'),
 			pending:        openRootSet(state, 'w'),
 			manifests:      newManifests(state, 'm'),
-			children:       openRecords[pb.Child](state, 'c'),
-			evidence:       openRecords[pb.Evidence](state, 'e'),
-			pins:           openRecords[pb.Pin](state, 'p'),
-			routes:         store.NewTable[pb.Route](state, 's', cachedKeys).Immutable(),
+			children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
+			evidence:       openRecords[pb.Evidence](state, 'e', cachedRecordBytes),
+			pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
+			routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
 			feeds:          openFeeds(state, 'f'),
 			reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 			audit:          audit.Open(state),

@@ -141,3 +141,11 @@ func (f *manifest) add(root ident.Root, e entry) uint32 {
 	*bucket = uint32(f.len())
 	return *bucket
 }
+
+func (f *manifest) addAll(root ident.Root, entries []byte) {
+	for len(entries) > 0 {
+		var e entry
+		e, entries = nextEntry(entries)
+		f.add(root, e)
+	}
+}

@@ -44,11 +44,7 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 	}
 	f := &manifest{}
 	ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, data []byte) bool {
-		for len(data) > 0 {
-			var e entry
-			e, data = nextEntry(data)
-			f.add(root, e)
-		}
+		f.addAll(root, data)
 		return true
 	})
 	f.frozen = len(f.data)
@@ -59,11 +55,35 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 		ms.open[root] = f
 		return f
 	}
+	ms.keepFinal(root, f)
+	return f
+}
+
+func (ms *manifests) keepFinal(root ident.Root, f *manifest) {
 	if ms.finalBytes+f.size() > cachedManifestBytes {
 		ms.final, ms.finalBytes = map[ident.Root]*manifest{}, 0
 	}
 	ms.final[root], ms.finalBytes = f, ms.finalBytes+f.size()
-	return f
+}
+
+// fetchFinal appends a fetch of a final root's manifest, unless it is in memory.
+func (ms *manifests) fetchFinal(fetches []store.Fetch, root ident.Root, record *pb.RootRecord) []store.Fetch {
+	if ms.open[root] != nil || ms.final[root] != nil {
+		return fetches
+	}
+	f, born := &manifest{}, int(record.Carriers)-len(record.Adopted)
+	read := func() {
+		ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, piece []byte) bool {
+			f.addAll(root, piece)
+			return true
+		})
+		f.frozen = len(f.data)
+	}
+	return append(fetches, store.Fetch{Read: read, Keep: func() {
+		if f.len() == born { // Otherwise the store no longer has it.
+			ms.keepFinal(root, f)
+		}
+	}})
 }
 
 // data returns a manifest's entries, which must not be changed. It builds no index for those of a final root.

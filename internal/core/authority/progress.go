@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // progressBytes is the most that a command of evidence holds, unless that is one leaf.
@@ -31,7 +32,17 @@ func (p *progress) hasRoom() bool { return p.window.hasRoom(p.size) }
 
 // finish adds evidence that is expected to become final.
 func (p *progress) finish(v *revoke, next revokeState) {
-	p.addAll(v)
+	var packed []byte
+	if p.revoker.version >= topology.ThirdVersion {
+		packed = v.pack()
+	}
+	if len(packed) == 0 || len(packed) > progressBytes {
+		p.addAll(v)
+	} else {
+		p.add(v, func(*pb.PartitionLeaf) bool { return false })
+		p.makeRoom(v, len(packed))
+		p.Packed = append(p.Packed, &pb.PackedLeaves{Root: []byte(v.root), Leaves: packed})
+	}
 	p.waiting = append(p.waiting, v)
 	p.revoker.become(v, next)
 }
@@ -54,24 +65,26 @@ func (p *progress) addAll(v *revoke) { p.add(v, func(*pb.PartitionLeaf) bool { r
 // add takes the root's releases and some of its leaves, and submits the commands that this fills.
 func (p *progress) add(v *revoke, wanted func(*pb.PartitionLeaf) bool) {
 	key := []byte(v.root)
-	makeRoom := func(size int) {
-		if p.size+size > progressBytes {
-			p.submit(nil)
-			p.Roots = [][]byte{key}
-		}
-		p.size += size
-	}
 	p.Roots, p.size = append(p.Roots, key), p.size+len(key)
 	for _, leaf := range v.Leaves {
 		if wanted(leaf) {
-			makeRoom(proto.Size(leaf))
+			p.makeRoom(v, proto.Size(leaf))
 			p.Leaves = append(p.Leaves, leaf)
 		}
 	}
 	for _, release := range v.Releases {
-		makeRoom(len(key) + len(release.Carrier) + len(release.HeldBy))
+		p.makeRoom(v, len(key)+len(release.Carrier)+len(release.HeldBy))
 		p.Releases = append(p.Releases, &pb.RootRelease{Root: key, Release: release})
 	}
+}
+
+// makeRoom counts a part of a root's evidence, in a new command if this one is full.
+func (p *progress) makeRoom(v *revoke, size int) {
+	if p.size+size > progressBytes {
+		p.submit(nil)
+		p.Roots = [][]byte{[]byte(v.root)}
+	}
+	p.size += size
 }
 
 // submit ends the command, unless it is empty. then, which may be nil, runs once it and those before it are applied.
@@ -107,4 +120,5 @@ func (p *progress) applied() {
 			r.applied(v)
 		}
 	}
+	r.answerWoken()
 }

@@ -40,14 +40,19 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
 		filter := &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer, States: unfinishedStates}
-		reply(r.page(r.candidates(filter, request.After), filter), nil)
+		r.list(replica.Urgent, filter, request.After, reply)
 	case *pb.ListRoots:
-		reply(r.page(r.candidates(request.Filter, request.After), request.Filter), nil)
+		r.list(replica.Background, request.Filter, request.After, reply)
 	case *pb.ListAudit:
 		reply(r.audit.List(request), nil)
 	default:
 		reply(nil, reason.Invalid.Errorf("shard %s does not serve %T; upgrade its nodes", r.group.Name, request))
 	}
+}
+
+func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
+	candidates := r.candidates(filter, after)
+	r.readAhead(priority, r.fetchRecords(candidates...), func() { reply(r.page(candidates, filter), nil) })
 }
 
 // candidates returns the next roots of the smallest set that has all that match the filter.

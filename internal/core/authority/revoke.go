@@ -26,6 +26,7 @@ type revoker struct {
 	// changed has the revokes with news that step has yet to act on.
 	changed  []*revoke
 	waiters  map[ident.Root][]*waiter
+	woken    []*waiter
 	releases perShard[releaseQueue]
 	// ended is told of each root that turns final.
 	ended func(ident.Root)
@@ -175,6 +176,7 @@ func (r *revoker) step(now replica.Instant) replica.Instant {
 	}
 	prompt.submit(nil)
 	bulk.submit(nil)
+	r.answerWoken()
 	return min(r.trimAt, r.askForReleases(now))
 }
 

@@ -19,16 +19,20 @@ func entries(
 ) iter.Seq[*certificate.Entry] {
 	return func(yield func(*certificate.Entry) bool) {
 		var out certificate.Entry
-		scopes := map[scope][]string{}
+		scopes, last := map[scope][]string{}, scope(0)
+		var names []string
 		for ordinal, data := uint32(1), born; len(data) > 0; ordinal++ {
 			var e entry
 			e, data = nextEntry(data)
-			if scopes[e.scope] == nil {
-				scopes[e.scope] = e.scope.names(nil, services)
+			if e.scope != last {
+				if scopes[e.scope] == nil {
+					scopes[e.scope] = e.scope.names(nil, services)
+				}
+				last, names = e.scope, scopes[e.scope]
 			}
 			out = certificate.Entry{
 				Carrier: ident.Carrier{Birth: root, Ordinal: ordinal}, Parent: e.parent(root),
-				Kind: limits.Kinds[e.kind], Services: scopes[e.scope],
+				Kind: limits.Kinds[e.kind], Services: names,
 				Name: codec.View(e.name), // A manifest's bytes never change.
 			}
 			_, out.Shared = slices.BinarySearch(shared, ordinal)

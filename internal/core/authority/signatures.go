@@ -34,8 +34,8 @@ type signatures struct {
 
 func openSignatures(state store.Reader) signatures {
 	return signatures{
-		revisions: openRecords[pb.Revisions](state, 'G'),
-		unsigned:  store.NewBytesTable(state, 'U', 0),
+		revisions: openRecords[pb.Revisions](state, 'G', cachedRecordBytes),
+		unsigned:  store.NewBytesTable(state, 'U', cachedSmallBytes).Weighed(func(id []byte) int { return len(id) }),
 		signing:   store.NewTable[pb.SigningRecord](state, 'S', 1),
 	}
 }

@@ -22,11 +22,7 @@ func (r reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations])
 			reply(nil, res.refusal)
 			return
 		}
-		roots := make([]ident.Root, len(c.Roots))
-		for i, key := range c.Roots {
-			roots[i] = ident.Root(key)
-		}
-		r.report(roots, c.WaitMs, reply)
+		r.report(asRoots(c.Roots), c.WaitMs, reply)
 	})
 }
 

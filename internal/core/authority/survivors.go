@@ -22,7 +22,8 @@ const namedSurvivors = 10
 // recordSurvivors keeps a final root's survivors in its record, so that a status need not read its evidence.
 // A root with a leaf of version 1 gets none, since that version's entries must replay as they first applied.
 func (m *machine) recordSurvivors(root ident.Root, record *pb.RootRecord, e evidence) {
-	if len(e.Leaves) > 0 && all(e.Leaves, func(leaf *pb.PartitionLeaf) bool { return leaf.Unknown != nil }) {
+	sinceSecond := func(leaf *pb.PartitionLeaf) bool { return leaf.Unknown != nil }
+	if e.PackedLeaves != nil || len(e.Leaves) > 0 && all(e.Leaves, sinceSecond) {
 		record.Survivors = m.findSurvivors(root, record, e)
 	}
 }

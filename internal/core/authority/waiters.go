@@ -9,6 +9,7 @@ import (
 
 // waiter is a request that waits for some revokes.
 type waiter struct {
+	roots []ident.Root
 	// reached says whether it need not wait for a revoke in that state.
 	reached func(revokeState) bool
 	left    int
@@ -22,24 +23,37 @@ func isFinal(s revokeState) bool { return s == final }
 
 // await calls done once: when the revokes of all the roots have reached a state, or after the wait.
 func (r *revoker) await(roots []ident.Root, reached func(revokeState) bool, wait time.Duration, done func()) {
-	w := &waiter{reached: reached, done: done}
-	for _, root := range roots {
+	r.awaitAllBut(0, roots, reached, wait, done)
+}
+
+// awaitAny is await for the first of the roots.
+func (r *revoker) awaitAny(roots []ident.Root, reached func(revokeState) bool, wait time.Duration, done func()) {
+	r.awaitAllBut(len(roots)-1, roots, reached, wait, done)
+}
+
+func (r *revoker) awaitAllBut(
+	spared int, roots []ident.Root, reached func(revokeState) bool, wait time.Duration, done func(),
+) {
+	roots = slices.DeleteFunc(slices.Clone(roots), func(root ident.Root) bool {
 		v := r.revokes[root]
-		if wait > 0 && (v != nil && !reached(v.state) || v == nil && !r.root(root).Final) {
-			r.waiters[root] = append(r.waiters[root], w)
-			w.left++
-		}
-	}
-	if w.left == 0 {
+		return v != nil && reached(v.state) || v == nil && r.root(root).Final
+	})
+	w := &waiter{roots: roots, reached: reached, left: len(roots) - spared, done: done}
+	if wait == 0 || w.left <= 0 {
 		done()
 		return
 	}
-	w.timeout = r.after(wait, func() {
-		for _, root := range roots {
-			r.keepWaiters(root, slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w }))
-		}
-		done()
-	})
+	for _, root := range roots {
+		r.waiters[root] = append(r.waiters[root], w)
+	}
+	w.timeout = r.after(wait, func() { r.answer(w) })
+}
+
+func (r *revoker) answer(w *waiter) {
+	for _, root := range w.roots {
+		r.keepWaiters(root, slices.DeleteFunc(r.waiters[root], func(other *waiter) bool { return other == w }))
+	}
+	w.done()
 }
 
 func (r *revoker) keepWaiters(root ident.Root, waiters []*waiter) {
@@ -50,19 +64,25 @@ func (r *revoker) keepWaiters(root ident.Root, waiters []*waiter) {
 	}
 }
 
-// wake answers the requests for which this revoke was the last.
+// wake finds the requests for which this revoke was the last.
 func (r *revoker) wake(v *revoke) {
-	var waiting, answered []*waiter
+	var waiting []*waiter
 	for _, w := range r.waiters[v.root] {
 		if !w.reached(v.state) {
 			waiting = append(waiting, w)
 		} else if w.left--; w.left == 0 {
-			answered = append(answered, w)
+			r.timers.cancel(w.timeout)
+			r.woken = append(r.woken, w)
 		}
 	}
 	r.keepWaiters(v.root, waiting)
-	for _, w := range answered {
-		r.timers.cancel(w.timeout)
-		w.done()
+}
+
+// answerWoken runs once all the revokes of a step or a command are up to date.
+func (r *revoker) answerWoken() {
+	for len(r.woken) > 0 {
+		w := r.woken[0]
+		r.woken[0], r.woken = nil, r.woken[1:]
+		r.answer(w)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// amendmentsPerReply keeps the amendments of all a root's partitions within one entry of its shard's log.
-const amendmentsPerReply = 256
+// AmendmentsPerReply keeps the amendments of all a root's partitions within one entry of its shard's log.
+const AmendmentsPerReply = 256
 
 // leaf returns what the partition knows about a fenced root. It is no evidence until sign has signed it.
 func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
@@ -93,7 +93,7 @@ func (m *machine) amendments(request *pb.GetAmendments) *pb.PartitionAmendments 
 	if request.After >= uint64(len(rows.Amendments)) {
 		return out
 	}
-	out.Through = min(request.After+amendmentsPerReply, uint64(len(rows.Amendments)))
+	out.Through = min(request.After+AmendmentsPerReply, uint64(len(rows.Amendments)))
 	body := &leafv1.Amendments{
 		ClusterId: m.names.Cluster, Partition: group.Name, Root: root.Name(), Epoch: root.Epoch(),
 	}

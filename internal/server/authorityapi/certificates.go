@@ -2,11 +2,11 @@ package authorityapi
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -50,7 +50,9 @@ func (a *Server) certifier() authority.Certifier {
 }
 
 func (a *Server) render(detail *pb.RootDetail, revision uint32) (*apiv1.GetCertificateResponse, error) {
+	a.renders <- struct{}{}
 	response, unstored, err := a.certifier().Render(detail, revision)
+	<-a.renders
 	if unstored != nil {
 		a.unstored.add(unstored)
 	}
@@ -70,7 +72,7 @@ func (a *Server) newestCertificate(
 // withAmendments has the shard store a revision for the amendments that the RootDetail lacks, and reads it again.
 func (a *Server) withAmendments(ctx context.Context, detail *pb.RootDetail) (*pb.RootDetail, error) {
 	for {
-		news := a.newAmendments(ctx, detail)
+		news, all := a.newAmendments(ctx, detail)
 		if len(news) == 0 {
 			return detail, nil
 		}
@@ -83,16 +85,18 @@ func (a *Server) withAmendments(ctx context.Context, detail *pb.RootDetail) (*pb
 		if err == nil {
 			detail, err = a.read(ctx, inspectAll(epoch))
 		}
-		if err != nil {
-			return nil, err
+		// Asking again would chase the amendments that have come since the call began.
+		if err != nil || all && authority.HasAmendments(detail, news) {
+			return detail, err
 		}
 	}
 }
 
-func (a *Server) newAmendments(ctx context.Context, detail *pb.RootDetail) []*pb.PartitionAmendments {
+// newAmendments also reports whether these are all that the partitions had.
+func (a *Server) newAmendments(ctx context.Context, detail *pb.RootDetail) (news []*pb.PartitionAmendments, all bool) {
 	requests := authority.AmendmentRequests(detail)
 	if len(requests) == 0 {
-		return nil
+		return nil, true
 	}
 	ctx, cancel := context.WithTimeout(ctx, amendmentTimeout)
 	defer cancel()
@@ -105,13 +109,16 @@ func (a *Server) newAmendments(ctx context.Context, detail *pb.RootDetail) []*pb
 		}
 		return err
 	})
-	replies = slices.DeleteFunc(replies, func(r *pb.PartitionAmendments) bool { return r.GetSigned() == nil })
-	size := 0
+	size, all := 0, true
 	for i, reply := range replies {
-		if size >= amendmentBytes {
-			return replies[:i]
+		if reply.GetSigned() == nil {
+			continue
 		}
-		size += len(reply.Signed.Body)
+		if size >= amendmentBytes {
+			return news, false
+		}
+		news, size = append(news, reply), size+len(reply.Signed.Body)
+		all = all && reply.Through-requests[i].Request.After < sink.AmendmentsPerReply
 	}
-	return replies
+	return news, all
 }

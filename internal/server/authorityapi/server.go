@@ -7,6 +7,7 @@ package authorityapi
 import (
 	"context"
 	"log/slog"
+	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,14 +48,18 @@ type Server struct {
 	config   Config
 	cluster  string
 	unstored unstoredSignatures
-	amended  amendedRoots
-	spawned  prometheus.Counter
+	// renders bounds the certificates that are made at once. Go has no priorities, and
+	// a shard's goroutine would queue for a processor behind all of a mass revoke's.
+	renders chan struct{}
+	amended amendedRoots
+	spawned prometheus.Counter
 }
 
 // New returns a server that is ready for calls.
 func New(config Config) *Server {
 	return &Server{
 		config:  config,
+		renders: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)),
 		cluster: config.Caller.Map().Proto.ClusterId,
 		spawned: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rootfence_tokens_minted_total", Help: "Carriers' tokens that Spawn has returned.",

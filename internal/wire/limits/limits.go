@@ -4,6 +4,7 @@ package limits
 import (
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -97,3 +98,6 @@ func NewService(name string) error {
 	}
 	return nil
 }
+
+// StreamHeartbeat is the longest that a stream of certificates sends nothing.
+const StreamHeartbeat = 250 * time.Millisecond

@@ -756,7 +756,9 @@ type Progress struct {
 	// has confirmed its fence, or has a closed leaf in the evidence.
 	Drained [][]byte `protobuf:"bytes,16,rep,name=drained,proto3" json:"drained,omitempty"`
 	// Roots that have not been acknowledged, and that from now on only an entry may acknowledge.
-	Slow          [][]byte `protobuf:"bytes,17,rep,name=slow,proto3" json:"slow,omitempty"`
+	Slow [][]byte `protobuf:"bytes,17,rep,name=slow,proto3" json:"slow,omitempty"`
+	// Since version 3. Each is of one of the roots, and is stored only if that makes the root final.
+	Packed        []*PackedLeaves `protobuf:"bytes,85,rep,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +849,66 @@ func (x *Progress) GetSlow() [][]byte {
 	return nil
 }
 
+func (x *Progress) GetPacked() []*PackedLeaves {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+// All the leaves of a root, as in Evidence.packed_leaves.
+type PackedLeaves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Leaves        []byte                 `protobuf:"bytes,2,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedLeaves) Reset() {
+	*x = PackedLeaves{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedLeaves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedLeaves) ProtoMessage() {}
+
+func (x *PackedLeaves) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedLeaves.ProtoReflect.Descriptor instead.
+func (*PackedLeaves) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PackedLeaves) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *PackedLeaves) GetLeaves() []byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 type RootRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted. A manifest entry names its services by their positions here.
@@ -884,7 +946,7 @@ type RootRecord struct {
 
 func (x *RootRecord) Reset() {
 	*x = RootRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +958,7 @@ func (x *RootRecord) String() string {
 func (*RootRecord) ProtoMessage() {}
 
 func (x *RootRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +971,7 @@ func (x *RootRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRecord.ProtoReflect.Descriptor instead.
 func (*RootRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RootRecord) GetServices() []string {
@@ -1050,7 +1112,7 @@ type Survivors struct {
 
 func (x *Survivors) Reset() {
 	*x = Survivors{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1124,7 @@ func (x *Survivors) String() string {
 func (*Survivors) ProtoMessage() {}
 
 func (x *Survivors) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1137,7 @@ func (x *Survivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivors.ProtoReflect.Descriptor instead.
 func (*Survivors) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Survivors) GetRebound() uint32 {
@@ -1119,7 +1181,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1193,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1206,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Holding) GetOrdinal() uint32 {
@@ -1200,7 +1262,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1274,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1287,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Feed) GetOffset() uint64 {
@@ -1255,7 +1317,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1329,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1342,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reserve) GetEvidenceBytes() int64 {
@@ -1308,7 +1370,7 @@ type Filing struct {
 
 func (x *Filing) Reset() {
 	*x = Filing{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1382,7 @@ func (x *Filing) String() string {
 func (*Filing) ProtoMessage() {}
 
 func (x *Filing) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1395,7 @@ func (x *Filing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filing.ProtoReflect.Descriptor instead.
 func (*Filing) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Filing) GetAfter() []byte {
@@ -1359,7 +1421,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1433,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1446,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1411,7 +1473,7 @@ type SinkRoot struct {
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1485,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1498,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1485,7 +1547,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1559,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1572,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -1543,7 +1605,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1617,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1630,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -1621,7 +1683,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1695,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1708,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -1740,7 +1802,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x96\x03\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\"\xd3\x03\n" +
 	"\bProgress\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12>\n" +
 	"\breleases\x18\x02 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x14\n" +
@@ -1749,10 +1811,14 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12F\n" +
 	"\aapplied\x18\x05 \x03(\v2,.rootfence.internal.v1.Progress.AppliedEntryR\aapplied\x12\x18\n" +
 	"\adrained\x18\x10 \x03(\fR\adrained\x12\x12\n" +
-	"\x04slow\x18\x11 \x03(\fR\x04slow\x1a:\n" +
+	"\x04slow\x18\x11 \x03(\fR\x04slow\x12;\n" +
+	"\x06packed\x18U \x03(\v2#.rootfence.internal.v1.PackedLeavesR\x06packed\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
+	"\fPackedLeaves\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xd6\x06\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1855,7 +1921,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
@@ -1867,83 +1933,85 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Child)(nil),             // 7: rootfence.internal.v1.Child
 	(*Hold)(nil),              // 8: rootfence.internal.v1.Hold
 	(*Progress)(nil),          // 9: rootfence.internal.v1.Progress
-	(*RootRecord)(nil),        // 10: rootfence.internal.v1.RootRecord
-	(*Survivors)(nil),         // 11: rootfence.internal.v1.Survivors
-	(*Holding)(nil),           // 12: rootfence.internal.v1.Holding
-	(*Feed)(nil),              // 13: rootfence.internal.v1.Feed
-	(*Reserve)(nil),           // 14: rootfence.internal.v1.Reserve
-	(*Filing)(nil),            // 15: rootfence.internal.v1.Filing
-	(*Counter)(nil),           // 16: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 17: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 18: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 19: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 20: rootfence.internal.v1.PermitRecord
-	nil,                       // 21: rootfence.internal.v1.Child.LayoutsEntry
-	nil,                       // 22: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 23: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 24: rootfence.internal.v1.RootRecord.LayoutsEntry
-	nil,                       // 25: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 26: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 27: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 28: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 29: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 30: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 31: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 32: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 33: rootfence.internal.v1.Pin
-	(*StoreRevisions)(nil),    // 34: rootfence.internal.v1.StoreRevisions
-	(*Empty)(nil),             // 35: rootfence.internal.v1.Empty
-	(*apiv1.CarrierSpec)(nil), // 36: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 37: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 38: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 39: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 40: rootfence.internal.v1.CutRecord
-	(*commonv1.Survivor)(nil), // 41: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 42: rootfence.internal.v1.FeedItem
+	(*PackedLeaves)(nil),      // 10: rootfence.internal.v1.PackedLeaves
+	(*RootRecord)(nil),        // 11: rootfence.internal.v1.RootRecord
+	(*Survivors)(nil),         // 12: rootfence.internal.v1.Survivors
+	(*Holding)(nil),           // 13: rootfence.internal.v1.Holding
+	(*Feed)(nil),              // 14: rootfence.internal.v1.Feed
+	(*Reserve)(nil),           // 15: rootfence.internal.v1.Reserve
+	(*Filing)(nil),            // 16: rootfence.internal.v1.Filing
+	(*Counter)(nil),           // 17: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 18: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 19: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 20: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 21: rootfence.internal.v1.PermitRecord
+	nil,                       // 22: rootfence.internal.v1.Child.LayoutsEntry
+	nil,                       // 23: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 24: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 25: rootfence.internal.v1.RootRecord.LayoutsEntry
+	nil,                       // 26: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 27: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 28: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 29: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 30: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 31: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 32: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 33: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 34: rootfence.internal.v1.Pin
+	(*StoreRevisions)(nil),    // 35: rootfence.internal.v1.StoreRevisions
+	(*Empty)(nil),             // 36: rootfence.internal.v1.Empty
+	(*apiv1.CarrierSpec)(nil), // 37: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 38: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 39: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 40: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 41: rootfence.internal.v1.CutRecord
+	(*commonv1.Survivor)(nil), // 42: rootfence.v1.Survivor
+	(*FeedItem)(nil),          // 43: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	29, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	30, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	30, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	31, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	31, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	32, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	32, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	33, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	9,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	33, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	34, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	34, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	35, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
 	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	35, // 12: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	36, // 12: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
 	0,  // 13: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
 	3,  // 14: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
 	5,  // 15: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
 	7,  // 16: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	36, // 17: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	21, // 18: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	37, // 19: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	38, // 20: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	22, // 21: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	23, // 22: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	39, // 23: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	12, // 24: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	24, // 25: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	40, // 26: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	11, // 27: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	41, // 28: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	38, // 29: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	42, // 30: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	25, // 31: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	26, // 32: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	27, // 33: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	20, // 34: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	28, // 35: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	18, // 36: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	37, // 17: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	22, // 18: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	38, // 19: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	39, // 20: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	23, // 21: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	10, // 22: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	24, // 23: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	40, // 24: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	13, // 25: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	25, // 26: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	41, // 27: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	12, // 28: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	42, // 29: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	39, // 30: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	43, // 31: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	26, // 32: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	27, // 33: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	28, // 34: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	21, // 35: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	29, // 36: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	19, // 37: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -1974,7 +2042,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,7 @@ func (*Pin) ReplyType() *Pin                    { return nil }
 func (*SelectRoots) ReplyType() *RootPage       { return nil }
 func (*ListRoots) ReplyType() *RootPage         { return nil }
 func (*Inspect) ReplyType() *RootDetail         { return nil }
+func (*AwaitFinal) ReplyType() *RootDetails     { return nil }
 func (*StoreRevisions) ReplyType() *Empty       { return nil }
 func (*ListUnsigned) ReplyType() *UnsignedPage  { return nil }
 

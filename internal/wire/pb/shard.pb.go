@@ -1385,6 +1385,104 @@ func (x *RootDetail) GetLayouts() map[string]uint32 {
 	return nil
 }
 
+// Since version 3. Waits until any of the epochs is final, which must all be cut. Reply: RootDetails.
+type AwaitFinal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitFinal) Reset() {
+	*x = AwaitFinal{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitFinal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitFinal) ProtoMessage() {}
+
+func (x *AwaitFinal) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitFinal.ProtoReflect.Descriptor instead.
+func (*AwaitFinal) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AwaitFinal) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+func (x *AwaitFinal) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type RootDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of some of the epochs that are final, with their manifests and evidence.
+	Details       []*RootDetail `protobuf:"bytes,1,rep,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RootDetails) Reset() {
+	*x = RootDetails{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RootDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RootDetails) ProtoMessage() {}
+
+func (x *RootDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RootDetails.ProtoReflect.Descriptor instead.
+func (*RootDetails) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RootDetails) GetDetails() []*RootDetail {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 // A carrier in the manifest of a root that it was not born under.
 type Adoption struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1399,7 +1497,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1509,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1522,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Adoption) GetCarrier() []byte {
@@ -1471,7 +1569,7 @@ type CutRecord struct {
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1581,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1594,7 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CutRecord) GetActor() string {
@@ -1560,13 +1658,15 @@ type Evidence struct {
 	KeyId  string `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// That of the final certificate, or 0 for the first format.
 	CertificateFormat uint32 `protobuf:"varint,15,opt,name=certificate_format,json=certificateFormat,proto3" json:"certificate_format,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 3, an encoded SignedLeaves, in place of final leaves of which none has an unknown or abandoned outcome.
+	PackedLeaves  []byte `protobuf:"bytes,85,opt,name=packed_leaves,json=packedLeaves,proto3" json:"packed_leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1678,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1691,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Evidence) GetLeaves() []*PartitionLeaf {
@@ -1643,6 +1743,57 @@ func (x *Evidence) GetCertificateFormat() uint32 {
 	return 0
 }
 
+func (x *Evidence) GetPackedLeaves() []byte {
+	if x != nil {
+		return x.PackedLeaves
+	}
+	return nil
+}
+
+type SignedLeaves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leaves        []*leafv1.SignedLeaf   `protobuf:"bytes,1,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedLeaves) Reset() {
+	*x = SignedLeaves{}
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedLeaves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedLeaves) ProtoMessage() {}
+
+func (x *SignedLeaves) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedLeaves.ProtoReflect.Descriptor instead.
+func (*SignedLeaves) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SignedLeaves) GetLeaves() []*leafv1.SignedLeaf {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 // A signed leaf, and what the shard needs of it without decoding its tallies.
 type PartitionLeaf struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1660,7 +1811,7 @@ type PartitionLeaf struct {
 
 func (x *PartitionLeaf) Reset() {
 	*x = PartitionLeaf{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1823,7 @@ func (x *PartitionLeaf) String() string {
 func (*PartitionLeaf) ProtoMessage() {}
 
 func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1836,7 @@ func (x *PartitionLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLeaf.ProtoReflect.Descriptor instead.
 func (*PartitionLeaf) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PartitionLeaf) GetRoot() []byte {
@@ -1744,7 +1895,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1907,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1920,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Release) GetCarrier() []byte {
@@ -1809,7 +1960,7 @@ type ListAudit struct {
 
 func (x *ListAudit) Reset() {
 	*x = ListAudit{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1972,7 @@ func (x *ListAudit) String() string {
 func (*ListAudit) ProtoMessage() {}
 
 func (x *ListAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[29]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1985,7 @@ func (x *ListAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAudit.ProtoReflect.Descriptor instead.
 func (*ListAudit) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAudit) GetAfter() uint64 {
@@ -1880,7 +2031,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[30]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2043,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[30]
+	mi := &file_rootfence_internal_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2056,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditPage) GetEvents() []*apiv1.AuditEvent {
@@ -2044,7 +2195,13 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootDetail.LayoutsEntryR\alayouts\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xef\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +
+	"\n" +
+	"AwaitFinal\x12\x14\n" +
+	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"J\n" +
+	"\vRootDetails\x12;\n" +
+	"\adetails\x18\x01 \x03(\v2!.rootfence.internal.v1.RootDetailR\adetails\"\xef\x01\n" +
 	"\bAdoption\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12-\n" +
@@ -2060,7 +2217,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12'\n" +
 	"\x0fmanifest_digest\x18\x06 \x01(\fR\x0emanifestDigest\x12\x16\n" +
-	"\x06packed\x18\a \x01(\bR\x06packed\"\x91\x02\n" +
+	"\x06packed\x18\a \x01(\bR\x06packed\"\xb6\x02\n" +
 	"\bEvidence\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12:\n" +
 	"\breleases\x18\x02 \x03(\v2\x1e.rootfence.internal.v1.ReleaseR\breleases\x12\x14\n" +
@@ -2068,7 +2225,10 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\tR\x05keyId\x12-\n" +
-	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\"\x8b\x02\n" +
+	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12#\n" +
+	"\rpacked_leaves\x18U \x01(\fR\fpackedLeaves\"E\n" +
+	"\fSignedLeaves\x125\n" +
+	"\x06leaves\x18\x01 \x03(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06leaves\"\x8b\x02\n" +
 	"\rPartitionLeaf\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x125\n" +
@@ -2103,7 +2263,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
 	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
@@ -2129,70 +2289,75 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*RootPage)(nil),               // 21: rootfence.internal.v1.RootPage
 	(*Inspect)(nil),                // 22: rootfence.internal.v1.Inspect
 	(*RootDetail)(nil),             // 23: rootfence.internal.v1.RootDetail
-	(*Adoption)(nil),               // 24: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 25: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 26: rootfence.internal.v1.Evidence
-	(*PartitionLeaf)(nil),          // 27: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 28: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 29: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 30: rootfence.internal.v1.AuditPage
-	nil,                            // 31: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 32: rootfence.internal.v1.Authorize.LayoutsEntry
-	nil,                            // 33: rootfence.internal.v1.RootLayouts.LayoutsEntry
-	nil,                            // 34: rootfence.internal.v1.SelectRoots.LabelsEntry
-	nil,                            // 35: rootfence.internal.v1.RootDetail.LayoutsEntry
-	nil,                            // 36: rootfence.internal.v1.Adoption.LayoutsEntry
-	(*apiv1.CarrierSpec)(nil),      // 37: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 38: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 39: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 40: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 41: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 42: rootfence.v1.Root
-	(*Revision)(nil),               // 43: rootfence.internal.v1.Revision
-	(*leafv1.SignedLeaf)(nil),      // 44: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 45: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 46: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 47: rootfence.v1.AuditEvent
+	(*AwaitFinal)(nil),             // 24: rootfence.internal.v1.AwaitFinal
+	(*RootDetails)(nil),            // 25: rootfence.internal.v1.RootDetails
+	(*Adoption)(nil),               // 26: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),              // 27: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),               // 28: rootfence.internal.v1.Evidence
+	(*SignedLeaves)(nil),           // 29: rootfence.internal.v1.SignedLeaves
+	(*PartitionLeaf)(nil),          // 30: rootfence.internal.v1.PartitionLeaf
+	(*Release)(nil),                // 31: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 32: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 33: rootfence.internal.v1.AuditPage
+	nil,                            // 34: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 35: rootfence.internal.v1.Authorize.LayoutsEntry
+	nil,                            // 36: rootfence.internal.v1.RootLayouts.LayoutsEntry
+	nil,                            // 37: rootfence.internal.v1.SelectRoots.LabelsEntry
+	nil,                            // 38: rootfence.internal.v1.RootDetail.LayoutsEntry
+	nil,                            // 39: rootfence.internal.v1.Adoption.LayoutsEntry
+	(*apiv1.CarrierSpec)(nil),      // 40: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),         // 41: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 42: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 43: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 44: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 45: rootfence.v1.Root
+	(*Revision)(nil),               // 46: rootfence.internal.v1.Revision
+	(*leafv1.SignedLeaf)(nil),      // 47: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 48: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 49: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 50: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	31, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	34, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
-	32, // 2: rootfence.internal.v1.Authorize.layouts:type_name -> rootfence.internal.v1.Authorize.LayoutsEntry
+	35, // 2: rootfence.internal.v1.Authorize.layouts:type_name -> rootfence.internal.v1.Authorize.LayoutsEntry
 	4,  // 3: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	37, // 4: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	40, // 4: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
 	6,  // 5: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	38, // 6: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	41, // 6: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
 	7,  // 7: rootfence.internal.v1.SpawnReply.layouts:type_name -> rootfence.internal.v1.RootLayouts
-	33, // 8: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
+	36, // 8: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
 	9,  // 9: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
 	2,  // 10: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
 	11, // 11: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
-	38, // 12: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	39, // 13: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	40, // 14: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	34, // 15: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	41, // 16: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	42, // 17: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	39, // 18: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	42, // 19: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	24, // 20: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	25, // 21: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	26, // 22: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	43, // 23: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	35, // 24: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
-	37, // 25: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	36, // 26: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	27, // 27: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	28, // 28: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	44, // 29: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	45, // 30: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	46, // 31: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	47, // 32: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	41, // 12: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	42, // 13: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	43, // 14: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	37, // 15: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	44, // 16: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	45, // 17: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	42, // 18: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	45, // 19: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	26, // 20: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	27, // 21: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	28, // 22: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	46, // 23: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	38, // 24: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
+	23, // 25: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	40, // 26: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	39, // 27: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	30, // 28: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	31, // 29: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	47, // 30: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
+	47, // 31: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	48, // 32: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	49, // 33: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	50, // 34: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -2207,7 +2372,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

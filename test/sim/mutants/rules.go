@@ -87,6 +87,12 @@ var mutants = []mutant{
 		{shard + "inspect.go", "record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0",
 			"record != nil && record.Cut != nil"},
 	}},
+	{"unconfirmed-refusal-of-stream", []edit{
+		{shard + "finals.go", "r.leader.Read(func() {", "func(now func()) { now() }(func() {"},
+	}},
+	{"packed-unknown", []edit{
+		{shard + "evidence.go", "leaf.Unknown == nil || explainsNoConfirmation(leaf)", "leaf.Unknown == nil"},
+	}},
 	{"unconfirmed-read-of-amendable", []edit{
 		{shard + "inspect.go", " && record.Survivors != nil && record.Survivors.Indeterminate == 0", ""},
 	}},

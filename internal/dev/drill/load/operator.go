@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -53,10 +54,11 @@ func (g *Generator) revoke(jobs []*job, why string) {
 			g.stop(errGaveUp)
 			return
 		}
+		var acknowledged []*job
 		jobs = slices.DeleteFunc(jobs, func(j *job) bool {
 			state := states[j.root.id]
 			if err == nil || state.GetAcknowledged() {
-				g.acknowledged(j, now)
+				acknowledged = append(acknowledged, j)
 				return true
 			}
 			if len(state.GetWaitingOn()) > 0 && j.Reported == 0 {
@@ -64,6 +66,10 @@ func (g *Generator) revoke(jobs []*job, why string) {
 			}
 			return false
 		})
+		g.certify(acknowledged)
+		for _, j := range acknowledged {
+			g.acknowledged(j, now)
+		}
 		if pending && len(jobs) == 1 {
 			wait = laterWait
 			g.fetchProvisional(jobs[0])
@@ -106,14 +112,38 @@ func (g *Generator) fetchProvisional(j *job) {
 	}
 }
 
+// certify fetches the certificates of acknowledged roots. It asks for the first by itself,
+// since only such a call could show a certificate that is wrongly provisional.
+func (g *Generator) certify(jobs []*job) {
+	keep := func(j *job, envelope string) {
+		j.Final, j.Certified = envelope, g.rec.Now()
+		j.Reported = min(record.OrNever(j.Reported), j.Certified)
+	}
+	if len(jobs) > 0 {
+		g.busy.Go(func() {
+			if envelope, err := g.fetchFinal(jobs[0].root); err == nil {
+				keep(jobs[0], envelope)
+			}
+		})
+	}
+	if len(jobs) < 2 {
+		return
+	}
+	g.busy.Go(func() {
+		var epochs []*apiv1.RootEpoch
+		byRoot := map[record.RootID]*job{}
+		for _, j := range jobs[1:] {
+			epochs, byRoot[j.root.id] = append(epochs, g.epochOf(j)), j
+		}
+		g.complainOfFetch(g.Client.Certificates(g.ctx, epochs, func(c *apiv1.StreamedCertificate) error {
+			keep(byRoot[g.rec.RootNamed(c.Root, c.Epoch)], codec.View(c.Envelope))
+			return nil
+		}))
+	})
+}
+
 func (g *Generator) acknowledged(j *job, at record.Time) {
 	j.Acked = at
-	g.busy.Go(func() {
-		if envelope, err := g.fetchFinal(j.root); err == nil {
-			j.Final, j.Certified = envelope, g.rec.Now()
-			j.Reported = min(record.OrNever(j.Reported), j.Certified)
-		}
-	})
 	if j.second {
 		return
 	}
@@ -138,9 +168,13 @@ func (g *Generator) fetchFinal(r *root) (envelope string, err error) {
 		envelope = response.GetEnvelope()
 		return err
 	})
+	g.complainOfFetch(err)
+	return envelope, err
+}
+
+func (g *Generator) complainOfFetch(err error) {
 	if err != nil && g.ctx.Err() == nil {
 		g.rec.Complaints.Add(record.CertificateComplete,
 			"an acknowledged root's certificate could not be fetched", err.Error)
 	}
-	return envelope, err
 }
