@@ -4,7 +4,6 @@ package permitid
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"strconv"
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
@@ -15,6 +14,9 @@ import (
 const (
 	permitPrefix = "rfp1_"
 	maxPermitLen = 1024
+	// The layout is in the bits above the attempt's, since older clients parse permits and use every other field.
+	// A layout is a group's id, and a cluster has at most limits.Groups.
+	attemptBits = 48
 )
 
 // ID is what a permit's string says: enough to route to its partition
@@ -30,13 +32,9 @@ type ID struct {
 
 // String returns the permit as the API spells it.
 func (p ID) String() string {
-	// The layout is a part of the service's field, since older clients parse permits, and pass over that one.
-	service := p.Service
-	if p.Layout != 0 {
-		service += "~" + strconv.FormatUint(uint64(p.Layout), 10)
-	}
+	number := uint64(p.Layout)<<attemptBits | p.Attempt
 	var buf [256]byte
-	b := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buf[:0], p.Attempt), p.Cluster), service)
+	b := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buf[:0], number), p.Cluster), p.Service)
 	b = p.Carrier.AppendKey(codec.AppendBytes(b, p.Key))
 	var text [384]byte
 	return string(base64.RawURLEncoding.AppendEncode(append(text[:0], permitPrefix...), b))
@@ -44,8 +42,8 @@ func (p ID) String() string {
 
 // Parse reads a permit of the given cluster.
 func Parse(text, cluster string) (ID, error) {
-	p, err := decode(text)
-	if err != nil || p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
+	p := decode(text)
+	if p.Carrier.Ordinal == 0 || p.Attempt == 0 || p.Cluster != cluster {
 		return ID{}, reason.Invalid.Errorf(
 			"%.60q is not a permit of this cluster; send the permit as Admit returned it", text)
 	}
@@ -53,12 +51,9 @@ func Parse(text, cluster string) (ID, error) {
 }
 
 // Service returns the service of a permit that a sink has issued.
-func Service(text string) string {
-	p, _ := decode(text)
-	return p.Service
-}
+func Service(text string) string { return decode(text).Service }
 
-func decode(text string) (p ID, err error) {
+func decode(text string) (p ID) {
 	if encoded, ok := strings.CutPrefix(text, permitPrefix); ok && len(text) <= maxPermitLen {
 		if raw, err := base64.RawURLEncoding.DecodeString(encoded); err == nil {
 			r := codec.Reader{Rest: raw}
@@ -66,10 +61,6 @@ func decode(text string) (p ID, err error) {
 			p.Carrier = ident.CarrierFromKey(codec.View(r.Rest))
 		}
 	}
-	if service, number, named := strings.Cut(p.Service, "~"); named {
-		var layout uint64
-		layout, err = strconv.ParseUint(number, 10, 32)
-		p.Service, p.Layout = service, ident.Layout(layout)
-	}
-	return p, err
+	p.Layout, p.Attempt = ident.Layout(p.Attempt>>attemptBits), p.Attempt&(1<<attemptBits-1)
+	return p
 }
