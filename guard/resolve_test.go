@@ -97,14 +97,15 @@ func TestARootsManyTasksAreAskedAboutRarelyAndEndPromptly(t *testing.T) {
 			sink.open(strconv.Itoa(i), nil)
 		}
 		var questions atomic.Int64
-		ledger := resolveFor(t, running+time.Second, sink, func(context.Context, guard.Attempt) (guard.Resolution, error) {
+		ask := func(context.Context, guard.Attempt) (guard.Resolution, error) {
 			time.Sleep(50 * time.Millisecond)
 			if time.Now().After(finish) {
 				return guard.Resolution{Outcome: ident.Committed}, nil
 			}
 			questions.Add(1)
 			return guard.Resolution{Outcome: ident.Open}, nil
-		})
+		}
+		ledger := resolveFor(t, running+time.Second, sink, ask)
 		if most := tasks + 10*int64(running.Seconds()); questions.Load() > most || slices.Contains(ledger, "open") {
 			t.Errorf("after %d questions, and at most %d, the ledger has %v", questions.Load(), most, ledger)
 		}

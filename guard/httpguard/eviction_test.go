@@ -87,7 +87,8 @@ func TestAFenceEvictsTheRoot(t *testing.T) {
 		httpguard.FreeDisk(free)(p)
 		handler := p.Handler(localtest.Connect(t, r.File).Guard(service))
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
-			handler.ServeHTTP(w, q.WithContext(diskreserve.NewContext(q.Context(), func() int64 { return free - 1<<20 })))
+			reserved := diskreserve.NewContext(q.Context(), func() int64 { return free - 1<<20 })
+			handler.ServeHTTP(w, q.WithContext(reserved))
 		}))
 		defer server.Close()
 		unfinished(r.root(t).Token, "").send(t, server.URL, reason.Overloaded)

@@ -42,7 +42,8 @@ func (m mirrored) takesEitherKeyHeader(t *testing.T) {
 	}
 	q.key = "another"
 	q.send(t, m.proxies[0], reason.Invalid)
-	request{line: "POST /", token: q.token, headers: []string{"Idempotency_Key: k"}}.send(t, m.proxies[0], reason.Invalid)
+	q.key, q.headers = "", []string{"Idempotency_Key: k"}
+	q.send(t, m.proxies[0], reason.Invalid)
 	m.take(t, 0)
 }
 

@@ -75,7 +75,7 @@ func (u *upload) store(part []byte, readErr error) error {
 		_ = http.NewResponseController(u.w).SetReadDeadline(time.Now().Add(uploadTimeout))
 	}
 	if u.fenced != nil {
-		return nil
+		return nil //nolint:nilerr // It is read only for its digest.
 	}
 	if _, err := u.call.body.Write(part); err != nil {
 		return reason.Overloaded.Errorf("the request was not sent, since %v; send fewer large bodies at once", err)

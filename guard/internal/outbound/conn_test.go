@@ -147,7 +147,7 @@ func TestARequestGoesThroughAForwardProxy(t *testing.T) {
 		upstream.tls.RootCAs = secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 		request := &http.Request{URL: must.Get(ParseURL(server)), Header: http.Header{}}
 		request.URL.Opaque = "/a|b"
-		response := must.Get(upstream.RoundTrip(request))
+		response := must.Get(upstream.RoundTrip(request)) //nolint:bodyclose // It is, below.
 		if got := string(must.Get(io.ReadAll(response.Body))); got != cmp.Or(want, server+"/a|b") {
 			t.Errorf("%s got %q", server, got)
 		}

@@ -43,6 +43,19 @@ func TestRootsThatAreCutWithOpenPermitsLeaveRoomForOthers(t *testing.T) {
 	}
 }
 
+func TestRootsWhoseOpenPermitsKeepAnswersLeaveRoomForOthers(t *testing.T) {
+	w := coretest.NewWorld(t)
+	for i := range 18 {
+		carrier := w.Carrier(w.Root(fmt.Sprint("root-", i), 0, "mail"), "c", "mail")
+		for key := range 64 {
+			started := w.Permit(carrier, fmt.Sprint(key), ident.Open)
+			started.Payload = make([]byte, 32<<10)
+			kept := w.Expect(started, sink.Recorded).Row.Result
+			w.Check(len(kept) > 0 || key > 0, "root %d has no room for its first answer", i)
+		}
+	}
+}
+
 func TestTwinsAreNeverUnansweredTogether(t *testing.T) {
 	w := coretest.NewWorld(t)
 	root := w.Root("r", 0, "mail")

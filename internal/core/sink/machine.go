@@ -136,13 +136,14 @@ type applied struct {
 
 // stamp is what the leader knew when it proposed an entry.
 type stamp struct {
-	timeMs int64
-	view   slotRanges
+	timeMs  int64
+	view    slotRanges
+	version topology.Version
 }
 
 func (m *machine) applyOps(entry replica.Entry) *applied {
 	in := codec.Reader{Rest: entry.Data[1:]}
-	at := stamp{timeMs: int64(in.Uvarint()), view: in.Bytes()}
+	at := stamp{timeMs: int64(in.Uvarint()), view: in.Bytes(), version: entry.Version}
 	out := &applied{}
 	for len(in.Rest) > 0 {
 		count := in.Uvarint()

@@ -6,12 +6,14 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/share"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // permit is an open attempt.
@@ -137,12 +139,14 @@ func (ps *permits) add(p *permit) {
 }
 
 // markStopped records that the holder has stopped sending. The first such report stands.
-func (ps *permits) markStopped(p *permit, report *Op) {
+func (ps *permits) markStopped(p *permit, report *Op, version topology.Version) {
 	if p.stop != nil {
 		return
 	}
 	stop := *report
-	if size := len(stop.Payload); ps.kept+size > maxKeptBytes || ps.keptByRoot[p.root]+size > maxKeptBytesRoot {
+	size, own := len(stop.Payload), ps.keptByRoot[p.root]
+	if ps.kept+size > maxKeptBytes || own+size > maxKeptBytesRoot ||
+		version >= topology.ThirdVersion && !share.Fits(size, own, ps.kept, maxKeptBytes) {
 		stop.Payload = nil
 	}
 	ps.setStop(p, stop.Append(nil))

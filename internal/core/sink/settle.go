@@ -17,7 +17,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		return noSuchPermit
 	}
 	if op.Outcome == ident.Open {
-		m.permits.markStopped(open, op)
+		m.permits.markStopped(open, op, at.version)
 		m.result.Root, m.result.Row = open.root, open.row()
 		return Recorded
 	}
