@@ -1,11 +1,15 @@
 package outbound
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,36 +32,65 @@ type conn struct {
 func (u *Upstream) dial(ctx context.Context) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	// The first hop is the forward proxy, if there is one.
 	hop := cmp.Or(u.proxy, u.URL)
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", Address(hop))
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket: &socket{Conn: tcp}}
-	c.stream = c.socket
 	// This also closes it after any failure below.
 	stopWatching := context.AfterFunc(ctx, func() { tcp.Close() })
-	if hop.Scheme == "https" {
-		config := u.tls.Clone()
-		config.ServerName = hop.Hostname()
-		secured := tls.Client(c.socket, config)
-		if err := secured.Handshake(); err != nil {
-			return nil, err
-		}
-		c.stream = secured
+	c, proxy := &conn{socket: &socket{Conn: tcp}}, u.proxy
+	c.stream, err = u.secure(c.socket, hop)
+	if err == nil && proxy != nil && u.URL.Scheme == "https" {
+		// net/http would put its own TLS on the tunnel, and close that too soon.
+		c.stream, err = u.tunnel(c.stream)
+		proxy = nil
+	}
+	if err != nil {
+		return nil, err
 	}
 	dialed := func(context.Context, string, string) (net.Conn, error) {
 		return &keptOpen{Conn: c.stream, released: make(chan struct{})}, nil
 	}
 	transport := &http.Transport{
-		Proxy: http.ProxyURL(u.proxy), DialContext: dialed, DialTLSContext: dialed, TLSClientConfig: u.tls,
+		Proxy: http.ProxyURL(proxy), DialContext: dialed, DialTLSContext: dialed,
 		DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 	}
 	if c.ClientConn, err = transport.NewClientConn(ctx, u.URL.Scheme, u.address); err != nil || !stopWatching() {
 		return nil, cmp.Or(err, ctx.Err())
 	}
 	return c, nil
+}
+
+// secure starts TLS if the server's URL asks for it.
+func (u *Upstream) secure(c net.Conn, server *url.URL) (net.Conn, error) {
+	if server.Scheme != "https" {
+		return c, nil
+	}
+	config := u.tls.Clone()
+	config.ServerName = server.Hostname()
+	secured := tls.Client(c, config)
+	return secured, secured.Handshake()
+}
+
+// tunnel reaches the upstream through a connection to the forward proxy.
+func (u *Upstream) tunnel(c net.Conn) (net.Conn, error) {
+	connect := &http.Request{Method: http.MethodConnect, URL: &url.URL{Host: u.address}, Header: http.Header{}}
+	if user := u.proxy.User; user != nil {
+		connect.Header.Set("Proxy-Authorization", basic(user))
+	}
+	if err := connect.Write(c); err != nil {
+		return nil, err
+	}
+	//nolint:bodyclose // The rest of the connection is the tunnel.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(c, maxHeaderBytes)), connect)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the forward proxy answered %s", response.Status)
+	}
+	return u.secure(c, u.URL)
 }
 
 // abort ends any read or write under way.

@@ -2,7 +2,6 @@ package outbound
 
 import (
 	"bufio"
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -128,11 +127,15 @@ func TestARequestGoesThroughAForwardProxy(t *testing.T) {
 	}))
 	defer secure.Close()
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Proxy-Authorization") != "Basic bWU6c2VzYW1l" {
+			w.WriteHeader(http.StatusProxyAuthRequired)
+			return
+		}
 		if r.Method != http.MethodConnect {
 			_, _ = io.WriteString(w, r.RequestURI)
 			return
 		}
-		server := must.Get(net.Dial("tcp", secure.Listener.Addr().String()))
+		server := must.Get(net.Dial("tcp", r.Host))
 		defer server.Close()
 		client, _, _ := http.NewResponseController(w).Hijack()
 		defer client.Close()
@@ -141,17 +144,43 @@ func TestARequestGoesThroughAForwardProxy(t *testing.T) {
 		_, _ = io.Copy(server, client)
 	}))
 	defer proxy.Close()
-	for server, want := range map[string]string{secure.URL: "through the tunnel", "http://127.0.0.1:1": ""} {
+	plain := strings.Replace(secure.URL, "https", "http", 1)
+	for server, want := range map[string]string{secure.URL: "through the tunnel", plain: plain + "/a|b"} {
 		upstream := newUpstream(t, server)
-		upstream.proxy = must.Get(ParseURL(proxy.URL))
+		upstream.proxy = must.Get(ParseURL(strings.Replace(proxy.URL, "//", "//me:sesame@", 1)))
 		upstream.tls.RootCAs = secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 		request := &http.Request{URL: must.Get(ParseURL(server)), Header: http.Header{}}
 		request.URL.Opaque = "/a|b"
 		response := must.Get(upstream.RoundTrip(request)) //nolint:bodyclose // It is, below.
-		if got := string(must.Get(io.ReadAll(response.Body))); got != cmp.Or(want, server+"/a|b") {
+		if got := string(must.Get(io.ReadAll(response.Body))); got != want {
 			t.Errorf("%s got %q", server, got)
 		}
 		response.Body.Close()
+	}
+}
+
+func TestAnUploadOutlastsAnEarlyAnswerOverTLS(t *testing.T) {
+	const size = 30 << 20
+	answered, received := make(chan struct{}), make(chan int64)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		c, stream, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		_, _ = io.WriteString(c, answerWith(""))
+		<-answered
+		n, _ := io.CopyN(io.Discard, stream, size)
+		received <- n
+	}))
+	defer server.Close()
+	upstream := newUpstream(t, server.URL)
+	upstream.tls.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	request := must.Get(http.NewRequest(http.MethodPut, server.URL, strings.NewReader(strings.Repeat("x", size))))
+	response, err := upstream.RoundTrip(request)
+	must.Do(t, err)
+	close(answered)
+	_, err = io.Copy(io.Discard, response.Body)
+	response.Body.Close()
+	if n := <-received; n != size || err != nil {
+		t.Errorf("the server got %d bytes, and the answer ended with %v", n, err)
 	}
 }
 

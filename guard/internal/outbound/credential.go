@@ -53,8 +53,7 @@ type Credential struct {
 func readCredential(path string, user *url.Userinfo) (*Credential, error) {
 	c := &Credential{header: http.Header{}, public: map[string]bool{}}
 	if user != nil {
-		password, _ := user.Password()
-		c.add("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)), secret)
+		c.add("Authorization", basic(user), secret)
 	}
 	if path == "" {
 		return c, nil
@@ -86,6 +85,11 @@ func readCredential(path string, user *url.Userinfo) (*Credential, error) {
 		}
 	}
 	return c, nil
+}
+
+func basic(user *url.Userinfo) string {
+	password, _ := user.Password()
+	return "Basic " + base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password))
 }
 
 // isPastedMark reports a character that an editor or a web page slips into a value, and no upstream expects.

@@ -13,7 +13,7 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-func credentialOf(t *testing.T, lines string) *Credential {
+func credentialOf(t testing.TB, lines string) *Credential {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "headers")
 	must.Do(t, os.WriteFile(path, []byte(lines), 0o600))
@@ -122,5 +122,20 @@ func TestASecretInsideBase64IsMasked(t *testing.T) {
 				t.Errorf("after %q it came as %s", before, text)
 			}
 		}
+	}
+}
+
+func BenchmarkMask(b *testing.B) {
+	text := bytes.Repeat([]byte(`{"id": "cus_9s6XKzkNRiz8i3", "note": "only the owner knows"}, `), 512)
+	for name, line := range map[string]string{
+		"key": "X-Key: sk_live_4eC39HqLyjWDarjtT1zdp7dc", "words": "X-Key: only-the-proxy-knows",
+	} {
+		credential := credentialOf(b, line)
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				credential.Mask(text)
+			}
+		})
 	}
 }

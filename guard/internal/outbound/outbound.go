@@ -18,7 +18,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -83,8 +82,9 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 	}
 	target.User = nil
 	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: target})
-	if err != nil {
-		return nil, errors.New("HTTP_PROXY or HTTPS_PROXY is not a forward proxy's URL; correct it, or unset it")
+	if err != nil || proxy != nil && proxy.Scheme != "http" && proxy.Scheme != "https" {
+		return nil, errors.New("HTTP_PROXY or HTTPS_PROXY is not an http or https URL; " +
+			"correct it, or add the host to NO_PROXY")
 	}
 	return &Upstream{
 		URL: target, Credential: credential, address: Address(target), proxy: proxy, tls: new(tls.Config),
@@ -92,10 +92,13 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 	}, nil
 }
 
-// Address returns the host and the port of a URL.
+// Address returns the host and the port of an http or https URL.
 func Address(u *url.URL) string {
-	defaults := map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}
-	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaults[u.Scheme]))
+	defaultPort := "80"
+	if u.Scheme == "https" {
+		defaultPort = "443"
+	}
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPort))
 }
 
 // RoundTrip adds the credential to the request's headers, and sends it. Nothing more is sent once it has failed, or
@@ -116,8 +119,7 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort), sent: make(chan struct{})}
 	request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: b.wrote}))
 	request.Close = request.Close || isHead
-	if target := *request.URL; target.Opaque != "" && target.Scheme == "http" && u.proxy != nil &&
-		strings.HasPrefix(u.proxy.Scheme, "http") {
+	if target := *request.URL; target.Opaque != "" && target.Scheme == "http" && u.proxy != nil {
 		// A forward proxy needs the whole URL.
 		target.Opaque = "//" + target.Host + target.Opaque
 		request.URL = &target
