@@ -2,8 +2,9 @@ package check
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
@@ -12,16 +13,23 @@ import (
 // claims is the documented part of a certificate. The checker reads it for
 // itself, as any outside auditor would.
 type claims struct {
-	Root     string
-	Epoch    uint32
-	Final    bool
-	Verdict  string
-	Carriers []entry
+	Root     string  `json:"root"`
+	Epoch    uint32  `json:"epoch"`
+	Final    bool    `json:"final"`
+	Verdict  string  `json:"verdict"`
+	Carriers []entry `json:"carriers"`
 }
 
 type entry struct {
-	ID, Name, Parent, Bucket, ReboundTo   string
-	Accepted, Refused, Read, NotProcessed uint64
+	ID           string `json:"id"`
+	Name         string `json:"name"`
+	Parent       string `json:"parent"`
+	Bucket       string `json:"bucket"`
+	ReboundTo    string `json:"reboundTo"`
+	Accepted     uint64 `json:"accepted"`
+	Refused      uint64 `json:"refused"`
+	Read         uint64 `json:"read"`
+	NotProcessed uint64 `json:"notProcessed"`
 }
 
 const (
@@ -32,8 +40,12 @@ const (
 )
 
 func readClaims(envelope string) (*claims, error) {
-	var outer struct{ Payload []byte }
-	var statement struct{ Predicate claims }
+	var outer struct {
+		Payload []byte `json:"payload"`
+	}
+	var statement struct {
+		Predicate claims `json:"predicate"`
+	}
 	if err := json.Unmarshal([]byte(envelope), &outer); err != nil {
 		return nil, err
 	}
