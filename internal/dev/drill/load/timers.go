@@ -42,16 +42,21 @@ func (t tasks) Less(i, j int) bool { return t[i].at < t[j].at }
 func (t tasks) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
 func (t *tasks) Push(x any)        { *t = append(*t, x.(task)) }
 
+// Pop returns nothing, and push does without Push. An interface value would be allocated under the queue's lock.
 func (t *tasks) Pop() any {
 	last := len(*t) - 1
-	popped := (*t)[last]
 	(*t)[last], *t = task{}, (*t)[:last]
-	return popped
+	return nil
+}
+
+func (t *tasks) push(next task) {
+	*t = append(*t, next)
+	heap.Fix(t, len(*t)-1)
 }
 
 func newTimers(ctx context.Context, clock *record.Record) *timers {
 	a := new(timers)
-	for range max(runtime.GOMAXPROCS(0)/8, 1) {
+	for range max(runtime.GOMAXPROCS(0)/4, 1) {
 		p := &timerQueue{earlier: make(chan struct{}, 1)}
 		a.queues = append(a.queues, p)
 		a.running.Go(func() { p.run(ctx, clock) })
@@ -61,12 +66,23 @@ func newTimers(ctx context.Context, clock *record.Record) *timers {
 
 func (a *timers) wait() { a.running.Wait() }
 
+// lockOne takes a queue that is free, if there is one. On a busy machine, a wait for a lock takes milliseconds.
+func (a *timers) lockOne() *timerQueue {
+	first := rand.IntN(len(a.queues))
+	for i := range a.queues {
+		if p := a.queues[(first+i)%len(a.queues)]; p.mu.TryLock() {
+			return p
+		}
+	}
+	a.queues[first].mu.Lock()
+	return a.queues[first]
+}
+
 func (a *timers) add(at record.Time, run func()) {
-	p := a.queues[rand.IntN(len(a.queues))]
-	p.mu.Lock()
+	p := a.lockOne()
 	closed, first := p.closed, len(p.tasks) == 0 || at < p.tasks[0].at
 	if !closed {
-		heap.Push(&p.tasks, task{at, run})
+		p.tasks.push(task{at, run})
 	}
 	p.mu.Unlock()
 	if closed {
@@ -108,7 +124,8 @@ func (p *timerQueue) runUntil(now record.Time) record.Time {
 			p.mu.Unlock()
 			return next
 		}
-		due := heap.Pop(&p.tasks).(task)
+		due := p.tasks[0]
+		heap.Pop(&p.tasks)
 		p.mu.Unlock()
 		due.run()
 	}

@@ -1,10 +1,13 @@
 package raw
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -29,9 +32,16 @@ type Lane struct {
 	// batches goes to whichever stream has waited longest.
 	batches chan []Call
 	start   sync.Once
+	// inboxes are several, because a sender that waits for a lock on a busy machine waits for milliseconds.
+	inboxes [16]inbox
+}
 
+type inbox struct {
 	mu      sync.Mutex
 	offered []offer
+	// spare belongs to take.
+	spare []offer
+	_     cpu.CacheLinePad
 }
 
 type offer struct {
@@ -52,15 +62,22 @@ func (p *Pool) Lane(group *topology.Group, protocol Protocol) *Lane {
 // Offer queues a call with a payload of that size. It never blocks.
 func (l *Lane) Offer(call Call, bytes int) {
 	l.start.Do(func() { l.pool.running.Go(l.run) })
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.offered = append(l.offered, offer{call, uint32(bytes)})
+	in := &l.inboxes[rand.IntN(len(l.inboxes))]
+	for !in.mu.TryLock() {
+		in = &l.inboxes[rand.IntN(len(l.inboxes))]
+	}
+	defer in.mu.Unlock()
+	in.offered = append(in.offered, offer{call, uint32(bytes)})
 }
 
-func (l *Lane) waiting() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.offered)
+func (l *Lane) waiting() (n int) {
+	for i := range l.inboxes {
+		in := &l.inboxes[i]
+		in.mu.Lock()
+		n += len(in.offered)
+		in.mu.Unlock()
+	}
+	return n
 }
 
 // batch is calls that go in one message.
@@ -71,11 +88,17 @@ type batch struct {
 
 // take appends the calls that have been offered, in batches.
 func (l *Lane) take(batches []batch) []batch {
-	l.mu.Lock()
-	offered := l.offered
-	l.offered = make([]offer, 0, min(2*len(offered), batchCalls))
-	l.pool.taken.Add(int64(len(offered)))
-	l.mu.Unlock()
+	var offered []offer
+	for i := range l.inboxes {
+		in := &l.inboxes[i]
+		in.mu.Lock()
+		in.offered, in.spare = in.spare[:0], in.offered
+		if n := len(in.spare); n > 0 {
+			l.pool.taken.Add(int64(n))
+		}
+		in.mu.Unlock()
+		offered = append(offered, in.spare...)
+	}
 	for now := time.Now(); len(offered) > 0; {
 		calls, bytes := make([]Call, 0, min(len(offered), batchCalls)), 0
 		for ; len(offered) > 0 && len(calls) < batchCalls && bytes < batchBytes; offered = offered[1:] {

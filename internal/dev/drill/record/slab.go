@@ -6,15 +6,16 @@ import (
 )
 
 const (
-	chunkBits = 16
-	chunkLen  = 1 << chunkBits
+	chunkBits   = 16
+	chunkLen    = 1 << chunkBits
+	chunksAhead = 4
 )
 
 // Slab is a list that many goroutines append to, and whose items never move. If
 // T has no pointers, the garbage collector never looks inside it.
 type Slab[ID ~uint32, T any] struct {
 	length atomic.Uint32
-	grow   sync.Mutex
+	grow   [2 * chunksAhead]sync.Mutex
 	chunks [1 << (32 - chunkBits)]atomic.Pointer[[chunkLen]T]
 }
 
@@ -32,16 +33,21 @@ func (s *Slab[ID, T]) Reserve(n int) ID {
 		panic("record: more than 2^32 items in one list")
 	}
 	for chunk := first >> chunkBits; chunk <= end>>chunkBits; chunk++ {
-		if s.chunks[chunk].Load() == nil {
-			s.allocate(chunk)
-		}
+		s.allocate(chunk)
+	}
+	// Whoever is first into a chunk has a later one made, so that no sender waits for megabytes to be cleared.
+	if later := end>>chunkBits + chunksAhead; first>>chunkBits != end>>chunkBits && int(later) < len(s.chunks) {
+		go s.allocate(later)
 	}
 	return ID(first)
 }
 
 func (s *Slab[ID, T]) allocate(chunk uint32) {
-	s.grow.Lock()
-	defer s.grow.Unlock()
+	if s.chunks[chunk].Load() != nil {
+		return
+	}
+	s.grow[chunk%uint32(len(s.grow))].Lock()
+	defer s.grow[chunk%uint32(len(s.grow))].Unlock()
 	if s.chunks[chunk].Load() == nil {
 		s.chunks[chunk].Store(new([chunkLen]T))
 	}
