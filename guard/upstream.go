@@ -43,6 +43,8 @@ type Attempt struct {
 	VoidScope string
 	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
 	HolderState string
+	// Awaited is for a Resolver: the root is fenced, and its revoke waits for this attempt.
+	Awaited bool
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
 	ExternalRef string
 

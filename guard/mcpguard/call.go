@@ -3,6 +3,7 @@ package mcpguard
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"net/http"
 	"slices"
@@ -82,6 +83,9 @@ func passes(offer *toolserver.Offer, q *request) bool {
 func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	effect, err := q.effect()
 	m := methods[q.method]
+	if err == nil && m.aboutTask && m.read {
+		err = q.checkSmall()
+	}
 	if err == nil && m.aboutTask {
 		q.task, err = g.findTask(ctx, q)
 	}
@@ -93,6 +97,10 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	if q.keyless {
 		effect.Key = rand.Text()
 	}
+	// The gate counts a payload's size, and all of the params are held.
+	digest := sha256.Sum256(effect.Payload)
+	effect.Payload, effect.PayloadDigest = q.rawParams, digest[:]
+	defer out.watch(g.guard, q.token)()
 	talk := &conversation{gateway: g, request: q, agentWaits: ctx}
 	var arrived <-chan struct{}
 	if out.canStream {
@@ -157,7 +165,7 @@ type response struct {
 func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) response {
 	var first *answer
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(attempt.ID)))
+		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(attempt.ID), attempt.Fenced))
 		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
 			return guard.Result{}, guard.NotDone(err)
 		}
@@ -237,7 +245,7 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 		return refuse(err)
 	}
 	defer g.listeners.places.Leave(q.client.Carrier)
-	reply, _, err := g.send(ctx, q, talk.attach(q.forServer("")))
+	reply, _, err := g.send(ctx, q, talk.attach(q.forServer(""), func() context.Context { return ctx }))
 	switch {
 	case guard.IsFenced(context.Cause(ctx)):
 		err = context.Cause(ctx)

@@ -179,16 +179,26 @@ func badMessages(t *testing.T, r *rig) {
 	call := func(params string) string {
 		return `{"jsonrpc":"2.0","id":1,"method":"tools/call","params":` + params + `}`
 	}
-	for body, want := range map[string]int{
-		call(toolCall("k", `{"to":"a","to":"b"}`)):                    http.StatusBadRequest,
-		call(toolCall("k", `{"to":"\ud800"}`)):                        http.StatusBadRequest,
-		call(toolCall("k", "{\"to\":\"\xff\"}")):                      http.StatusBadRequest,
-		call(`{"name":"do","Name":"other"}`):                          http.StatusBadRequest,
-		call(`[]`):                                                    http.StatusBadRequest,
-		"[" + call(toolCall("k", "{}")) + "]":                         http.StatusBadRequest,
-		`{"jsonrpc":"2.0","id":null,"method":"tools/call"}`:           http.StatusBadRequest,
-		call(toolCall("k", `{"a":"`+strings.Repeat("a", 1<<20)+`"}`)): http.StatusRequestEntityTooLarge,
+	for _, body := range []string{
+		call(toolCall("k", `{"to":"a","to":"b"}`)),
+		call(toolCall("k", `{"to":"\ud800"}`)),
+		call(toolCall("k", "{\"to\":\"\xff\"}")),
+		call(`{"name":"do","Name":"other"}`),
+		call(`[]`),
+		"[" + call(toolCall("k", "{}")) + "]",
+		`{"jsonrpc":"2.0","id":null,"method":"tools/call"}`,
+		call(toolCall("k", `{"a":"`+strings.Repeat("a", 1<<20)+`"}`)),
+		// Some servers drop these without an answer, which would leave their permits open.
+		call(toolCall("k", strings.Repeat(`{"a":`, 5000)+"1"+strings.Repeat("}", 5000))),
+		call(toolCall("k", `{"n":1e400}`)),
+		call(toolCall("k", `{"n":0.`+strings.Repeat("1", 5000)+`}`)),
+		call(`{"name":"do"},"more":1`),
+		call(`{"name":"do","task":7}`),
 	} {
+		want := http.StatusBadRequest
+		if len(body) > 1<<20 {
+			want = http.StatusRequestEntityTooLarge
+		}
 		x := send(t.Context(), http.MethodPost, r.url, a.header(), []byte(body))
 		if got, _ := x.finish(); x.status != want || !got.message.Has("error") {
 			t.Errorf("%.100s got status %d and %s, want %d", body, x.status, got, want)

@@ -1,8 +1,10 @@
 package mcpguard
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,11 +20,14 @@ type conversation struct {
 	request *request
 	// agentWaits ends when the agent hangs up.
 	agentWaits context.Context
+	// fenced ends when the agent's root is.
+	fenced func() context.Context
 	// queue is nil if the agent accepts no stream.
 	queue *queue
 }
 
-func (c *conversation) attach(sent toolserver.Request) toolserver.Request {
+func (c *conversation) attach(sent toolserver.Request, fenced func() context.Context) toolserver.Request {
+	c.fenced = fenced
 	if c.queue != nil {
 		sent.Notify = c.notify
 	}
@@ -47,15 +52,19 @@ func (c *conversation) withHandles(message mcpwire.Object) mcpwire.Object {
 	return c.gateway.known.withHandles(c.request.client.Carrier.Birth, message)
 }
 
-// ask passes a request for sampling or elicitation to the agent. If the agent gives no response,
-// the server gets an error in time to end the call, so that no agent can keep a permit open.
+// ask passes a request for sampling or elicitation to the agent. If the agent gives no response, the server
+// gets an error at the fence, or in time to end the call, so that no agent can keep a permit open.
 func (c *conversation) ask(ctx context.Context, question mcpwire.Object) mcpwire.Object {
 	g, id, responded := c.gateway, rand.Text(), make(chan mcpwire.Object, 1)
 	g.questions.Store(id, responded)
 	defer g.questions.Delete(id)
-	unanswered := mcpwire.Failure(mcpwire.CodeInternalError, "the agent gave no response", nil)
+	const unanswered, revoked = "the agent gave no response", "REVOKED: the agent's root is fenced"
+	fenced := c.fenced()
+	if fenced.Err() != nil {
+		return declined(revoked)
+	}
 	if !c.queue.put(c.withHandles(question).With(mcpwire.Fields{"id": id})) {
-		return unanswered
+		return declined(unanswered)
 	}
 	deadline, limited := ctx.Deadline()
 	if !limited {
@@ -64,18 +73,37 @@ func (c *conversation) ask(ctx context.Context, question mcpwire.Object) mcpwire
 	select {
 	case response := <-responded:
 		if err := g.checkAuthority(c.agentWaits, c.request.token); err != nil {
-			return mcpwire.Failure(codeRefused, "the agent's response was refused: "+err.Error(), nil)
+			return declined("the agent's response was refused: " + err.Error())
 		}
-		if result := response.Object("result"); result != nil {
-			response["result"] = mcpwire.Encode(renamed(result, serversID))
-		}
-		return response
+		return wellFormed(response, question)
+	case <-fenced.Done():
+		return declined(revoked)
 	case <-time.After(time.Until(deadline) - g.timeout/4):
 	case <-c.agentWaits.Done():
 	case <-g.streaming.Done():
 	case <-ctx.Done():
 	}
-	return unanswered
+	return declined(unanswered)
+}
+
+// declined has a code that is a refusal, since a tool may end with the very error that it was given.
+func declined(why string) mcpwire.Object {
+	return mcpwire.Failure(mcpwire.CodeInvalidRequest, why, nil)
+}
+
+// wellFormed returns an agent's response in a form that no server drops, to wait on with the permit open.
+func wellFormed(response, question mcpwire.Object) mcpwire.Object {
+	result := response.Object("result")
+	if result == nil {
+		return declined(cmp.Or(response.Object("error").Text("message"), "the agent's response has no result"))
+	}
+	meta := result.Object("_meta").WithoutPrefix(mcpwire.MetaRelatedTask).WithoutPrefix("progresstoken")
+	maps.Copy(meta, question.Object("params").Object("_meta").Only(mcpwire.MetaRelatedTask))
+	delete(result, "_meta")
+	if len(meta) > 0 {
+		result["_meta"] = mcpwire.Encode(meta)
+	}
+	return mcpwire.Success(result)
 }
 
 // takeResponse hands an agent's response to the call that waits for it. Only that agent was told the id.

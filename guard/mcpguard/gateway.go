@@ -79,7 +79,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	gateway.listeners = newListeners(&gateway.known)
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
-		Audience: gateway.listeners, Log: cmp.Or(config.Log, slog.Default()),
+		Audience: gateway.listeners, Sink: &sinkView{guard: g}, Log: cmp.Or(config.Log, slog.Default()),
 	})
 	if err != nil {
 		return nil, err

@@ -2,14 +2,10 @@ package mcpguard
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"net/http"
 	"sync"
 	"time"
 
-	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
@@ -20,13 +16,7 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-const (
-	maxListeners = 4096
-	// checkScope marks a permit that only checks a carrier's authority, and under which nothing is ever sent.
-	checkScope = "mcp/check"
-)
-
-var errOnlyChecked = errors.New("the permit was only a check")
+const maxListeners = 4096
 
 // listener is an agent's stream of the notifications that belong to no call.
 type listener struct {
@@ -120,31 +110,6 @@ func (all *listeners) HasLeft(agent toolserver.Agent) bool {
 	return left
 }
 
-// tryPermit gives a permit back unused, and reports whether there was one. A key that has run gets its replay.
-func (g *Gateway) tryPermit(ctx context.Context, effect guard.Effect) (_ *apiv1.CommitResponse, admitted bool, _ error) {
-	effect.Operation, effect.Voidable, effect.VoidScope = "check", true, checkScope
-	done, err := g.effects.Do(ctx, effect, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
-		admitted = true
-		return guard.Result{}, guard.NotDone(errOnlyChecked)
-	})
-	if admitted {
-		return nil, true, nil
-	}
-	return done, false, err
-}
-
-// checkAuthority returns nil if the carrier could act now.
-func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error {
-	if carrierToken == "" {
-		return errNoToken
-	}
-	_, admitted, err := g.tryPermit(ctx, guard.Effect{Token: carrierToken, Key: rand.Text()})
-	if !admitted && (err == nil || reason.Of(err).Uncertain()) {
-		return reason.Unavailable.Errorf("the carrier's authority could not be checked; try again")
-	}
-	return err
-}
-
 func (g *Gateway) admitListener(ctx context.Context, l *listener) error {
 	if err := g.checkAuthority(ctx, l.token); err != nil {
 		return err
@@ -177,6 +142,7 @@ func (g *Gateway) streamSession(w http.ResponseWriter, r *http.Request, client t
 	}
 	defer g.listeners.remove(l)
 	out := newResponder(w, r, nil)
+	defer out.watch(g.guard, l.token)()
 	out.keepAlive()
 	_ = g.stream(r.Context(), out, l)
 }
@@ -192,8 +158,12 @@ func (g *Gateway) streamChanges(ctx context.Context, out *responder, q *request)
 			agreed[name], l.changes[method] = true, mcpwire.Notification(method, tagged)
 		}
 	}
-	err := g.admitListener(ctx, l)
+	err := q.checkSmall()
 	if err == nil {
+		err = g.admitListener(ctx, l)
+	}
+	if err == nil {
+		defer out.watch(g.guard, l.token)()
 		defer g.listeners.remove(l)
 		acknowledged := tagged.With(mcpwire.Fields{"notifications": agreed})
 		out.event(mcpwire.Encode(mcpwire.Notification("notifications/subscriptions/acknowledged", acknowledged)))
@@ -223,6 +193,8 @@ func (g *Gateway) stream(ctx context.Context, out *responder, l *listener) error
 			return nil
 		case <-g.streaming.Done():
 			return nil
+		case <-out.fenced.Done():
+			return context.Cause(out.fenced)
 		case <-ticker.C:
 			if g.listeners.HasLeft(l.agent) {
 				return nil

@@ -38,17 +38,14 @@ func newTask(at toolserver.Task, by guard.Attempt) task {
 	return task{at, by.Carrier.Birth, at.ID + handleMark + call}
 }
 
-// splitHandle returns the server's id and the call. The call has no Key unless the text is a handle.
-func splitHandle(text string) (id string, call guard.Effect) {
-	end := strings.LastIndex(text, handleMark)
-	if end < 0 {
-		return text, call
+// callOf returns the call that a handle names. It has no Key if the text is no handle.
+func callOf(handle string) guard.Effect {
+	parts := strings.Split(handle, handleMark)
+	named, err := base64.RawURLEncoding.DecodeString(parts[len(parts)-1])
+	if err != nil || len(parts) < 2 || len(named) <= sha256.Size {
+		return guard.Effect{}
 	}
-	named, err := base64.RawURLEncoding.DecodeString(text[end+len(handleMark):])
-	if err != nil || len(named) <= sha256.Size {
-		return text, call
-	}
-	return text[:end], guard.Effect{PayloadDigest: named[:sha256.Size], Key: string(named[sha256.Size:])}
+	return guard.Effect{PayloadDigest: named[:sha256.Size], Key: string(named[sha256.Size:])}
 }
 
 // knownTasks has the tasks that this gateway has met lately.
@@ -89,7 +86,7 @@ func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) 
 // askSinkForTask looks at the replay of the carrier's own call, and then at the open permits of its root.
 func (g *Gateway) askSinkForTask(ctx context.Context, q *request, name string) (task, error) {
 	root := q.client.Carrier.Birth
-	if _, call := splitHandle(name); call.Key != "" {
+	if call := callOf(name); call.Key != "" {
 		call.Token = q.token
 		done, _, err := g.tryPermit(ctx, call)
 		if made := restore(done.GetReceipt().GetResult()).Task; made != nil {
@@ -131,11 +128,6 @@ func (t task) handleFor(id string) string {
 	if id == t.ID {
 		return t.handle
 	}
-	return id
-}
-
-func serversID(handle string) string {
-	id, _ := splitHandle(handle)
 	return id
 }
 

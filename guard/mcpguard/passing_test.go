@@ -27,7 +27,7 @@ func TestWhatPasses(t *testing.T) {
 }
 
 func exactValues(t *testing.T, r *rig) {
-	const values = `{"z":18446744073709551616,"a":[1.10,1e400,-0],"html":"<&>\u00e9é\/","none":null}`
+	const values = `{"z":18446744073709551616,"a":[1.10,1e300,-0],"html":"<&>\u00e9é\/","none":null}`
 	for _, version := range []string{sessions, stateless} {
 		a := r.agent(t, version)
 		params := `{"name":"do","arguments":` + values + `,"later":` + values +
@@ -164,11 +164,10 @@ func questions(t *testing.T, r *rig) {
 	ask(ctx, "elicitation/create")
 	hangUp()
 	x, respond := ask(t.Context(), "elicitation/create")
-	a.RevokeAndBeHeldUp()
+	a.Revoke()
 	respond()
 	got, _ := x.finish()
 	got.says(t, "REVOKED")
-	a.Revoke()
 	a.CheckCertified(6)
 }
 

@@ -10,6 +10,7 @@ import (
 	"mime"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,6 +32,13 @@ const (
 	// slotTimeout is how long a large request waits for a slot, and then how long it has to arrive.
 	slotTimeout = 10 * time.Second
 	maxID       = 256
+)
+
+const (
+	maxDepth  = 64
+	maxDigits = 500
+	// minTaskLifetime is the least that a server is asked to keep a task for.
+	minTaskLifetime = time.Hour
 )
 
 // rejection is the answer to a message that is not valid MCP.
@@ -69,10 +77,8 @@ func (g *Gateway) readMessage(w http.ResponseWriter, r *http.Request) (mcpwire.O
 		return nil, rejectf(http.StatusRequestEntityTooLarge, mcpwire.CodeInvalidRequest,
 			"TOO_LARGE: the request has over %d bytes; send less", limits.Payload)
 	}
-	// A server could read a repeated name or broken Unicode otherwise than the key's digest does.
-	if err != nil || !jsontext.Value(body.Bytes()).IsValid() {
-		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeParseError,
-			"the body is not whole JSON, repeats a name in an object, or is not valid Unicode; send valid JSON")
+	if err = cmp.Or(err, checkJSON(body.Bytes())); err != nil {
+		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeParseError, "the body is refused: %.200s", err.Error())
 	}
 	message := mcpwire.AsObject(body.Bytes())
 	id := message["id"]
@@ -84,12 +90,33 @@ func (g *Gateway) readMessage(w http.ResponseWriter, r *http.Request) (mcpwire.O
 	return message, nil
 }
 
+// checkJSON refuses what a server could read otherwise than the key's digest does: a repeated name or broken
+// Unicode. It also refuses what common parsers give up on, since a stdio server then gives no answer.
+func checkJSON(text []byte) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	for {
+		next, err := decoder.ReadToken()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return fmt.Errorf("send valid JSON (%w)", err)
+		case decoder.StackDepth() > maxDepth:
+			return fmt.Errorf("it is nested over %d deep; send less", maxDepth)
+		case next.Kind() == '0':
+			if _, err := strconv.ParseFloat(next.String(), 64); err != nil || len(next.String()) > maxDigits {
+				return fmt.Errorf("a number is over 1.7e308 or has over %d digits; send it as a string", maxDigits)
+			}
+		}
+	}
+}
+
 // takeSlot lets one more large request be read, or returns nil. Callers with
-// a valid token have slots of their own, which those with none cannot use up.
+// a live token have slots of their own, which those with none cannot use up.
 func (g *Gateway) takeSlot(r *http.Request) (release func()) {
 	text := r.Header.Get(gate.TokenHeader)
 	parsed, err := token.Parse(text)
-	if err == nil && g.guard.Authenticate(r.Context(), text) == nil && g.knownSenders.Enter(parsed.Carrier) == nil {
+	if err == nil && g.guard.CheckToken(r.Context(), text) == nil && g.knownSenders.Enter(parsed.Carrier) == nil {
 		return func() { g.knownSenders.Leave(parsed.Carrier) }
 	}
 	select {
@@ -102,9 +129,10 @@ func (g *Gateway) takeSlot(r *http.Request) (release func()) {
 
 // request is an agent's JSON-RPC request. Nothing in it is verified.
 type request struct {
-	message, params, meta mcpwire.Object
-	method                string
-	header                http.Header
+	method       string
+	rawParams    []byte
+	params, meta mcpwire.Object
+	header       http.Header
 	// token is "" if the request has none.
 	token  string
 	client toolserver.Client
@@ -116,35 +144,52 @@ type request struct {
 
 func (q *request) stateless() bool { return q.client.Version == mcpwire.Stateless }
 
+// checkSmall is for a request that is held for long, and is no effect, so that the gate does not count it.
+func (q *request) checkSmall() error {
+	return limits.Count("bytes of params", len(q.rawParams), smallBody)
+}
+
 func newRequest(
 	message mcpwire.Object, header http.Header, client toolserver.Client, offer *toolserver.Offer,
 ) (*request, *rejection) {
-	q := &request{message: message, method: message.Method(), params: message.Object("params"), header: header}
+	q := &request{method: message.Method(), rawParams: message["params"], header: header}
+	q.params = mcpwire.AsObject(q.rawParams)
 	q.meta, q.client = q.params.Object("_meta"), client
-	if message.Has("params") && q.params == nil || q.params.Has("_meta") && q.meta == nil {
-		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidParams, "params or _meta is no object; send one")
+	// A stdio server may drop a message of another shape without an answer.
+	notObject := func(o mcpwire.Object, name string) bool { return o.Has(name) && o.Object(name) == nil }
+	if message.Has("params") && q.params == nil || notObject(q.params, "_meta") || notObject(q.params, "task") {
+		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidParams,
+			"params, _meta or task is no object; send one")
 	}
-	if name := cmp.Or(wrongCase(message), wrongCase(q.params)); name != "" {
+	for name := range message {
+		if !slices.Contains([]string{"jsonrpc", "id", "method", "params"}, name) {
+			return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidRequest,
+				"JSON-RPC has no member %.40q in a request; leave it out", name)
+		}
+	}
+	if name := wrongCase(q.params); name != "" {
 		return nil, rejectf(http.StatusBadRequest, mcpwire.CodeInvalidParams,
 			"the name %q has the wrong case; write it as MCP does", name)
 	}
 	// _meta belongs to one call, and the headers often to a connection.
 	q.token = cmp.Or(q.meta.Text(metaToken), header.Get(gate.TokenHeader))
 	if parsed, err := token.Parse(q.token); err == nil {
-		q.client.Carrier = parsed.Carrier
+		q.client.Carrier, q.client.Token = parsed.Carrier, q.token
 	}
 	version := cmp.Or(q.meta.Text(mcpwire.MetaVersion), header.Get(mcpwire.VersionHeader), client.Version)
 	if slices.Contains(mcpwire.SessionVersions, version) {
 		return q, nil
 	}
-	q.client = toolserver.Client{Agent: toolserver.Agent{Carrier: q.client.Carrier}, Version: mcpwire.Stateless}
+	q.client = toolserver.Client{
+		Agent: toolserver.Agent{Carrier: q.client.Carrier}, Token: q.client.Token, Version: mcpwire.Stateless,
+	}
 	return q, q.checkStateless(version, offer)
 }
 
 // wrongCase returns a name that a server which ignores case would take for one that the gateway goes by.
 func wrongCase(o mcpwire.Object) string {
 	for name := range o {
-		for _, known := range []string{"id", "method", "params", "name", "uri", "arguments", "_meta", "taskId"} {
+		for _, known := range []string{"name", "uri", "arguments", "_meta", "taskId", "task"} {
 			if name != known && strings.EqualFold(name, known) {
 				return name
 			}
@@ -205,7 +250,11 @@ func (q *request) forServer(attempt string) toolserver.Request {
 	if !params.Has("arguments") {
 		delete(params, "arguments")
 	}
-	sent := toolserver.Request{Message: q.message.With(mcpwire.Fields{"params": params}), Attempt: attempt}
+	// An agent must not get the server to forget a task before a resolver has seen it end.
+	if task := params.Object("task"); task["ttl"] != nil && task.Int("ttl") < minTaskLifetime.Milliseconds() {
+		params["task"] = mcpwire.Encode(task.With(mcpwire.Fields{"ttl": minTaskLifetime.Milliseconds()}))
+	}
+	sent := toolserver.Request{Method: q.method, Params: params, Attempt: attempt}
 	if q.stateless() {
 		sent.ParamHeaders = http.Header{}
 		for name, values := range q.header {

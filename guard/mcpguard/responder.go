@@ -1,20 +1,26 @@
 package mcpguard
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 const (
 	// writeTimeout is how long an agent has to take writeChunk bytes.
 	writeTimeout = 30 * time.Second
 	writeChunk   = 256 << 10
+	// fencedTimeout is how long a fenced agent has to take a whole message, such as the answer to its last call.
+	fencedTimeout = time.Second
 	// keepAliveInterval is how often a quiet stream gets a comment, so that proxies keep it open.
 	keepAliveInterval = 15 * time.Second
 	// maxQueued bounds, in bytes, the messages that wait for one slow agent.
@@ -31,14 +37,23 @@ type responder struct {
 	streaming                bool
 	// large has the values for the placeholders in what is written.
 	large *mcpwire.Large
+	// fenced ends when the agent's roots are. cutOff is set once it has then been too slow for a message.
+	fenced context.Context
+	cutOff atomic.Bool
 }
 
 func newResponder(w http.ResponseWriter, r *http.Request, id json.RawMessage) *responder {
 	accept := strings.Join(r.Header.Values("Accept"), ",")
 	return &responder{
-		w: w, id: id, canStream: strings.Contains(accept, mcpwire.EventStream),
+		w: w, id: id, fenced: context.Background(), canStream: strings.Contains(accept, mcpwire.EventStream),
 		prefersStream: strings.HasPrefix(accept, mcpwire.EventStream),
 	}
+}
+
+// watch makes the responder hurry once the token's carrier is fenced. Call stop after the last write.
+func (out *responder) watch(g *guard.Guard, token string) (stop func()) {
+	out.fenced, stop = g.Watch(context.Background(), token)
+	return stop
 }
 
 func (out *responder) reject(rejected *rejection) {
@@ -90,29 +105,46 @@ func (out *responder) beginStream() {
 
 func (out *responder) event(parts ...[]byte) {
 	out.beginStream()
-	out.write([]byte("event: message\ndata: "))
-	out.write(parts...)
-	out.write([]byte("\n\n"))
-	_ = http.NewResponseController(out.w).Flush()
+	out.write(slices.Concat([][]byte{[]byte("event: message\ndata: ")}, parts, [][]byte{[]byte("\n\n")})...)
 }
 
 func (out *responder) keepAlive() {
 	out.beginStream()
 	out.write([]byte(":\n\n"))
-	_ = http.NewResponseController(out.w).Flush()
 }
 
-// write ignores errors, since one ends the request's context.
+// write sends one message. It ignores errors, since one ends the request's context.
 func (out *responder) write(parts ...[]byte) {
+	control := http.NewResponseController(out.w)
+	writing, written := context.WithCancel(context.Background())
+	hurried := make(chan struct{})
+	stop := context.AfterFunc(out.fenced, func() {
+		defer close(hurried)
+		if pause.For(writing, fencedTimeout) {
+			out.cutOff.Store(true)
+			_ = control.SetWriteDeadline(time.Now())
+		}
+	})
 	for _, part := range parts {
 		_ = out.large.Expand(out, part)
+	}
+	if out.streaming {
+		_ = control.Flush()
+	}
+	written()
+	if !stop() {
+		<-hurried
 	}
 }
 
 // Write gives the agent a limited time for each chunk.
 func (out *responder) Write(p []byte) (int, error) {
+	control := http.NewResponseController(out.w)
 	for chunk := range slices.Chunk(p, writeChunk) {
-		_ = http.NewResponseController(out.w).SetWriteDeadline(time.Now().Add(writeTimeout))
+		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if out.cutOff.Load() {
+			_ = control.SetWriteDeadline(time.Now())
+		}
 		if _, err := out.w.Write(chunk); err != nil {
 			return 0, err
 		}
@@ -155,8 +187,11 @@ func (b *queue) take() (messages [][]byte) {
 	return messages
 }
 
+// events sends notifications, of which a fenced agent gets none.
 func (out *responder) events(messages [][]byte) {
 	for _, message := range messages {
-		out.event(message)
+		if out.fenced.Err() == nil {
+			out.event(message)
+		}
 	}
 }

@@ -134,7 +134,12 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case method == "tasks/list":
 		// It does not keep its clients' tasks apart.
 		return raw(`{"tasks":[` + string(task) + `]}`)
+	case method == "tasks/result" && mcpwire.AsObject(task).True("ask"):
+		return s.ask("elicitation/create", say)
 	case method == "tasks/result":
+		if mcpwire.AsObject(task).Text("status") == "working" {
+			<-s.signal(method)
+		}
 		return mcpwire.AsObject(task).Only("result", "error").With(mcpwire.Fields{"jsonrpc": "2.0"})
 	}
 	o := ordersOf(request)
@@ -151,9 +156,7 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case o.Exit:
 		os.Exit(1)
 	case o.Ask != "":
-		id := rand.Text()
-		say(mcpwire.Encode(mcpwire.Notification(o.Ask, nil).With(mcpwire.Fields{"id": id})))
-		return mcpwire.Success(mcpwire.Fields{"response": <-s.signal(id)})
+		return s.ask(o.Ask, say)
 	case o.Error != nil:
 		return mcpwire.Fields{"jsonrpc": "2.0", "error": o.Error}.Object()
 	case o.Size > 0:
@@ -163,6 +166,13 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		return mcpwire.Success(o.Result)
 	}
 	return mcpwire.Success(mcpwire.Fields{"params": params})
+}
+
+// ask returns a result that has the client's response.
+func (s *scripted) ask(method string, say func([]byte)) mcpwire.Object {
+	id := rand.Text()
+	say(mcpwire.Encode(mcpwire.Notification(method, nil).With(mcpwire.Fields{"id": id})))
+	return mcpwire.Success(mcpwire.Fields{"response": <-s.signal(id)})
 }
 
 func (s *scripted) serveStdio() {
@@ -210,6 +220,9 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case session != "" && !known:
 		w.WriteHeader(cmp.Or(int(s.lostStatus.Load()), http.StatusNotFound))
+		return
+	case r.Method == http.MethodDelete:
+		s.sessions.Delete(session)
 		return
 	case r.Header.Get("Last-Event-Id") != "":
 		say(mcpwire.Encode(<-s.signal(r.Header.Get("Last-Event-Id"))))

@@ -12,7 +12,8 @@ import (
 func TestSessions(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "the server loses one", []setup{httpSessions}, lostSession)
-	forEach(t, cluster, "one with state ends with its gateway", append(stdioSetups, httpSessions), sessionEndsWithGateway)
+	forEach(t, cluster, "one with state ends with its gateway",
+		[]setup{httpSessions, stdioSessions, stdioStateless}, sessionEndsWithGateway)
 	forEach(t, cluster, "one ends with its stdio server", stdioSetups, sessionEndsWithProcess)
 	forEach(t, cluster, "one without state works at any gateway", []setup{httpStateless, httpWithoutIDs}, sessionMoves)
 }

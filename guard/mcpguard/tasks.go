@@ -15,14 +15,16 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 const (
-	// shortLifetime is well over the ten seconds after which a permit is due to resolvers.
-	shortLifetime = 30 * time.Second
-	maxWatched    = 1024
+	// shortLifetime is well over the time in which a resolver comes round to each of a root's permits.
+	shortLifetime = 10 * time.Minute
+	// minWatchInterval is the least between two questions about a task that may soon be forgotten.
+	minWatchInterval = 200 * time.Millisecond
+	maxWatched       = 1024
 )
 
 // externalRef is what a permit keeps of its task. The ledger gets only the task's id, and not that of its session.
@@ -62,7 +64,7 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Ro
 	g.known.byPlace.Put(placeOf(route, at.ID), t)
 	lifetime := cmp.Or(announced.Int("ttlMs"), announced.Int("ttl"))
 	if lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
-		g.tasks.watch(at)
+		g.tasks.watch(attempt.ID, at, time.Duration(lifetime)*time.Millisecond)
 	}
 	return externalRef(at)
 }
@@ -70,7 +72,7 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Ro
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
 type taskResolver struct {
 	server *toolserver.Server
-	// ended has the kind of the final answer of each task that watch saw end, by its reference.
+	// ended has the kind of the final answer of each task that watch saw end, by its attempt.
 	ended   recent.Map[guard.Kind]
 	life    context.Context
 	end     context.CancelFunc
@@ -93,15 +95,23 @@ func (r *taskResolver) stop() {
 	_ = r.workers.Wait()
 }
 
-// watch asks about a task that the server may forget before its permit is due, and notes how it ends.
-func (r *taskResolver) watch(ref toolserver.Task) {
+// watch notes how a task ends that the server may forget before a resolver asks. It asks ever more often as the
+// lifetime runs out, and then twice in each further one, since some servers count it from the task's end.
+func (r *taskResolver) watch(attempt string, t toolserver.Task, lifetime time.Duration) {
+	expiry := time.Now().Add(lifetime)
 	r.workers.TryGo(func() error {
-		ctx, cancel := context.WithTimeout(r.life, shortLifetime)
+		ctx, cancel := context.WithDeadline(r.life, expiry.Add(shortLifetime))
 		defer cancel()
-		for tries := 1; backoff.Wait(ctx, tries); tries++ {
-			if kind, err := r.kindOfTask(ctx, ref); err == nil && kind != guard.Started {
-				r.ended.Put(externalRef(ref), kind)
-				break
+		for left := lifetime; pause.For(ctx, max(left/2, minWatchInterval)); {
+			kind, err := r.kindOfTask(ctx, t, false)
+			switch left = time.Until(expiry); {
+			case err == nil && kind != guard.Started:
+				r.ended.Put(attempt, kind)
+				return nil
+			case left < 0 && err != nil:
+				return nil
+			case left < 0:
+				left = lifetime
 			}
 		}
 		return nil
@@ -117,42 +127,54 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	var err error
-	kind, seen := r.ended.Get(attempt.ExternalRef)
+	kind, seen := r.ended.Get(attempt.ID)
 	if !seen {
-		kind, err = r.kindOfTask(ctx, ref)
+		kind, err = r.kindOfTask(ctx, ref, attempt.Awaited)
 	}
 	return guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: kind}, nil).Outcome}, err
 }
 
-// kindOfTask returns the kind of the task's final answer, or Started.
-func (r *taskResolver) kindOfTask(ctx context.Context, t toolserver.Task) (guard.Kind, error) {
-	ask := func(method string) (mcpwire.Object, error) {
-		reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, nil))
+// kindOfTask returns the kind of the task's final answer, or Started. It declines a fenced agent's questions.
+func (r *taskResolver) kindOfTask(ctx context.Context, t toolserver.Task, fenced bool) (guard.Kind, error) {
+	ask := func(method string, params mcpwire.Fields) (mcpwire.Object, error) {
+		reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, params))
 		if err == nil && reply.Response == nil {
 			err = fmt.Errorf("%s was answered with status %d and %.200q", method, reply.Status, reply.Text.Bytes)
 		}
 		return reply.Response, err
 	}
-	response, err := ask("tasks/get")
+	response, err := ask("tasks/get", nil)
 	state := response.Object("result")
 	switch {
 	case err != nil:
 		return guard.NoAnswer, err
 	case state == nil:
 		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
+	case fenced && state.Text("status") == "input_required" && t.Version == mcpwire.Stateless:
+		responses := mcpwire.Fields{}
+		for name := range state.Object("inputRequests") {
+			responses[name] = mcpwire.Fields{"action": "cancel"}
+		}
+		_, err = ask("tasks/update", mcpwire.Fields{"inputResponses": responses})
+		return guard.Started, err
+	case fenced && state.Text("status") == "input_required":
+		// The server puts its questions to whoever asks for the result, and the gateway answers them with errors.
+		_, err = ask("tasks/result", nil)
+		return guard.Started, err
 	case state.Text("status") != "completed":
 		// A server may call a task cancelled or failed while its work goes on.
 		return guard.Started, nil
 	}
 	// The stateless protocol has the final answer in the task, and the older one has a method for it.
 	if t.Version != mcpwire.Stateless && !state.Has("result") {
-		if state, err = ask("tasks/result"); err != nil {
+		if state, err = ask("tasks/result", nil); err != nil {
 			return guard.NoAnswer, err
 		}
 	}
-	if kind := kindOfResult(state.Object("result")); kind == guard.Done || kind == guard.Refusal {
-		return kind, nil
+	kind := kindOfResult(state.Object("result"))
+	if kind != guard.Done && kind != guard.Refusal {
+		// It is over, and the server does not say how it ended.
+		kind = guard.FinalFailure
 	}
-	// It is over, and the server does not say how it ended.
-	return guard.FinalFailure, nil
+	return kind, nil
 }

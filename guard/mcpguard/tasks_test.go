@@ -16,6 +16,7 @@ import (
 )
 
 func TestTasks(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	forEach(t, cluster, "only completed ends one", allSetups, tasksEnd)
 	forEach(t, cluster, "one is soon forgotten", []setup{httpStateless}, shortLivedTask)
@@ -104,7 +105,10 @@ func shortLivedTask(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	// The server says once that the task is completed, and then forgets it.
 	r.setTask(t, `"status":"completed","result":{},"once":true`)
-	a.call("", `{"result":{"resultType":"task","taskId":"t1","ttlMs":2000}}`, "")
+	a.ask("tools/call", `{"name":"do","task":{"ttl":1},`+
+		`"arguments":{"result":{"resultType":"task","taskId":"t1","ttlMs":2000}}}`).expect(t, "")
+	// An agent must not be the one to make the server forget.
+	reply{r.received("tools/call")[0]}.says(t, `"task":{"ttl":3600000}`)
 	localtest.Eventually(t, func() error {
 		if _, err := os.Stat(filepath.Join(r.server.dir, "task")); err == nil {
 			return errors.New("the gateway has not asked")

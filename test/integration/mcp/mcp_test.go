@@ -5,6 +5,7 @@ package mcp
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -203,4 +204,28 @@ func TestRevokesRaceTrafficWhileSinksFail(t *testing.T) {
 			t.Errorf("%s was sent %d times, and answered with %+v", file, sent, got)
 		}
 	}
+}
+
+// TestNoMessageIsDroppedInSilence sends what the official server would not answer, which would hold the revoke.
+func TestNoMessageIsDroppedInSilence(t *testing.T) {
+	r := newRig(t)
+	g, root := r.startGateway(t), r.root(t)
+	r.expect(t, r.write(g, root, "first"), "")
+	for _, rest := range []string{
+		`"io.modelcontextprotocol/related-task":7}}`,
+		`"io.modelcontextprotocol/related-task":{"taskId":"another"}}}`,
+		`"progressToken":{}}}`,
+		`"a":1}},"more":1`,
+		`"a":1},"task":7}`,
+		`"a":` + strings.Repeat("[", 5000) + strings.Repeat("]", 5000) + `}}`,
+	} {
+		body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"tools/call",`+
+			`"params":{"name":"list_allowed_directories","arguments":{},"_meta":{"rootfence/token":%q,%s}`,
+			root.Token, rest)
+		response, err := http.Post(g.url, "application/json", strings.NewReader(body))
+		must.Do(t, err)
+		must.Do(t, response.Body.Close())
+	}
+	root.Revoke()
+	root.CheckCertified(4)
 }

@@ -25,8 +25,8 @@ var identity = mcpwire.Fields{"name": "rootfence", "version": "1"}
 
 // Request is one call to the server.
 type Request struct {
-	// Message is the JSON-RPC request. Its id is replaced.
-	Message mcpwire.Object
+	Method string
+	Params mcpwire.Object
 	// Attempt is the id of the fenced attempt, if this is one.
 	Attempt string
 	// own means that the answer is for the gateway, which reads it whole.
@@ -42,7 +42,7 @@ type Request struct {
 }
 
 func ownRequest(method string, params mcpwire.Fields) Request {
-	return Request{Message: mcpwire.Notification(method, params.Object()), own: true}
+	return Request{Method: method, Params: params.Object(), own: true}
 }
 
 // conn speaks one protocol version over a transport, and decides whom each message of the server is for.
@@ -132,7 +132,7 @@ func (c *conn) lostSession(ctx context.Context, reply Reply) bool {
 
 // prepare gives a request the _meta and the headers of this conn's protocol version.
 func (c *conn) prepare(running *call, id json.RawMessage) (mcpwire.Object, http.Header) {
-	method, params := running.Message.Method(), running.Message.Object("params").With(nil)
+	method, params := running.Method, running.Params.With(nil)
 	meta, header := params.Object("_meta").With(nil), c.header()
 	if meta.Has("progressToken") {
 		running.progressToken, meta["progressToken"] = meta["progressToken"], id
@@ -161,7 +161,7 @@ func (c *conn) prepare(running *call, id json.RawMessage) (mcpwire.Object, http.
 	if len(meta) > 0 {
 		params["_meta"] = mcpwire.Encode(meta)
 	}
-	return running.Message.With(mcpwire.Fields{"id": id, "params": params}), header
+	return mcpwire.Notification(method, params).With(mcpwire.Fields{"id": id}), header
 }
 
 // dispatch takes a request or a notification of the server. owner is the call on whose stream it came, or nil.

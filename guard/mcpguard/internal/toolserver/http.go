@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 const (
@@ -121,7 +122,7 @@ func (e *endpoint) resume(
 	if events.LastID == "" || header.Get(mcpwire.VersionHeader) == mcpwire.Stateless {
 		return false
 	}
-	for fruitless := 0; fruitless < maxResumes && pause(ctx, events.Retry, fruitless); fruitless++ {
+	for fruitless := 0; fruitless < maxResumes && waitToReopen(ctx, events.Retry, fruitless); fruitless++ {
 		before := events.LastID
 		stream, _ := e.openStream(ctx, events, header)
 		if stream == nil {
@@ -177,19 +178,15 @@ func (e *endpoint) listen(ctx context.Context, header http.Header, tried func(),
 			})
 			stream.Close()
 		}
-		if refused || !pause(ctx, events.Retry, failures) {
+		if refused || !waitToReopen(ctx, events.Retry, failures) {
 			return
 		}
 	}
 }
 
-// pause waits as long as the server asked, or longer after failures, and reports whether ctx is still live.
-func pause(ctx context.Context, asked time.Duration, failures int) bool {
-	select {
-	case <-time.After(min(max(asked, minReopenDelay<<min(failures, 10)), maxReopenDelay)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+// waitToReopen waits as long as the server asked, or longer after failures, and reports whether ctx is still live.
+func waitToReopen(ctx context.Context, asked time.Duration, failures int) bool {
+	return pause.For(ctx, min(max(asked, minReopenDelay<<min(failures, 10)), maxReopenDelay)) && ctx.Err() == nil
 }
 
 func (e *endpoint) send(ctx context.Context, message mcpwire.Object, header http.Header) error {

@@ -142,7 +142,8 @@ func subscribe(ctx context.Context, c *conn, capabilities mcpwire.Object) {
 		if time.Since(began) > maxReopenDelay {
 			failures = 0
 		}
-		if reply.Response.Object("error").Int("code") == mcpwire.CodeMethodNotFound || !pause(ctx, 0, failures) {
+		unknown := reply.Response.Object("error").Int("code") == mcpwire.CodeMethodNotFound
+		if unknown || !waitToReopen(ctx, 0, failures) {
 			return
 		}
 	}

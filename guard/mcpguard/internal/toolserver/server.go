@@ -43,6 +43,13 @@ type Audience interface {
 	HasLeft(agent Agent) bool
 }
 
+// Sink says when a session is of no more use.
+type Sink interface {
+	IsRevoked(ctx context.Context, token string) bool
+	// MayHaveOpenTask reports whether a resolver may still need the agent's session that has this id at the server.
+	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
+}
+
 // Config has either a URL or a Command.
 type Config struct {
 	URL, CredentialFile string
@@ -50,6 +57,7 @@ type Config struct {
 	// Inherit is given to the command as its file descriptor 3. It may be nil.
 	Inherit  *os.File
 	Audience Audience
+	Sink     Sink
 	Log      *slog.Logger
 }
 
@@ -61,6 +69,7 @@ type Server struct {
 	// endpoint is nil for a command.
 	endpoint *endpoint
 	audience Audience
+	sink     Sink
 	log      *slog.Logger
 	room     *spool.Room
 
@@ -82,7 +91,7 @@ type Server struct {
 func Connect(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		command: config.Command, inherit: config.Inherit, audience: config.Audience, log: config.Log,
-		toolsChanged: make(chan struct{}, 1),
+		sink: config.Sink, toolsChanged: make(chan struct{}, 1),
 	}
 	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
@@ -116,7 +125,6 @@ func (s *Server) HasOwnTools(agent Agent) bool { return s.sessions.hasOwnTools(a
 // Close ends every session, and the server if it is a command. No call may be under way.
 func (s *Server) Close() {
 	s.end()
-	s.sessions.sweep(func(Agent, time.Duration) bool { return true })
 	s.workers.Wait()
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
@@ -209,7 +217,7 @@ func (s *Server) askToRefresh() {
 	}
 }
 
-// maintain keeps the offer current, and ends the sessions that nobody uses.
+// maintain keeps the offer current.
 func (s *Server) maintain() {
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()
@@ -221,9 +229,6 @@ func (s *Server) maintain() {
 		case <-s.toolsChanged:
 			announced = true
 		case <-ticker.C:
-			s.sessions.sweep(func(agent Agent, idle time.Duration) bool {
-				return s.audience.HasLeft(agent) || idle > maxSessionIdle && !s.audience.Listening(agent)
-			})
 		}
 		if err := s.refresh(); err != nil && s.life.Err() == nil {
 			s.log.Warn("could not list the server's tools, so agents get the last list", "error", err)
@@ -254,6 +259,8 @@ func (s *Server) refresh() error {
 // Client is an agent, with the way in which it speaks MCP.
 type Client struct {
 	Agent
+	// Token is the carrier's. The server never gets it.
+	Token string
 	// Version is the protocol version that it has agreed with the gateway.
 	Version string
 	// Capabilities are those of its session.
@@ -310,10 +317,10 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 	if l.process == nil && c == l.session {
 		return s.callInSession(ctx, client, request)
 	}
-	if client.Version != c.version && request.Message.Method() == "tools/call" {
+	if client.Version != c.version && request.Method == "tools/call" {
 		// The agent's protocol version has no such headers.
 		request.ParamHeaders = http.Header{}
-		for name, text := range s.Offer().ParamHeaders(request.Message.Object("params")) {
+		for name, text := range s.Offer().ParamHeaders(request.Params) {
 			request.ParamHeaders.Set(name, mcpwire.EncodeHeader(text))
 		}
 	}

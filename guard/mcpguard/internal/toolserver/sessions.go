@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 const (
@@ -75,7 +76,6 @@ type sessions struct {
 	horizon, nextHorizon uint64
 }
 
-
 // take returns the agent's session, which it begins if there was none, or nil if that has ended.
 // Give it back with release, even after an error.
 func (t *sessions) take(ctx context.Context, client Client) (*session, error) {
@@ -97,6 +97,8 @@ func (t *sessions) take(ctx context.Context, client Client) (*session, error) {
 		s.err = t.begin(ctx, s, client)
 		if s.err != nil {
 			t.forget(client.Agent, s)
+		} else {
+			t.server.workers.Go(func() { t.keep(client, s) })
 		}
 		close(s.ready)
 	}
@@ -218,24 +220,41 @@ func (t *sessions) makeRoom(carrier ident.Carrier) {
 		}
 	}
 	if oldest != nil {
-		t.remove(victim, oldest)
+		t.drop(victim, oldest)
 	}
 }
 
-// sweep ends the idle sessions that over selects.
-func (t *sessions) sweep(over func(agent Agent, idle time.Duration) bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for agent, s := range t.byAgent {
-		if s.users == 0 && over(agent, time.Since(s.lastUsed)) {
-			t.remove(agent, s)
+// keep ends a session once it is of no more use, or has been dropped.
+func (t *sessions) keep(client Client, s *session) {
+	server := t.server
+	hasOpenTask := func() bool {
+		// The results of tasks outlive a gateway that stops.
+		return s.madeTask.Load() &&
+			(server.life.Err() != nil || server.sink.MayHaveOpenTask(server.life, client.Agent, s.conn.session))
+	}
+	for pause.For(s.life, t.checkInterval()) {
+		t.mu.Lock()
+		idle, lastUsed := s.users == 0, s.lastUsed
+		t.mu.Unlock()
+		over := idle && (server.audience.HasLeft(client.Agent) ||
+			time.Since(lastUsed) > maxSessionIdle && !server.audience.Listening(client.Agent) ||
+			client.Token != "" && server.sink.IsRevoked(s.life, client.Token))
+		if over && !hasOpenTask() {
+			t.mu.Lock()
+			if s.users == 0 && t.byAgent[client.Agent] == s {
+				t.drop(client.Agent, s)
+			}
+			t.mu.Unlock()
 		}
 	}
+	if !hasOpenTask() {
+		server.endSession(s.conn)
+	}
 }
 
-func (t *sessions) remove(agent Agent, s *session) {
-	t.drop(agent, s)
-	if !s.madeTask.Load() {
-		t.server.workers.Go(func() { t.server.endSession(s.conn) })
-	}
+// checkInterval keeps the checks of all sessions together to 200 a second.
+func (t *sessions) checkInterval() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return max(time.Second, time.Duration(len(t.byAgent))*5*time.Millisecond)
 }

@@ -26,12 +26,12 @@ type Route struct {
 }
 
 // Request returns one of the gateway's own requests about the task. params may be nil.
-func (t Task) Request(method string, params mcpwire.Object) Request {
+func (t Task) Request(method string, params mcpwire.Fields) Request {
 	extensions := mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}
-	request := ownRequest(method, nil)
-	request.Message = mcpwire.Notification(method, params.With(mcpwire.Fields{"taskId": t.ID, "_meta": mcpwire.Fields{
+	request := ownRequest(method, params)
+	request.Params = request.Params.With(mcpwire.Fields{"taskId": t.ID, "_meta": mcpwire.Fields{
 		mcpwire.MetaCapabilities: mcpwire.Fields{"extensions": extensions},
-	}}))
+	}})
 	return request
 }
 

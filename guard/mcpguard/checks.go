@@ -1,0 +1,79 @@
+package mcpguard
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// checkScope marks a permit that only checks a carrier's authority, and under which nothing is ever sent.
+const checkScope = "mcp/check"
+
+var errOnlyChecked = errors.New("the permit was only a check")
+
+// tryPermit gives a permit back unused, and reports whether there was one. A key that has run gets its replay.
+func (g *Gateway) tryPermit(ctx context.Context, effect guard.Effect) (*apiv1.CommitResponse, bool, error) {
+	admitted := false
+	effect.Operation, effect.Voidable, effect.VoidScope = "check", true, checkScope
+	done, err := g.effects.Do(ctx, effect, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		admitted = true
+		return guard.Result{}, guard.NotDone(errOnlyChecked)
+	})
+	if admitted {
+		return nil, true, nil
+	}
+	return done, false, err
+}
+
+// checkAuthority returns nil if the carrier could act now.
+func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error {
+	if carrierToken == "" {
+		return errNoToken
+	}
+	_, admitted, err := g.tryPermit(ctx, guard.Effect{Token: carrierToken, Key: rand.Text()})
+	if !admitted && (err == nil || reason.Of(err).Uncertain()) {
+		return reason.Unavailable.Errorf("the carrier's authority could not be checked; try again")
+	}
+	return err
+}
+
+// sinkView tells the table of sessions what the sink knows.
+type sinkView struct {
+	guard *guard.Guard
+
+	// One listing a second serves all who asked before it began.
+	mu     sync.Mutex
+	listed time.Time
+	open   []guard.Attempt
+	err    error
+}
+
+// IsRevoked is false while a rebind may still come, since the carrier would then need its session.
+func (v *sinkView) IsRevoked(ctx context.Context, carrierToken string) bool {
+	return reason.Of(v.guard.CheckToken(ctx, carrierToken)) == reason.Revoked
+}
+
+func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, session string) bool {
+	asked := time.Now()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.listed.Before(asked) {
+		pause.For(ctx, time.Second-time.Since(v.listed))
+		v.listed = time.Now()
+		// It lists every root's, since a rebound carrier's permits are not under its own.
+		v.open, v.err = v.guard.OpenAttempts(ctx, "")
+	}
+	return v.err != nil || slices.ContainsFunc(v.open, func(a guard.Attempt) bool {
+		// The sink may not have been told yet that a call became a task.
+		return a.Carrier == agent.Carrier && (a.ExternalRef == "" || taskOf(a).Session == session)
+	})
+}
