@@ -14,6 +14,7 @@ func TestAcknowledgementScripts(t *testing.T) {
 		{"leader dies with an early acknowledgement", three, leaderDiesWithAnEarlyAcknowledgement},
 		{"leader dies as a slow revoke ends", three, leaderDiesAsASlowRevokeEnds},
 		{"leader dies before a release is stored", three, leaderDiesBeforeAReleaseIsStored},
+		{"leader dies with holders named, and one is then cut", three, leaderDiesWithHoldersNamed},
 		{"many roots are acknowledged ahead of their leaves", three, manyRootsAheadOfTheirLeaves},
 		{"holder is cut just before a release names it", three, holderIsCutJustBeforeARelease},
 	})
@@ -60,6 +61,20 @@ func leaderDiesBeforeAReleaseIsStored(w *world) {
 	root, carrier := w.agent()
 	w.rebind(w.rootIn(1), carrier)
 	w.acknowledgeWithoutDisk(root, 50*ms)
+}
+
+func leaderDiesWithHoldersNamed(w *world) {
+	root, carrier := w.agent()
+	holder := w.rootIn(1)
+	w.rebind(holder, carrier)
+	w.launch(func() {
+		w.sleep(500 * ms)
+		w.cut(holder, 0)
+	})
+	w.acknowledgeWithoutDisk(root, 50*ms)
+	if w.counts["status: unconfirmed"] == 0 {
+		history.Violate(history.Progress, "%s was not acknowledged with two commits", root)
+	}
 }
 
 // manyAgents returns more than a call carries leaves for, together with their fences.

@@ -17,14 +17,26 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-func TestASharedCarrierCostsARevokeNoMoreEntries(t *testing.T) {
+func TestAReboundCarrierCostsARevokeOneEntryBesideItsFences(t *testing.T) {
 	w, r, q, c := rebindWorld(t)
 	w.Must(w.Rebind(c, q))
 	before := w.Entries
 	status := w.Revoke(r)
 	w.Check(status.Acknowledged && status.Rebound == 1, "got %v", status)
 	w.Check(w.Certified(r, c, certificate.Rebound, 0).Final, "the certificate is provisional")
-	w.Check(w.Entries-before == 4, "%d entries, not the cut, two fences and the evidence", w.Entries-before)
+	w.Check(w.Entries-before == 5, "%d entries, not the cut, two fences, the holder and the evidence", w.Entries-before)
+}
+
+func TestARevokeThatHasWaitedDropsItsNamedHolder(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	settle := w.Permit(c, "k", ident.Committed)
+	w.Must(w.Rebind(c, q))
+	w.Revoke(r)
+	w.Run(300 * time.Millisecond)
+	w.Revoke(q)
+	w.Expect(settle, sink.Recorded)
+	w.Check(w.Acknowledge(r).Rebound == 0, "the status names a holder that is cut")
+	w.Certified(r, c, certificate.AcceptedBeforeCut, 1)
 }
 
 func TestManyRootsAreAcknowledgedWithoutTheirLeaves(t *testing.T) {

@@ -194,9 +194,7 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 		m.acknowledge(ident.Root(key), gathered[ident.Root(key)])
 	}
 	for _, key := range p.Slow {
-		record := m.root(ident.Root(key))
-		record.Slow = true
-		m.save(ident.Root(key), record)
+		m.markSlow(ident.Root(key))
 	}
 }
 

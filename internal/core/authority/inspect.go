@@ -58,14 +58,14 @@ func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.An
 	switch {
 	case v == nil || !request.Evidence:
 		reply(r.rootDetail(root, request), nil)
-	case mayWait && v.state != confirming && v.state != draining:
+	case mayWait && !v.state.early() && v.state != draining:
 		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.inspect(root, request, reply, false) })
 	case v.state.acknowledged() || v.state.doubtful():
 		reply(nil, r.lacksEvidence(v))
-	case v.state == confirming || v.hasMoreThan(r.evidenceOf(root)):
+	case v.state.early() || v.hasMoreThan(r.evidenceOf(root)):
 		progress := r.newProgress(nil)
 		progress.addAll(v)
-		if v.state == confirming {
+		if v.state.early() {
 			progress.markSlow(v)
 		}
 		progress.submit(func() {

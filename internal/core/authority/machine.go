@@ -12,7 +12,7 @@
 //     drained. It never changes.
 //   - A parent that no live root holds gets no token that may still act.
 //   - A request that is refused, or that changes nothing, writes nothing.
-//   - A revoke is acknowledged only on facts that never change, with its releases committed. A leader that
+//   - A revoke is acknowledged only on facts that never change, with its releases' answers committed. A leader that
 //     cannot tell whether an earlier one acknowledged a revoke says so, and never that it is pending.
 //   - Evidence only grows, and is final only with every leaf closed and every
 //     shared carrier released.
@@ -189,6 +189,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_StoreRevisions:
 		return result{unsigned: m.storeRevisions(c.StoreRevisions)}
+	case *pb.ShardEntry_NameHolders:
+		m.nameHolders(c.NameHolders)
+		return result{}
 	case *pb.ShardEntry_FileOlderRoots:
 		m.fileOlderRoots()
 		return result{}

@@ -70,7 +70,9 @@ func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool
 		m.letGo(carrier, h, root, abandoned)
 	}
 	record := releaseBy(h, root)
-	if holder, decided := m.liveHolder(carrier, live); decided {
+	if h.Named != nil && root == carrier.Birth {
+		record.Release, h.Named = h.Named, nil
+	} else if holder, decided := m.liveHolder(carrier, live); decided {
 		record.Release = &pb.Release{Carrier: carrier.Key(), HeldBy: holder, Abandoned: h.Abandoned}
 	}
 	return record.Release

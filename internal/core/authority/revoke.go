@@ -79,9 +79,9 @@ func (r *revoker) resume() {
 	}
 }
 
-// explainsNoConfirmation reports that the leaf's partition has confirmed the fence to nobody.
+// explainsNoConfirmation reports that the leaf's partition has confirmed the fence to nobody, and never will.
 func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
-	return len(leaf.Open)+len(leaf.Abandoned)+len(leaf.Unknown.GetCarriers()) > 0
+	return len(leaf.Open) > 0 && !leaf.MayConfirm || len(leaf.Abandoned)+len(leaf.Unknown.GetCarriers()) > 0
 }
 
 // takeCut calls done once the roots are cut, or with the refusal.
@@ -103,10 +103,12 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 	switch {
 	case record.Acknowledged:
 		r.enter(v, collecting)
-	case v.confirmed == nil || record.Slow || len(v.shared) > 0:
+	case v.confirmed == nil || record.Slow || len(v.shared) > 0 && !record.HoldersNamed:
 		r.enter(v, draining)
 	case inherited && !slices.ContainsFunc(v.Leaves, explainsNoConfirmation):
 		r.enter(v, inDoubt)
+	case record.HoldersNamed:
+		r.enter(v, named)
 	default:
 		r.enter(v, confirming)
 	}
@@ -115,7 +117,11 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 		r.links.to(partition).want(v)
 	}
 	if len(v.shared) > len(v.Releases) {
-		r.refreshLiveHolders(v)
+		r.refreshLiveHolders(v, func() {
+			if !inherited {
+				r.nameHoldersOf(v)
+			}
+		})
 	}
 	r.touch(v)
 }
@@ -126,7 +132,7 @@ func (r *revoker) touch(v *revoke) {
 	}
 }
 
-// confirm takes a partition's word that the root had drained at its fence, with no indeterminate row.
+// confirm takes a partition's word that the root has drained, with no indeterminate row. It gives that word once.
 func (r *revoker) confirm(root ident.Root, partition uint32) {
 	v := r.revokes[root]
 	if v == nil || v.confirmed == nil {
@@ -140,8 +146,15 @@ func (r *revoker) confirm(root ident.Root, partition uint32) {
 }
 
 func (r *revoker) endDoubt(v *revoke) {
-	if v.state == inDoubt {
-		r.become(v, confirming)
+	if v.state != inDoubt {
+		return
+	}
+	r.become(v, confirming)
+	if r.root(v.root).HoldersNamed {
+		// The names may be as old as the outage that this leader follows.
+		p := r.newProgress(nil)
+		p.markSlow(v)
+		p.submit(nil)
 	}
 }
 
@@ -150,6 +163,9 @@ func (r *revoker) gather(leaves []*pb.PartitionLeaf) {
 		v := r.revokes[ident.Root(leaf.Root)]
 		if v == nil || !slices.Contains(v.partitions, leaf.Partition) {
 			continue
+		}
+		if leaf.Confirms {
+			r.confirm(v.root, leaf.Partition)
 		}
 		if explainsNoConfirmation(leaf) {
 			r.endDoubt(v)

@@ -8,9 +8,10 @@ import (
 
 // A revoke is acknowledged in one of two ways.
 //
-// Early, with no commit after the fences: it has no shared carrier, and every partition has confirmed its fence to
-// this leader. A fence is confirmed only once, so one confirmation, or one leaf that shows why there was none, proves
-// to a later leader that no earlier one acknowledged it. Until it has such proof, that leader is in doubt.
+// Early, with no commit after the fences: every partition has confirmed its fence to this leader, and the root has
+// no shared carrier, or their holders are named (holders.go). A fence is confirmed only once, so one confirmation, or
+// one leaf that shows why there is none, proves to a later leader that no earlier one acknowledged it. Until it has
+// such proof, that leader is in doubt.
 //
 // Otherwise by an entry, which also commits its releases and survivors. That entry has all the evidence, unless
 // other evidence is waiting for room in the log.
@@ -25,6 +26,10 @@ const (
 	resolving
 	// confirming: it is acknowledged early if every partition confirms its fence.
 	confirming
+	// naming: the command that names its carriers' holders is on its way into the log.
+	naming
+	// named: it is confirming, with its holders named.
+	named
 	// draining: only an entry may acknowledge it. It waits for fences, permits or releases.
 	draining
 	// committing: the command that should acknowledge it is on its way into the log.
@@ -49,7 +54,9 @@ var revokeStates = [...]struct {
 	inDoubt:    {"in doubt", []revokeState{confirming, resolving}, 0},
 	resolving:  {"resolving", nil, 0},
 	confirming: {"confirming", []revokeState{announced, draining, committing}, 1500 * time.Millisecond},
-	draining:   {"draining", []revokeState{committing}, 0},
+	naming:     {"naming", []revokeState{named, draining}, 0},
+	named:      {"named", []revokeState{announced, draining, committing}, 250 * time.Millisecond},
+	draining:   {"draining", []revokeState{naming, committing}, 0},
 	committing: {"committing", []revokeState{collecting, draining}, 0},
 	announced:  {"announced", []revokeState{storing}, 500 * time.Millisecond},
 	collecting: {"collecting", []revokeState{storing}, 0},
@@ -60,6 +67,9 @@ var revokeStates = [...]struct {
 func (s revokeState) String() string { return revokeStates[s].name }
 
 func (s revokeState) doubtful() bool { return s == inDoubt || s == resolving }
+
+// early reports that this leader may yet acknowledge the revoke early.
+func (s revokeState) early() bool { return s == confirming || s == naming || s == named }
 
 func (s revokeState) acknowledged() bool { return s == announced || s == collecting || s == storing }
 
@@ -84,8 +94,16 @@ func (r *revoker) enter(v *revoke, state revokeState) {
 
 // advance takes the step that the news about a revoke has made possible, if there is one.
 func (r *revoker) advance(v *revoke, prompt, bulk *progress) {
+	if v.state == naming {
+		return
+	}
+	if v.state == named && v.patience.hasRun() {
+		// The mark must be in the log ahead of the releases, or they would still get the names.
+		prompt.markSlow(v)
+		prompt.submit(nil)
+	}
 	drained := r.releaseDrained(v) && v.drainedEverywhere()
-	if v.state == confirming && drained && all(v.partitions, v.confirmedAt) {
+	if v.state.early() && drained && all(v.partitions, v.confirmedAt) {
 		r.become(v, announced)
 	}
 	complete := drained && v.allClosed(v.partitions)
@@ -97,7 +115,7 @@ func (r *revoker) advance(v *revoke, prompt, bulk *progress) {
 		if complete {
 			bulk.finish(v, resolving)
 		}
-	case confirming, draining:
+	case confirming, named, draining:
 		switch {
 		case complete && (bulk.hasRoom() || !mayLeaveOutLeaves):
 			bulk.finish(v, committing)

@@ -72,7 +72,7 @@ func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []share
 }
 
 // refreshLiveHolders first runs at the cut, so that the answer comes while the fences are committed.
-func (r *revoker) refreshLiveHolders(v *revoke) {
+func (r *revoker) refreshLiveHolders(v *revoke, then func()) {
 	var born []ident.Carrier
 	for _, c := range v.shared {
 		if c.Birth == v.root && c.releasing == notAsked {
@@ -82,6 +82,7 @@ func (r *revoker) refreshLiveHolders(v *revoke) {
 	v.holders.asking = true
 	r.askLiveHolders(born, func(live [][]byte) {
 		v.holders = liveHolders{roots: live, until: r.leader.Now() + liveHoldersLife}
+		then()
 		r.touch(v)
 	})
 }
@@ -103,7 +104,11 @@ func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.
 // releaseDrained starts the releases that have become due, and reports whether every release
 // is answered or will be by the time that a command submitted now is applied.
 func (r *revoker) releaseDrained(v *revoke) (answered bool) {
+	if len(v.shared) == 0 {
+		return true
+	}
 	answered = true
+	isNamed := v.state != draining && r.root(v.root).HoldersNamed
 	var own []*pb.RootRelease
 	var ownCarriers []*sharedCarrier
 	for i := range v.shared {
@@ -116,10 +121,10 @@ func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 			request = v.drainedRelease(c.Carrier, c.partitions)
 		}
 		switch born := c.Birth == v.root; {
-		case request == nil, born && v.holders.asking:
-		case born && r.leader.Now() >= v.holders.until:
-			r.refreshLiveHolders(v)
-		case born && r.hasLiveHolder(c.Carrier, v.holders.roots):
+		case request == nil, born && !isNamed && v.holders.asking:
+		case born && !isNamed && r.leader.Now() >= v.holders.until:
+			r.refreshLiveHolders(v, func() {})
+		case born && (isNamed || r.hasLiveHolder(c.Carrier, v.holders.roots)):
 			c.releasing, own, ownCarriers = submitted, append(own, request), append(ownCarriers, c)
 			continue
 		default:

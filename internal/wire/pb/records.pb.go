@@ -45,6 +45,7 @@ type ShardEntry struct {
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
 	//	*ShardEntry_FileOlderRoots
+	//	*ShardEntry_NameHolders
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,6 +217,15 @@ func (x *ShardEntry) GetFileOlderRoots() *Empty {
 	return nil
 }
 
+func (x *ShardEntry) GetNameHolders() *NameHolders {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_NameHolders); ok {
+			return x.NameHolders
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -268,6 +278,10 @@ type ShardEntry_FileOlderRoots struct {
 	FileOlderRoots *Empty `protobuf:"bytes,85,opt,name=file_older_roots,json=fileOlderRoots,proto3,oneof"`
 }
 
+type ShardEntry_NameHolders struct {
+	NameHolders *NameHolders `protobuf:"bytes,86,opt,name=name_holders,json=nameHolders,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -291,6 +305,8 @@ func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 func (*ShardEntry_Batch) isShardEntry_Command() {}
 
 func (*ShardEntry_FileOlderRoots) isShardEntry_Command() {}
+
+func (*ShardEntry_NameHolders) isShardEntry_Command() {}
 
 // Commands that are applied in order. Their time and manifest limit are those of the entry around them.
 type Batch struct {
@@ -740,6 +756,60 @@ func (x *Hold) GetActor() string {
 	return ""
 }
 
+// Fixes the answers to a cut root's releases of its own carriers, if each has a live holder. Since version 3.
+type NameHolders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// As in Releases.
+	Live          [][]byte `protobuf:"bytes,2,rep,name=live,proto3" json:"live,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameHolders) Reset() {
+	*x = NameHolders{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameHolders) ProtoMessage() {}
+
+func (x *NameHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameHolders.ProtoReflect.Descriptor instead.
+func (*NameHolders) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NameHolders) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *NameHolders) GetLive() [][]byte {
+	if x != nil {
+		return x.Live
+	}
+	return nil
+}
+
 // What a leader has gathered. Applying it twice, or late, loses nothing.
 type Progress struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -765,7 +835,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +847,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +860,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetLeaves() []*PartitionLeaf {
@@ -867,7 +937,7 @@ type PackedLeaves struct {
 
 func (x *PackedLeaves) Reset() {
 	*x = PackedLeaves{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +949,7 @@ func (x *PackedLeaves) String() string {
 func (*PackedLeaves) ProtoMessage() {}
 
 func (x *PackedLeaves) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +962,7 @@ func (x *PackedLeaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedLeaves.ProtoReflect.Descriptor instead.
 func (*PackedLeaves) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PackedLeaves) GetRoot() []byte {
@@ -939,14 +1009,16 @@ type RootRecord struct {
 	// See Progress.slow.
 	Slow bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Some evidence is stored. It is set only for an epoch that began after version 1.
-	HasEvidence   bool `protobuf:"varint,18,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
+	HasEvidence bool `protobuf:"varint,18,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
+	// Each shared carrier has its Holding.named, and the survivors are those.
+	HoldersNamed  bool `protobuf:"varint,85,opt,name=holders_named,json=holdersNamed,proto3" json:"holders_named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RootRecord) Reset() {
 	*x = RootRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1030,7 @@ func (x *RootRecord) String() string {
 func (*RootRecord) ProtoMessage() {}
 
 func (x *RootRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1043,7 @@ func (x *RootRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRecord.ProtoReflect.Descriptor instead.
 func (*RootRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RootRecord) GetServices() []string {
@@ -1100,6 +1172,13 @@ func (x *RootRecord) GetHasEvidence() bool {
 	return false
 }
 
+func (x *RootRecord) GetHoldersNamed() bool {
+	if x != nil {
+		return x.HoldersNamed
+	}
+	return false
+}
+
 // As in Revocation.
 type Survivors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1112,7 +1191,7 @@ type Survivors struct {
 
 func (x *Survivors) Reset() {
 	*x = Survivors{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1203,7 @@ func (x *Survivors) String() string {
 func (*Survivors) ProtoMessage() {}
 
 func (x *Survivors) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1216,7 @@ func (x *Survivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivors.ProtoReflect.Descriptor instead.
 func (*Survivors) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Survivors) GetRebound() uint32 {
@@ -1174,14 +1253,16 @@ type Holding struct {
 	Abandoned bool           `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The roots that a rebind gave it to, and that are not among the holders: those that have
 	// released it, and its birth root. They give no authority, and only answer a repeated rebind.
-	ReboundTo     [][]byte `protobuf:"bytes,6,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	ReboundTo [][]byte `protobuf:"bytes,6,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	// The answer that its birth root will get when it lets go.
+	Named         *Release `protobuf:"bytes,85,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1274,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1287,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holding) GetOrdinal() uint32 {
@@ -1251,6 +1332,13 @@ func (x *Holding) GetReboundTo() [][]byte {
 	return nil
 }
 
+func (x *Holding) GetNamed() *Release {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
 // A run of the items that a partition is not yet known to have applied.
 type Feed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1262,7 +1350,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1362,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1375,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Feed) GetOffset() uint64 {
@@ -1317,7 +1405,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1417,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1430,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reserve) GetEvidenceBytes() int64 {
@@ -1370,7 +1458,7 @@ type Filing struct {
 
 func (x *Filing) Reset() {
 	*x = Filing{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1470,7 @@ func (x *Filing) String() string {
 func (*Filing) ProtoMessage() {}
 
 func (x *Filing) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1483,7 @@ func (x *Filing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filing.ProtoReflect.Descriptor instead.
 func (*Filing) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Filing) GetAfter() []byte {
@@ -1421,7 +1509,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1521,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1534,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1473,7 +1561,7 @@ type SinkRoot struct {
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1573,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1586,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1547,7 +1635,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1647,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1660,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -1605,7 +1693,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1705,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1718,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -1683,7 +1771,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1783,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1796,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -1750,7 +1838,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xda\x06\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa3\a\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1768,7 +1856,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12H\n" +
-	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRootsB\t\n" +
+	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRoots\x12G\n" +
+	"\fname_holders\x18V \x01(\v2\".rootfence.internal.v1.NameHoldersH\x00R\vnameHoldersB\t\n" +
 	"\acommand\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.rootfence.internal.v1.ShardEntryR\aentries\"h\n" +
@@ -1802,7 +1891,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\tR\x05actor\"\xd3\x03\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\"5\n" +
+	"\vNameHolders\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
+	"\x04live\x18\x02 \x03(\fR\x04live\"\xd3\x03\n" +
 	"\bProgress\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12>\n" +
 	"\breleases\x18\x02 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x14\n" +
@@ -1818,7 +1910,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xd6\x06\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xfb\x06\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1842,7 +1934,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\bR\facknowledged\x12\x12\n" +
 	"\x04slow\x18\x11 \x01(\bR\x04slow\x12!\n" +
-	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x1a9\n" +
+	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x12#\n" +
+	"\rholders_named\x18U \x01(\bR\fholdersNamed\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -1852,7 +1945,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
-	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xd2\x01\n" +
+	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\x88\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
@@ -1860,7 +1953,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleased\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1d\n" +
 	"\n" +
-	"rebound_to\x18\x06 \x03(\fR\treboundTo\"U\n" +
+	"rebound_to\x18\x06 \x03(\fR\treboundTo\x124\n" +
+	"\x05named\x18U \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\x05named\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
 	"\x05items\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\"\xc0\x01\n" +
@@ -1921,7 +2015,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
@@ -1932,86 +2026,90 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Naming)(nil),            // 6: rootfence.internal.v1.Naming
 	(*Child)(nil),             // 7: rootfence.internal.v1.Child
 	(*Hold)(nil),              // 8: rootfence.internal.v1.Hold
-	(*Progress)(nil),          // 9: rootfence.internal.v1.Progress
-	(*PackedLeaves)(nil),      // 10: rootfence.internal.v1.PackedLeaves
-	(*RootRecord)(nil),        // 11: rootfence.internal.v1.RootRecord
-	(*Survivors)(nil),         // 12: rootfence.internal.v1.Survivors
-	(*Holding)(nil),           // 13: rootfence.internal.v1.Holding
-	(*Feed)(nil),              // 14: rootfence.internal.v1.Feed
-	(*Reserve)(nil),           // 15: rootfence.internal.v1.Reserve
-	(*Filing)(nil),            // 16: rootfence.internal.v1.Filing
-	(*Counter)(nil),           // 17: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 18: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 19: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 20: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 21: rootfence.internal.v1.PermitRecord
-	nil,                       // 22: rootfence.internal.v1.Child.LayoutsEntry
-	nil,                       // 23: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 24: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 25: rootfence.internal.v1.RootRecord.LayoutsEntry
-	nil,                       // 26: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 27: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 28: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 29: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 30: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 31: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 32: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 33: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 34: rootfence.internal.v1.Pin
-	(*StoreRevisions)(nil),    // 35: rootfence.internal.v1.StoreRevisions
-	(*Empty)(nil),             // 36: rootfence.internal.v1.Empty
-	(*apiv1.CarrierSpec)(nil), // 37: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 38: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 39: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 40: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 41: rootfence.internal.v1.CutRecord
-	(*commonv1.Survivor)(nil), // 42: rootfence.v1.Survivor
-	(*FeedItem)(nil),          // 43: rootfence.internal.v1.FeedItem
+	(*NameHolders)(nil),       // 9: rootfence.internal.v1.NameHolders
+	(*Progress)(nil),          // 10: rootfence.internal.v1.Progress
+	(*PackedLeaves)(nil),      // 11: rootfence.internal.v1.PackedLeaves
+	(*RootRecord)(nil),        // 12: rootfence.internal.v1.RootRecord
+	(*Survivors)(nil),         // 13: rootfence.internal.v1.Survivors
+	(*Holding)(nil),           // 14: rootfence.internal.v1.Holding
+	(*Feed)(nil),              // 15: rootfence.internal.v1.Feed
+	(*Reserve)(nil),           // 16: rootfence.internal.v1.Reserve
+	(*Filing)(nil),            // 17: rootfence.internal.v1.Filing
+	(*Counter)(nil),           // 18: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 19: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 20: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 21: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 22: rootfence.internal.v1.PermitRecord
+	nil,                       // 23: rootfence.internal.v1.Child.LayoutsEntry
+	nil,                       // 24: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 25: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 26: rootfence.internal.v1.RootRecord.LayoutsEntry
+	nil,                       // 27: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 28: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 29: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 30: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 31: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 32: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 33: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 34: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
+	(*StoreRevisions)(nil),    // 36: rootfence.internal.v1.StoreRevisions
+	(*Empty)(nil),             // 37: rootfence.internal.v1.Empty
+	(*apiv1.CarrierSpec)(nil), // 38: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 39: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 40: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 41: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 42: rootfence.internal.v1.CutRecord
+	(*commonv1.Survivor)(nil), // 43: rootfence.v1.Survivor
+	(*Release)(nil),           // 44: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 45: rootfence.internal.v1.FeedItem
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	30, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	31, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	31, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	32, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	32, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	33, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
-	9,  // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	34, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	35, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	33, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	34, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	10, // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
+	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	36, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
 	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	36, // 12: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	0,  // 13: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 14: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 15: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 16: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	37, // 17: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	22, // 18: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	38, // 19: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	39, // 20: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	23, // 21: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	10, // 22: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	24, // 23: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	40, // 24: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	13, // 25: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	25, // 26: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	41, // 27: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	12, // 28: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	42, // 29: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	39, // 30: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	43, // 31: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	26, // 32: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	27, // 33: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	28, // 34: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	21, // 35: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	29, // 36: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	19, // 37: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	37, // 12: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	9,  // 13: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	0,  // 14: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 15: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 16: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 17: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	38, // 18: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 19: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	39, // 20: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	40, // 21: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 22: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 23: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 24: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	41, // 25: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 26: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 27: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	42, // 28: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 29: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	43, // 30: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	40, // 31: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	44, // 32: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	45, // 33: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 34: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 35: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	29, // 36: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 37: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 38: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 39: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2035,6 +2133,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
 		(*ShardEntry_FileOlderRoots)(nil),
+		(*ShardEntry_NameHolders)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2042,7 +2141,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

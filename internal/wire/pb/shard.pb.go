@@ -1804,7 +1804,11 @@ type PartitionLeaf struct {
 	// Ids of carriers with an abandoned permit.
 	Abandoned []string `protobuf:"bytes,5,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Absent from a leaf of version 1, whose tallies must be decoded instead.
-	Unknown       *UnknownOutcomes `protobuf:"bytes,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown *UnknownOutcomes `protobuf:"bytes,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// Since version 3 a partition may confirm a fence late, if the permits that it met close soon, with known outcomes.
+	// It does so once, with the closed leaf that it sends unasked. Until it gives that up, its leaves say that it may.
+	MayConfirm    bool `protobuf:"varint,85,opt,name=may_confirm,json=mayConfirm,proto3" json:"may_confirm,omitempty"`
+	Confirms      bool `protobuf:"varint,86,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1879,6 +1883,20 @@ func (x *PartitionLeaf) GetUnknown() *UnknownOutcomes {
 		return x.Unknown
 	}
 	return nil
+}
+
+func (x *PartitionLeaf) GetMayConfirm() bool {
+	if x != nil {
+		return x.MayConfirm
+	}
+	return false
+}
+
+func (x *PartitionLeaf) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
 }
 
 // A home shard's answer, given once and for good, when a root lets a shared carrier go.
@@ -2228,14 +2246,17 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12#\n" +
 	"\rpacked_leaves\x18U \x01(\fR\fpackedLeaves\"E\n" +
 	"\fSignedLeaves\x125\n" +
-	"\x06leaves\x18\x01 \x03(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06leaves\"\x8b\x02\n" +
+	"\x06leaves\x18\x01 \x03(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06leaves\"\xc8\x02\n" +
 	"\rPartitionLeaf\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x125\n" +
 	"\x06signed\x18\x03 \x01(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06signed\x121\n" +
 	"\x04open\x18\x04 \x03(\v2\x1d.rootfence.leaf.v1.OpenPermitR\x04open\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x03(\tR\tabandoned\x12@\n" +
-	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\"Z\n" +
+	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\x12\x1f\n" +
+	"\vmay_confirm\x18U \x01(\bR\n" +
+	"mayConfirm\x12\x1a\n" +
+	"\bconfirms\x18V \x01(\bR\bconfirms\"Z\n" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +

@@ -65,7 +65,16 @@ var mutants = []mutant{
 			"	case inDoubt:\nif v.patience.hasRun() { prompt.Slow = append(prompt.Slow, []byte(v.root)) }\n"},
 	}},
 	{"early-with-shared", []edit{
-		{shard + "revoke.go", " || len(v.shared) > 0:", ":"},
+		{shard + "revoke.go", " || len(v.shared) > 0 && !record.HoldersNamed:", ":"},
+	}},
+	{"NO_DOUBT_IF_NAMED", []edit{
+		{shard + "revoke.go", "len(v.shared) > 0 && !record.HoldersNamed:", "len(v.shared) > 0:"},
+	}},
+	{"NAME_AGAIN", []edit{
+		{shard + "release.go", "h.Named != nil && root == carrier.Birth", "false"},
+	}},
+	{"named-without-survivors", []edit{
+		{shard + "holders.go", "&pb.Evidence{Releases: answers}", "&pb.Evidence{}"},
 	}},
 	{"acknowledge-unreleased", []edit{
 		{shard + "evidence.go", " || !e.allReleased(record) {", " {"},
