@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/coretest"
+	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -31,11 +32,12 @@ func TestARevokeThatHasWaitedDropsItsNamedHolder(t *testing.T) {
 	w, r, q, c := rebindWorld(t)
 	settle := w.Permit(c, "k", ident.Committed)
 	w.Must(w.Rebind(c, q))
-	w.Revoke(r)
-	w.Run(300 * time.Millisecond)
-	w.Revoke(q)
+	for _, root := range []ident.Root{r, q} {
+		w.Ask(w.Shard(root), &pb.Cut{Roots: [][]byte{[]byte(root)}, Actor: "operator", WaitMs: 300})
+	}
 	w.Expect(settle, sink.Recorded)
-	w.Check(w.Acknowledge(r).Rebound == 0, "the status names a holder that is cut")
+	status := w.Revoke(r)
+	w.Check(status.Acknowledged && status.Rebound == 0, "got %v", status)
 	w.Certified(r, c, certificate.AcceptedBeforeCut, 1)
 }
 

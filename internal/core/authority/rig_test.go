@@ -23,7 +23,7 @@ var mail = []string{"mail"}
 // rig has two shards, and a partition that applies its feed and never sends a leaf. So a root with
 // carriers stays cut, and one without is acknowledged. The tests that use coretest have real partitions.
 type rig struct {
-	t      *testing.T
+	t      testing.TB
 	layout *topology.Map
 	shards map[topology.GroupID]*shard
 	now    time.Duration
@@ -33,9 +33,11 @@ type rig struct {
 	entries int
 	// reads counts the keys that have been read from the stores.
 	reads int
+	// confirms has the partitions confirm every fence.
+	confirms bool
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB, moreServices ...string) *rig {
 	p := &apiv1.ClusterMap{
 		ClusterId: "00000000000000aa", LeaseMs: 3000, ManifestLimit: manifestLimit,
 		Nodes: []*apiv1.Node{{Id: 1}}, Services: []*apiv1.Service{{Name: "mail", External: true}},
@@ -44,13 +46,17 @@ func newRig(t *testing.T) *rig {
 	add := func(kind, service string, i, of int) {
 		first, last := topology.Range(i, of)
 		p.Groups = append(p.Groups, &apiv1.Group{
-			Id: uint32(len(p.Groups) + 2), Name: fmt.Sprint(kind, i), Kind: kind, Service: service,
+			Id: uint32(len(p.Groups) + 2), Name: fmt.Sprint(kind, service, i), Kind: kind, Service: service,
 			FirstSlot: uint32(first), LastSlot: uint32(last), Members: []uint64{1},
 		})
 	}
 	add(topology.KindAuthority, "", 0, 2)
 	add(topology.KindAuthority, "", 1, 2)
 	add(topology.KindSink, "mail", 0, 1)
+	for _, service := range moreServices {
+		p.Services = append(p.Services, &apiv1.Service{Name: service})
+		add(topology.KindSink, service, 0, 1)
+	}
 	g := &rig{t: t, shards: map[topology.GroupID]*shard{}, version: topology.HighestVersion}
 	var err error
 	g.layout, err = topology.New(p)
@@ -112,7 +118,11 @@ func (s *shard) Propose(data []byte, applied func(any)) {
 func (s *shard) Call(to topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
 	s.Read(func() {
 		if d, ok := request.(*pb.Deliver); ok {
-			done(&pb.Delivered{Applied: d.Offset + uint64(len(d.Items))}, nil)
+			out := &pb.Delivered{Applied: d.Offset + uint64(len(d.Items))}
+			for i := 0; s.rig.confirms && i < len(d.Items); i++ {
+				out.Confirmed = append(out.Confirmed, uint32(i))
+			}
+			done(out, nil)
 		} else {
 			s.rig.shards[to].role.Request(request, done)
 		}

@@ -1,0 +1,126 @@
+package authority
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/api/leafv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// fleet is one shard's quarter of the storm: roots of 300 carriers at 12 services.
+type fleet struct {
+	*rig
+	services []string
+	roots    []ident.Root
+	named    int
+}
+
+const fleetRoots, fleetCarriers = 10_000, 300
+
+func newFleet(b *testing.B) *fleet {
+	f := &fleet{services: slices.Clone(mail)}
+	for i := range 11 {
+		f.services = append(f.services, fmt.Sprint("service-", i+10))
+	}
+	f.rig = newRig(b, f.services[1:]...)
+	for i := range fleetRoots {
+		root := f.nameIn(fmt.Sprint("drill-1-", i), 0)
+		_, err := f.ask(root, &pb.Authorize{Root: root.Name(), Services: f.services, Actor: issuer.name})
+		f.want(err, "")
+		_, err = f.ask(root, &pb.Spawns{Spawns: []*pb.Spawn{f.spawnOf(itself(root), fleetCarriers)}})
+		f.want(err, "")
+		f.roots = append(f.roots, root)
+	}
+	rand.Shuffle(len(f.roots), func(i, j int) { f.roots[i], f.roots[j] = f.roots[j], f.roots[i] })
+	return f
+}
+
+func (f *fleet) spawnOf(parent ident.Carrier, children int) *pb.Spawn {
+	spawn := &pb.Spawn{Parent: parent.Key()}
+	for range children {
+		f.named++
+		spec := &apiv1.CarrierSpec{Name: fmt.Sprint("c", f.named), Kind: "task", Services: f.services}
+		spawn.Children = append(spawn.Children, spec)
+	}
+	return spawn
+}
+
+// BenchmarkSpawn is a leader's work for one spawn, in requests of 256 that are spread over all roots.
+func BenchmarkSpawn(b *testing.B) {
+	f := newFleet(b)
+	b.ReportAllocs()
+	b.ResetTimer()
+	for done := 0; done < b.N; done += 256 {
+		b.StopTimer()
+		request := &pb.Spawns{}
+		for range 256 {
+			parent := ident.Carrier{Birth: f.roots[rand.N(fleetRoots)], Ordinal: 1 + rand.Uint32N(fleetCarriers)}
+			request.Spawns = append(request.Spawns, f.spawnOf(parent, 1))
+		}
+		b.StartTimer()
+		_, err := f.ask(f.roots[0], request)
+		f.want(err, "")
+	}
+}
+
+// BenchmarkMassRevoke is a leader's work for each root when all are revoked at once.
+func BenchmarkMassRevoke(b *testing.B) {
+	var toAcknowledge, toFinal time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		f := newFleet(b)
+		f.confirms = true
+		signed := &leafv1.SignedLeaf{Body: make([]byte, 200), Signature: make([]byte, 64), Batch: &leafv1.Batch{}}
+		var leaves []*pb.Delivered
+		for roots := range slices.Chunk(f.roots, leavesPerFetch) {
+			for _, partition := range f.layout.Groups[len(f.layout.Shards):] {
+				d := &pb.Delivered{}
+				for _, root := range roots {
+					d.Leaves = append(d.Leaves, &pb.PartitionLeaf{
+						Root: []byte(root), Partition: uint32(partition.ID), Signed: signed, Unknown: &pb.UnknownOutcomes{},
+					})
+				}
+				leaves = append(leaves, proto.CloneOf(d))
+			}
+		}
+		b.StartTimer()
+		began := time.Now()
+		f.revokeAll()
+		toAcknowledge += time.Since(began)
+		f.deliverAll(leaves)
+		toFinal += time.Since(began)
+	}
+	b.ReportMetric(float64(toAcknowledge.Microseconds())/float64(b.N*fleetRoots), "µs/acknowledged")
+	b.ReportMetric(float64(toFinal.Microseconds())/float64(b.N*fleetRoots), "µs/final")
+}
+
+func (f *fleet) revokeAll() {
+	for roots := range slices.Chunk(f.roots, 250) {
+		cut := &pb.Cut{Actor: "revoker", WaitMs: 250}
+		for _, root := range roots {
+			cut.Roots = append(cut.Roots, []byte(root))
+		}
+		reply, err := f.ask(roots[0], cut)
+		if f.want(err, ""); !reply.(*pb.Revocations).Revocations[0].Acknowledged {
+			f.t.Fatal("not acknowledged")
+		}
+	}
+}
+
+func (f *fleet) deliverAll(leaves []*pb.Delivered) {
+	for _, d := range leaves {
+		_, err := f.ask(f.roots[0], d)
+		f.want(err, "")
+	}
+	if pending := f.shardOf(f.roots[0]).machine.pending.all(); len(pending) > 0 {
+		f.t.Fatalf("%d are not final", len(pending))
+	}
+}
