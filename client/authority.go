@@ -101,7 +101,7 @@ func (c *Client) spawnCall(ctx context.Context, request *apiv1.SpawnRequest) (*g
 		return nil, nil, err
 	}
 	body, err := encode(&apiv1.SpawnRequest{Token: narrowed, Carriers: request.Carriers}, maxStreamed)
-	spawn := &call{ctx: ctx, root: parent.Carrier.Birth, field: rpc.FieldSpawn, body: body}
+	spawn := &call{ctx: ctx, field: rpc.FieldSpawn, body: body}
 	return c.routes.Load().shard(parent.Carrier.Home()), spawn, err
 }
 

@@ -39,8 +39,6 @@ type batcher struct {
 	awaited bool
 	ready   chan struct{}
 	stream  *stream
-	// answeredAt is when its stream last brought answers.
-	answeredAt instant
 }
 
 // queued is an attempt that waits to be sent. It has ended if its call has another id by now.
@@ -82,11 +80,6 @@ func (b *batcher) signal() {
 
 func (b *batcher) dropEnded() {
 	b.queue = slices.DeleteFunc(b.queue, func(q queued) bool { return q.call.id != q.id })
-}
-
-// isBehind reports that calls come faster than the node takes them. A node that has stalled shows no such thing.
-func (b *batcher) isBehind(now instant) bool {
-	return len(b.queue) > 0 && now-b.queue[0].call.routedAt > maxUnsent && now-b.answeredAt < stallAfter
 }
 
 func (b *batcher) run() {
@@ -247,14 +240,10 @@ func match[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64,
 	b.node.hear(now)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	b.answeredAt = now
 	routed := false
 	for _, a := range answers {
 		if c := g.calls.find(a.GetId()); c != nil && c.node == b.node {
 			routed = routed || c.pinned == nil && c.sentAt > g.learntAt
-			if c.root != "" {
-				g.overload.note(c.root, a.GetError().GetReason() == string(reason.Overloaded), now)
-			}
 			g.conclude(c, a, reason.FromProto(a.GetError()), now, out)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -28,8 +27,6 @@ var (
 type call struct {
 	ctx     context.Context
 	options Options
-	// root is the birth root of a commit or a spawn, which may be refused when its group is overloaded.
-	root ident.Root
 	// body is the encoded request. The caller's memory is not read once the call has begun.
 	body []byte
 	// field is the body's place in a streamed call. A call without one is unary.

@@ -43,8 +43,6 @@ type group struct {
 	heldCalls, heldBytes atomic.Int64
 	_                    cpu.CacheLinePad
 
-	overload overload
-
 	mu      sync.Mutex
 	members []*node
 	leader  *node
@@ -54,6 +52,7 @@ type group struct {
 	// used and troubled say what has happened since the last sweep.
 	used, troubled bool
 
+	retries  retryBudget
 	batchers map[*node]*batcher
 	calls    table
 }
@@ -140,12 +139,6 @@ func (g *group) submit(c *call) error {
 		return errClosed
 	}
 	c.began = g.client.now()
-	// A call without options has asked to wait for as long as it takes.
-	if c.root != "" && c.options != (Options{}) {
-		if err := g.overload.check(c.root, c.began); err != nil {
-			return err
-		}
-	}
 	calls, bytes := g.heldCalls.Add(1), g.heldBytes.Add(int64(len(c.body)))
 	if calls > maxCalls || bytes > maxBytes {
 		g.release(1, len(c.body))
@@ -250,6 +243,7 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 		g.troubled = true
 	} else if r != reason.Overloaded && c.needsLeader() {
 		g.answeredAt = now
+		g.retries.noteServed()
 	}
 	c.uncertain = c.uncertain || r.Uncertain()
 	if (r.Temporary() || r.Uncertain()) && !c.options.Once && !c.ended(now) && g.client.life.Err() == nil {
@@ -288,13 +282,9 @@ func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 		}
 		g.sweepCall(c, now, &out)
 	}
-	behind := false
 	for _, b := range g.batchers {
 		b.dropEnded()
-		behind = behind || b.isBehind(now)
 	}
-	g.overload.behind.Store(behind)
-	g.overload.forget(now)
 	inUse = g.used || g.calls.len() > 0
 	if stalled && (g.answeredAt == 0 || now-g.answeredAt > stallAfter) {
 		doubted = append(doubted, g.members...)
@@ -317,7 +307,7 @@ func (g *group) sweepCall(c *call, now instant, out *endings) {
 	case c.ended(now):
 		why = "the call timed out or was canceled"
 	case c.retryAt != 0:
-		if now >= c.retryAt {
+		if now >= c.retryAt && (reason.Of(c.last) != reason.Overloaded || g.retries.take(now)) {
 			g.dispatch(c, now)
 		}
 		return

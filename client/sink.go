@@ -98,7 +98,7 @@ func commitCall(ctx context.Context, service string, request *apiv1.CommitReques
 		return t, nil, errNotText("its key or token is not UTF-8")
 	}
 	body, err := (&apiv1.CommitRequest{Token: narrowed, Key: request.Key, Payload: request.Payload}).MarshalVT()
-	commit := &call{ctx: ctx, root: t.Carrier.Birth, field: rpc.FieldCommit, body: body}
+	commit := &call{ctx: ctx, field: rpc.FieldCommit, body: body}
 	return t, commit, cmp.Or(err, limits.Count("bytes of request", len(body), maxStreamed))
 }
 

@@ -49,7 +49,7 @@ func (p product) warm(effects []effect) {
 	for i := range effects {
 		lookups[i] = ledger.Lookup{Carrier: effects[i].row.Carrier, Key: effects[i].row.Key}
 	}
-	p.Warm(lookups[:len(effects)])
+	p.WarmFinds(lookups[:len(effects)])
 }
 
 func (p product) add(root ident.Root, row *ledger.Row) { p.Root(root).Append(row) }

@@ -150,7 +150,7 @@ func (p *partition) applyBatch() {
 		}
 		p.index.add(e.root, &e.row)
 		if l, ok := p.index.(product); ok && e.last {
-			l.Root(e.root).Summary()
+			l.Root(e.root).Rows().Summary()
 			l.Root(e.root).Retire()
 		}
 	}
@@ -196,7 +196,7 @@ func (p *partition) timeTallies(note string, firstRank, step int) {
 	start := time.Now()
 	for rank := firstRank; rank < *roots; rank += step {
 		began := time.Now()
-		l.Root(p.traffic.roots[rank]).Summary()
+		l.Root(p.traffic.roots[rank]).Rows().Summary()
 		worst = max(worst, time.Since(began))
 		if rank == firstRank {
 			first = worst

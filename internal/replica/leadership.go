@@ -20,8 +20,6 @@ const (
 	quiesceTime = 50 * time.Millisecond
 	// maxUnappliedBytes of proposals may be under way before ordinary requests are refused.
 	maxUnappliedBytes = 64 << 20
-	// maxMailboxWait is the time after which an ordinary request is refused unread.
-	maxMailboxWait = 250 * time.Millisecond
 	// healthMemory is how long a silent member's last report of its disk still counts.
 	healthMemory = 2 * time.Second
 )
@@ -65,10 +63,10 @@ type confirmedReads struct {
 type request struct {
 	message proto.Message
 	// term is the leadership that it is meant for.
-	term              uint64
-	priority          Priority
-	arrived, deadline Instant
-	reply             Reply
+	term     uint64
+	priority Priority
+	deadline Instant
+	reply    Reply
 	// refuse says that the request was not taken and may be sent elsewhere.
 	refuse func()
 }
@@ -117,13 +115,10 @@ func (r *replica) onRequest(q *request) {
 	}
 }
 
-// overloaded reports that a request has waited too long to be worth starting, or that writes are far behind.
+// overloaded reports that a request's caller has given up, or that writes are far behind.
 func (l *leadership) overloaded(q *request) bool {
-	if q.priority == Background {
-		return l.r.now > q.deadline
-	}
-	return l.r.now > min(q.deadline, q.arrived+maxMailboxWait) || l.unappliedBytes > maxUnappliedBytes ||
-		l.r.checkpointsLag()
+	return l.r.now > q.deadline ||
+		q.priority == Normal && (l.unappliedBytes > maxUnappliedBytes || l.r.checkpointsLag())
 }
 
 func (l *leadership) answer(place *list.Element, message proto.Message, err error) {

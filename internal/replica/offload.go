@@ -3,7 +3,7 @@ package replica
 import "slices"
 
 // maxOffloaded is how many jobs of a class run at once for one group. Urgent ones never wait.
-var maxOffloaded = map[Priority]int{Normal: 4, Background: 2}
+var maxOffloaded = map[Priority]int{Normal: 8, Background: 2}
 
 // offloads is the jobs that one machine's Roles have handed to other goroutines.
 type offloads struct {
@@ -42,7 +42,10 @@ func (l *leadership) Offload(priority Priority, job, done func()) {
 }
 
 func (r *replica) startOffloaded(priority Priority) {
-	class := &r.offloads.classes[priority]
+	class, start := &r.offloads.classes[priority], r.node.shell.Background
+	if priority == Urgent {
+		start = r.node.shell.Compute
+	}
 	for len(class.waiting) > 0 && (priority == Urgent || class.running < maxOffloaded[priority]) {
 		next := class.waiting[0]
 		class.waiting = slices.Delete(class.waiting, 0, 1)
@@ -51,7 +54,7 @@ func (r *replica) startOffloaded(priority Priority) {
 			continue
 		}
 		class.running++
-		r.background(func() error {
+		r.startJob(start, func() error {
 			next.job()
 			return nil
 		}, func() {

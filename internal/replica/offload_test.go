@@ -11,7 +11,7 @@ import (
 func TestACheckpointWaitsForEarlierJobs(t *testing.T) {
 	w := newWorld(t, 1, 3, A, B, C)
 	w.resumes(A)
-	w.run(2*w.checkpointAge, A, B, C)
+	w.run(6*time.Second, A, B, C)
 	before := w.call(A, replicatest.Read(), time.Minute)
 	w.pump(A, B, C)
 
@@ -20,7 +20,7 @@ func TestACheckpointWaitsForEarlierJobs(t *testing.T) {
 	slow := w.call(A, replicatest.Read(), time.Hour)
 	w.pump(A, B, C)
 	w.mustWrite(3, A, A, B, C)
-	w.run(2*w.checkpointAge, A, B, C)
+	w.run(6*time.Second, A, B, C)
 	if slow.done || leader.heldJob == nil {
 		t.Fatal("the read was not held")
 	}

@@ -135,9 +135,13 @@ func asReadError(recovered any) error {
 
 // background runs a job on the stores, and then done, unless the stores were replaced meanwhile.
 func (r *replica) background(job func() error, done func()) {
+	r.startJob(r.node.shell.Background, job, done)
+}
+
+func (r *replica) startJob(start func(func()), job func() error, done func()) {
 	r.jobs++
 	generation := r.generation
-	r.node.shell.Background(func() {
+	start(func() {
 		err := runJob(job)
 		r.post(Internal, func() {
 			_, unreadable := errors.AsType[*store.ReadError](err)

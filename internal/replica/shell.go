@@ -21,6 +21,8 @@ type Shell interface {
 	Spawn(name string, step func() (wake Instant)) Mailbox
 	// Background runs a job that may block, later and beside the actors.
 	Background(job func())
+	// Compute is Background for a job that seldom waits for the disk.
+	Compute(job func())
 	// Fail reports that a write failed, or that the data needs a newer program. The node must be stopped.
 	Fail(err error)
 }

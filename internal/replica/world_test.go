@@ -118,6 +118,8 @@ func (n *node) WallTime() time.Time  { return time.Unix(0, 0) }
 func (n *node) Random() uint64       { return n.w.random.Uint64() }
 func (n *node) Fail(err error)       { n.failed = err }
 
+func (n *node) Compute(job func()) { n.Background(job) }
+
 func (n *node) Background(job func()) {
 	if n.holdNextJob {
 		n.holdNextJob, n.heldJob = false, job

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/rootfence/rootfence/ident"
@@ -10,26 +9,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/service"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
-
-// paymentService is the atomic service.
-// Its result counts its effects, so that replicas whose state differs give themselves away.
-type paymentService struct{ w *world }
-
-func (t paymentService) Apply(state service.State, effect service.Effect) ([]byte, error) {
-	count, _ := binary.Uvarint(state.Get("count"))
-	result := binary.AppendUvarint(nil, count+1)
-	state.Set("count", result)
-	w := t.w
-	renewedAt := w.groups[w.shard(effect.Root)].renewedAt[w.seat(payments, effect.Carrier).ID]
-	w.history.Applied(payments, effect, result, renewedAt)
-	if string(effect.Payload) == history.Overdraft {
-		return nil, errors.New("declined")
-	}
-	return result, nil
-}
 
 func (w *world) partitionOf(e *history.Effect) topology.GroupID {
 	return w.seat(e.Service, e.Carrier.ID).ID

@@ -89,6 +89,10 @@ func (p *process) Background(job func()) {
 	p.w.after(p.w.between(p.w.plan.syncTime, 16*p.w.plan.syncTime), func() { p.run(true, job) })
 }
 
+func (p *process) Compute(job func()) {
+	p.w.after(p.w.between(p.w.plan.syncTime/16, 2*p.w.plan.syncTime), func() { p.run(false, job) })
+}
+
 func (p *process) Spawn(name string, step func() replica.Instant) replica.Mailbox {
 	a := &actor{process: p, step: step}
 	if name == "log" {

@@ -62,6 +62,10 @@ func Run(seed uint64, log io.Writer) Report {
 
 // world is one run.
 type world struct {
+	// applying is the replica that is in Apply, or nil. Drafts has the service's runs outside of that.
+	applying *spy
+	drafts   []payment
+
 	scheduler
 	plan    plan
 	initial *pb.ControlState

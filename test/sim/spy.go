@@ -26,6 +26,8 @@ type groupFacts struct {
 	staleRequestAt time.Duration
 	// renewedAt is when the newest leadership of this shard last heard each partition ask about its view.
 	renewedAt map[topology.GroupID]time.Duration
+	// lastPayment is the sequence of the last atomic effect, and paymentsMade counts those that were not declined.
+	lastPayment, paymentsMade uint64
 	damage
 }
 
@@ -66,6 +68,9 @@ func (s *spy) Apply(entry replica.Entry) any {
 			s.process.node.id, entry.Index, entry.Term, s.group.Name)
 	}
 	s.next = at + 1
+	s.noteDrafts(entry)
+	s.process.w.applying = s
+	defer func() { s.process.w.applying = nil }()
 	return s.Machine.Apply(entry)
 }
 

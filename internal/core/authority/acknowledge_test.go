@@ -97,18 +97,25 @@ func TestRebindsShareEntriesAndLetACutPass(t *testing.T) {
 	w.Check(w.Entries-before == 4, "%d entries, not the adoptions, the holds and two of grants", w.Entries-before)
 }
 
-func TestAPartitionThatIsSlowAtLeavesAnswersWithThoseItHas(t *testing.T) {
+func TestAPartitionThatIsSlowAtLeavesAnswersAndSendsThemLater(t *testing.T) {
 	w := coretest.NewWorld(t)
 	r := w.Root("r", 0, "pay")
-	w.Carrier(r, "c", "pay")
-	w.Acknowledge(r)
-	partition := w.Layout.Partition("pay", r.Slot())
-	fetch := w.Send(partition, &pb.Deliver{Wanted: slices.Repeat([][]byte{[]byte(r)}, 64)})
-	for range 3 {
-		w.Groups[partition.ID].Role.Step()
-		w.Now += 100 * time.Millisecond
+	c := w.Carrier(r, "c", "pay")
+	var slow []func()
+	w.HoldJob = func(group *topology.Group, run func()) bool {
+		if group.Service == "pay" {
+			slow = append(slow, run)
+		}
+		return group.Service == "pay"
 	}
+	w.Acknowledge(r)
+	fetch := w.Send(w.Layout.Partition("pay", r.Slot()), &pb.Deliver{Wanted: slices.Repeat([][]byte{[]byte(r)}, 64)})
+	w.Run(300 * time.Millisecond)
 	w.Check(fetch.Done, "no answer within the shard's timeout")
-	leaves := len(fetch.Reply.(*pb.Delivered).Leaves)
-	w.Check(leaves > 0 && leaves < 64, "the answer has %d leaves", leaves)
+	w.Check(len(slow) == 1, "the leaf is being made %d times", len(slow))
+
+	coretest.HoldAll[*pb.Deliver](w, "")
+	slow[0]()
+	w.Run(300 * time.Millisecond)
+	w.Certified(r, c, certificate.Rejected, 0)
 }

@@ -56,14 +56,14 @@ func BenchmarkRootWithAMillionRows(b *testing.B) {
 		run  func()
 	}{
 		{"replay", func() { matches(l, bigRoot, nthRow(bigRoot, n*7919%rows)) }},
-		{"tallies", func() { l.Root(bigRoot).Summary() }},
-		{"tallies after a restart", func() { Open(db, 256<<20, secret).Root(bigRoot).Summary() }},
+		{"tallies", func() { l.Root(bigRoot).Rows().Summary() }},
+		{"tallies after a restart", func() { Open(db, 256<<20, secret).Root(bigRoot).Rows().Summary() }},
 		{
 			"first lookup after a restart", func() {
 				matches(Open(db, 256<<20, secret), bigRoot, nthRow(bigRoot, rows+n))
 			},
 		},
-		{"scan", func() { l.Root(bigRoot).Scan(0, func(*Row) bool { return true }) }},
+		{"scan", func() { l.Root(bigRoot).Rows().Scan(0, func(*Row) bool { return true }) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for ; b.Loop(); n++ {

@@ -187,7 +187,7 @@ func (w *rootWriter) writeChunks(rl *RootLedger, visit func(*Row) bool) uint64 {
 		if w.written%prefetchRows == 0 {
 			w.noise += g.prefetch(w.places[w.written:min(w.written+prefetchRows, len(w.places))])
 		}
-		g.read(w.places[w.written], rl, row)
+		g.read(w.places[w.written], rl.root, row)
 		w.written++
 		visit(row)
 		w.value, previous = appendRow(w.value, rl.root, row, previous), originOf(row)

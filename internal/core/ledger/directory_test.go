@@ -23,7 +23,7 @@ func checkDirectory(t *testing.T, l *Ledger) (roots int) {
 				continue
 			}
 			roots++
-			got, want := entry.rootState(), l.readRootState(entry.root)
+			got, want := entry.rootState(), l.readRoot(entry.root)
 			if !reflect.DeepEqual(got.head, want.head) || got.tail.rows != want.tail.rows ||
 				!slices.Equal(tags(got.tail), tags(want.tail)) {
 				t.Fatalf("%s is listed as %v, and has %v", entry.root, got, want)
@@ -112,7 +112,7 @@ func TestASummaryReadsOnlyWhatTheRootHasStored(t *testing.T) {
 	save(t, db, l)
 	appendRows(l, nthRoot(0), 0, 3)
 	for n, want := range []int{0, 1, 1} {
-		if reads := costOf(&db.reads, func() { l.Root(nthRoot(n)).Summary() }); reads != want {
+		if reads := costOf(&db.reads, func() { l.Root(nthRoot(n)).Rows().Summary() }); reads != want {
 			t.Errorf("the summary of root %d took %d reads, want %d", n, reads, want)
 		}
 	}

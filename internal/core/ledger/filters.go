@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -56,27 +55,13 @@ func (r *run) readFilters(state store.Reader, page uint64) filterRange {
 	return group
 }
 
-// keepFilters keeps those that are new and fit.
-func (rl *RootLedger) keepFilters(r *run, read filterRange) {
+// keepFilters keeps those of a run that are new and fit, if need be at the cost of older runs.
+func (rl *RootLedger) keepFilters(at int, read filterRange) {
+	r := &rl.head.runs[at]
 	for i, f := range read.filters {
-		if page := read.first + uint64(i); r.filters[page] == nil && rl.ledger.cache.makeRoom(rl, nil, f.size()) {
+		page := read.first + uint64(i)
+		if r.filters[page] == nil && rl.ledger.cache.makeRoom(rl, rl.head.runs[:at], f.size()) {
 			rl.keepFilter(r, page, f)
 		}
-	}
-}
-
-// loadFilters reads the filters of several probes together.
-func (l *Ledger) loadFilters(probes []probe) {
-	var missing []probe
-	for _, p := range probes {
-		sameGroup := func(q probe) bool { return q.run == p.run && q.page/pagesPerGroup == p.page/pagesPerGroup }
-		if !slices.ContainsFunc(missing, sameGroup) {
-			missing = append(missing, p)
-		}
-	}
-	read := make([]filterRange, len(missing))
-	l.state.Overlap(len(missing), func(i int) { read[i] = missing[i].run.readFilters(l.state, missing[i].page) })
-	for i, p := range missing {
-		p.owner.keepFilters(p.run, read[i])
 	}
 }

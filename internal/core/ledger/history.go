@@ -7,7 +7,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
-// history reads rows in order, from the store and then from memory. A checkpoint
+// history is where the rows are: in the store, and then in memory. A checkpoint
 // has a copy with no active generation. Scans return whether they ran to the end.
 type history struct {
 	state store.Reader
@@ -19,8 +19,9 @@ type history struct {
 	frozen, active *generation
 }
 
-func (h *history) scan(rl *RootLedger, after uint64, visit func(*Row) bool) bool {
-	return h.scanStored(rl.root, after, visit) && h.frozen.scan(rl, after, visit) && h.active.scan(rl, after, visit)
+// storedHistory returns a copy that reads only the store.
+func (h *history) storedHistory() history {
+	return history{state: h.state, stored: h.stored, lastChained: h.lastChained}
 }
 
 func (h *history) scanStored(root ident.Root, after uint64, visit func(*Row) bool) bool {
@@ -36,14 +37,14 @@ func (h *history) scanStored(root ident.Root, after uint64, visit func(*Row) boo
 }
 
 // scanChunkOf visits a stored row and the rest of its chunk, and returns the chunk's last sequence.
-func (h *history) scanChunkOf(root ident.Root, sequence uint64, visit func(*Row) bool) (last uint64, more bool) {
+func (h *history) scanChunkOf(root ident.Root, sequence uint64, visit func(*Row) bool) (last uint64) {
 	h.state.Scan(chunkKey(root, sequence), chunkKey(root, h.stored+1), func(key, chunk []byte) bool {
 		last = binary.BigEndian.Uint64(key[len(key)-8:])
-		more = scanChunk(chunk, root, sequence-1, new(Row), visit)
+		scanChunk(chunk, root, sequence-1, new(Row), visit)
 		return false
 	})
 	mustHold(last != 0, "a row that the index names is missing")
-	return last, more
+	return last
 }
 
 // tallyStored completes the stored tallies with the stored rows that are not folded into them, and returns the

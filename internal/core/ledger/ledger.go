@@ -58,12 +58,11 @@ type Ledger struct {
 	directory directorySizes
 	cache     cache
 	// spare is an empty table for the next generation, made off this goroutine.
-	spare *splitSlots
-	// page is the buffer of lookups.
-	page   []entry
+	spare  *splitSlots
 	warmed warmed
-	// prepared is oldest first.
-	prepared []*preparation
+	// These are set during WithoutReads.
+	withoutReads     bool
+	finished, needed []*Search
 	// noise keeps prefetching reads from being compiled away.
 	noise uint64
 }

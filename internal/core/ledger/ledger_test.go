@@ -115,7 +115,7 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 			t.Error("the oldest key was not found")
 		}
 		var sum uint64
-		for _, tally := range l.Root(bigRoot).Summary().Tallies {
+		for _, tally := range l.Root(bigRoot).Rows().Summary().Tallies {
 			sum += tally.Committed
 		}
 		if sum != rows {
@@ -252,25 +252,28 @@ func TestScanAfterTheLastPossibleSequenceIsEmpty(t *testing.T) {
 	l := Open(db, 0, secret)
 	appendRows(l, bigRoot, 0, 1)
 	save(t, db, l)
-	l.Root(bigRoot).Scan(math.MaxUint64, func(row *Row) bool {
+	l.Root(bigRoot).Rows().Scan(math.MaxUint64, func(row *Row) bool {
 		t.Errorf("visited row %d", row.Sequence)
 		return true
 	})
 }
 
-func TestWarmReadsTheFiltersThatItsLookupsLack(t *testing.T) {
+func TestASearchBringsInTheFiltersThatItsLookupLacked(t *testing.T) {
 	const rows = 20_000
 	db := &meter{DB: memoryDB(t)}
 	l := Open(db, 1<<30, secret)
 	appendRows(l, bigRoot, 0, rows)
 	save(t, db, l)
 	l = Open(db, 1<<30, secret)
-	lookups := make([]Lookup, WarmBatch)
-	for i := range lookups {
-		row := nthRow(bigRoot, rows+i)
-		lookups[i] = Lookup{row.Carrier, row.Key}
+	var needed []*Search
+	plan := func() { needed = l.WithoutReads(nil, func() { lookUpNew(t, l, rows, WarmBatch) }) }
+	if reads := costOf(&db.reads, plan); reads != 0 || len(needed) != WarmBatch {
+		t.Fatalf("the lookups took %d reads, and asked for %d searches", reads, len(needed))
 	}
-	l.Warm(lookups)
+	for _, s := range needed {
+		s.Run()
+		l.Learn(s)
+	}
 	checkAccounts(t, l)
 	if reads := costOf(&db.reads, func() { lookUpNew(t, l, rows, WarmBatch) }); reads != 0 {
 		t.Errorf("the lookups still took %d reads", reads)

@@ -100,22 +100,10 @@ func addGroundTo(s *Summary, row *Row, roomForPerson bool) int {
 	return people
 }
 
-func cloneRow(row *Row) Row {
-	c := *row
-	c.Carrier.Birth = ident.Root([]byte(c.Carrier.Birth))
-	for _, field := range []*[]byte{
-		&c.Key, &c.Result, &c.Holder, &c.Operation, &c.ExternalRef,
-		&c.Declaration, &c.SettledBy, &c.Note,
-	} {
-		*field = append([]byte(nil), *field...)
-	}
-	return c
-}
-
 // collect returns a visitor that copies up to limit rows.
 func collect(rows *[]Row, limit int) func(*Row) bool {
 	return func(row *Row) bool {
-		*rows = append(*rows, cloneRow(row))
+		*rows = append(*rows, row.Clone())
 		return len(*rows) < limit
 	}
 }
@@ -154,12 +142,14 @@ type trial struct {
 	model, saved, saving model
 	checkpoint           store.Checkpoint
 	committed            chan error
+	// jobs run some steps after they were planned, and before the next checkpoint begins.
+	jobs []func()
 }
 
 func TestLedgerAgreesWithModel(t *testing.T) {
 	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: &postponed{DB: memoryDB(t)}, saved: model{}}
+			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
 			for i := range 1 + x.random.IntN(12) {
 				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint("root-", i/2), uint32(1+i%2)))
 			}
@@ -202,12 +192,14 @@ func (x *trial) step() {
 				lookups[i] = Lookup{Carrier: rows[i].Carrier, Key: rows[i].Key}
 			}
 		}
-		x.ledger.Warm(lookups)
+		pick(x, x.ledger.WarmAppends, x.ledger.WarmFinds)(lookups)
 		for i := 0; i < min(len(rows), 8); i += 2 {
 			x.checkFind(root, rows[i])
 		}
 	case n < 700:
 		x.append(root)
+	case n < 730:
+		x.offloadFind(root, x.someRow(root))
 	case n < 820:
 		x.checkFind(root, x.someRow(root))
 	case n < 830:
@@ -215,7 +207,7 @@ func (x *trial) step() {
 	case n < 840:
 		x.checkTallies(root)
 	case n < 845:
-		x.ledger.Root(root).PrepareSummary()
+		x.offloadRows(root)
 	case n < 850:
 		x.ledger.Root(root).Retire()
 	case n < 853:
@@ -224,13 +216,14 @@ func (x *trial) step() {
 		x.advanceCheckpoint()
 	}
 	if x.random.IntN(20) == 0 {
-		x.db.(*postponed).runJobs()
+		x.runJobs()
 	}
 	checkAccounts(x.t, x.ledger)
 }
 
 // reopen is a crash. The tuning, the limit and the secret all change.
 func (x *trial) reopen() {
+	x.runJobs()
 	if x.committed != nil {
 		x.awaitCommit()
 	}
@@ -254,6 +247,7 @@ func (m model) frozenCopy() model {
 func (x *trial) advanceCheckpoint() {
 	switch {
 	case x.checkpoint == nil:
+		x.runJobs()
 		x.checkpoint, x.saving = x.ledger.Checkpoint(), x.model.frozenCopy()
 	case x.committed != nil:
 		x.awaitCommit()
@@ -313,7 +307,7 @@ func (x *trial) append(root ident.Root) {
 	if !x.ledger.FirstVersion && row.Attempt != 0 {
 		x.addNewFields(&row)
 	}
-	lent, name, birth := cloneRow(&row), []byte(root), []byte(row.Carrier.Birth)
+	lent, name, birth := row.Clone(), []byte(root), []byte(row.Carrier.Birth)
 	lent.Carrier.Birth = ident.Root(unsafe.String(&birth[0], len(birth)))
 	x.ledger.Root(ident.Root(unsafe.String(&name[0], len(name)))).Append(&lent)
 	for _, buffer := range [][]byte{name, birth, lent.Key, lent.Result, lent.Holder, lent.Operation, lent.ExternalRef} {
@@ -358,7 +352,7 @@ func (x *trial) checkFind(root ident.Root, like Row) {
 func (x *trial) checkScan(root ident.Root, after uint64, limit int) {
 	want := x.model.where(root, func(row *Row) bool { return row.Sequence > after })
 	var got []Row
-	x.ledger.Root(root).Scan(after, collect(&got, limit))
+	x.ledger.Root(root).Rows().Scan(after, collect(&got, limit))
 	want = want[:min(limit, len(want))]
 	if !reflect.DeepEqual(got, want) {
 		x.t.Fatalf("Scan of %s after %d gave\n%v, want\n%v", root, after, got, want)
@@ -366,7 +360,7 @@ func (x *trial) checkScan(root ident.Root, after uint64, limit int) {
 }
 
 func (x *trial) checkTallies(root ident.Root) {
-	got := x.ledger.Root(root).Summary()
+	got := x.ledger.Root(root).Rows().Summary()
 	if want := x.model.summary(root, x.lastChained); !reflect.DeepEqual(got, want) {
 		x.t.Fatalf("the summary of %s is\n%v, want\n%v", root, got, want)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
@@ -12,7 +13,9 @@ import (
 // A nil generation is empty.
 type generation struct {
 	number uint64
-	blocks [][]byte
+	blocks
+	// ends has how much of each block is in use.
+	ends []int
 	// newest leads to the last row with each fingerprint, under any root.
 	newest *splitSlots
 	// roots are those with a row here.
@@ -24,6 +27,9 @@ type generation struct {
 	// skips has every rowsPerSkip-th row of each root, so that a scan need not follow all the links.
 	skips map[*RootLedger][]skip
 }
+
+// blocks only grows, and a record in it never changes. So a copy of the slice can be read on another goroutine.
+type blocks [][]byte
 
 const rowsPerSkip = 64
 
@@ -87,8 +93,8 @@ func (g *generation) spanOf(rl *RootLedger) *span {
 // add returns the number of rows that the root now has in this generation.
 func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
 	block := g.blockWithRoom(recordHeader + maxEncodedSize(row))
-	start := len(*block)
-	at := placeOf(len(g.blocks)-1, start)
+	start := g.ends[block]
+	at := placeOf(block, start)
 	s := &rl.spans[g.number%2]
 	if s.generation != g.number {
 		*s = span{generation: g.number, owner: uint32(len(g.roots)), listed: rl.listed}
@@ -105,8 +111,8 @@ func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
 		g.skips[rl] = append(g.skips[rl], skip{at, row.Sequence})
 	}
 
-	*block = appendRow((*block)[:start+recordHeader], rl.root, row, origin{})
-	record := (*block)[start:]
+	record := appendRow(g.blocks[block][start:start+recordHeader], rl.root, row, origin{})
+	g.ends[block] += len(record)
 	binary.LittleEndian.PutUint64(record[previousOfRootAt:], uint64(previous))
 	binary.LittleEndian.PutUint64(record[previousTwinAt:], uint64(g.newest.of(f).swap(uint64(f), at)))
 	binary.LittleEndian.PutUint32(record[rootAt:], s.owner)
@@ -114,30 +120,30 @@ func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
 	return s.rows
 }
 
-func (g *generation) blockWithRoom(n int) *[]byte {
+func (g *generation) blockWithRoom(n int) (number int) {
 	size := firstBlockBytes
-	if len(g.blocks) > 0 {
-		last := &g.blocks[len(g.blocks)-1]
-		if cap(*last)-len(*last) >= n {
+	if last := len(g.blocks) - 1; last >= 0 {
+		if len(g.blocks[last])-g.ends[last] >= n {
 			return last
 		}
-		size = min(2*cap(*last), maxBlockBytes)
+		size = min(2*len(g.blocks[last]), maxBlockBytes)
 	}
-	g.blocks = append(g.blocks, make([]byte, 0, max(size, n)))
-	return &g.blocks[len(g.blocks)-1]
+	g.blocks, g.ends = append(g.blocks, make([]byte, max(size, n))), append(g.ends, 0)
+	return len(g.blocks) - 1
 }
 
-func (g *generation) record(at place) []byte { return g.blocks[at>>32-1][uint32(at):] }
+func (b blocks) record(at place) []byte { return b[at>>32-1][uint32(at):] }
 
-func (g *generation) link(at place, offset int) place {
-	return place(binary.LittleEndian.Uint64(g.record(at)[offset:]))
+func (b blocks) link(at place, offset int) place {
+	return place(binary.LittleEndian.Uint64(b.record(at)[offset:]))
 }
 
-func (g *generation) read(at place, rl *RootLedger, row *Row) {
-	readRow(&codec.Reader{Rest: g.record(at)[recordHeader:]}, rl.root, row, origin{})
+func (b blocks) read(at place, root ident.Root, row *Row) {
+	readRow(&codec.Reader{Rest: b.record(at)[recordHeader:]}, root, row, origin{})
 }
 
-func (g *generation) find(rl *RootLedger, q *query) bool {
+// find returns whether to go on.
+func (g *generation) find(rl *RootLedger, q *query, visit func(*Row) bool) bool {
 	s := g.spanOf(rl)
 	if s.rows == 0 {
 		return true
@@ -145,8 +151,8 @@ func (g *generation) find(rl *RootLedger, q *query) bool {
 	for at := g.newest.of(q.fingerprint).get(uint64(q.fingerprint)); at != 0; at = g.link(at, previousTwinAt) {
 		if binary.LittleEndian.Uint32(g.record(at)[rootAt:]) == s.owner {
 			row := new(Row)
-			g.read(at, rl, row)
-			if !q.offer(row) {
+			g.read(at, rl.root, row)
+			if q.matches(row) && !visit(row) {
 				return false
 			}
 		}
@@ -154,23 +160,36 @@ func (g *generation) find(rl *RootLedger, q *query) bool {
 	return true
 }
 
-func (g *generation) scan(rl *RootLedger, after uint64, visit func(*Row) bool) bool {
-	s := g.spanOf(rl)
-	if s.rows == 0 {
+// pendingRows is one root's rows in one generation, as they stood.
+type pendingRows struct {
+	blocks
+	span  span
+	skips []skip
+}
+
+func (g *generation) rowsOf(rl *RootLedger) pendingRows {
+	if s := g.spanOf(rl); s.rows > 0 {
+		return pendingRows{g.blocks, *s, g.skips[rl]}
+	}
+	return pendingRows{}
+}
+
+func (p *pendingRows) scan(root ident.Root, after uint64, visit func(*Row) bool) bool {
+	if p.span.rows == 0 {
 		return true
 	}
-	skips, row := g.skips[rl], new(Row)
+	skips, row := p.skips, new(Row)
 	for i := sort.Search(len(skips), func(i int) bool { return skips[i].sequence > after }); i <= len(skips); i++ {
-		at, rows := s.last, s.rows%rowsPerSkip
+		at, rows := p.span.last, p.span.rows%rowsPerSkip
 		if i < len(skips) {
 			at, rows = skips[i].at, rowsPerSkip
 		}
 		var places [rowsPerSkip]place
 		for n := rows; n > 0; n-- {
-			places[n-1], at = at, g.link(at, previousOfRootAt)
+			places[n-1], at = at, p.link(at, previousOfRootAt)
 		}
 		for _, at := range places[:rows] {
-			g.read(at, rl, row)
+			p.read(at, root, row)
 			if row.Sequence > after && !visit(row) {
 				return false
 			}
@@ -190,6 +209,7 @@ func (g *generation) byRoot() []place {
 	}
 	places := make([]place, rows)
 	for number, block := range g.blocks {
+		block = block[:g.ends[number]]
 		for offset := 0; offset < len(block); offset += int(binary.LittleEndian.Uint32(block[offset+lengthAt:])) {
 			owner := binary.LittleEndian.Uint32(block[offset+rootAt:])
 			places[next[owner]] = placeOf(number, offset)

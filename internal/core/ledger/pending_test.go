@@ -15,7 +15,7 @@ func TestAScanOfPendingRowsResumesAfterAnySequence(t *testing.T) {
 		t.Helper()
 		for after := range l.Rows() + 2 {
 			var got []uint64
-			l.Root(bigRoot).Scan(after, func(row *Row) bool {
+			l.Root(bigRoot).Rows().Scan(after, func(row *Row) bool {
 				got = append(got, row.Sequence)
 				return true
 			})

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-
 	"github.com/rootfence/rootfence/ident"
 )
 
@@ -35,75 +33,6 @@ type RootLedger struct {
 	cacheEntry
 }
 
-// Find visits the rows with exactly this carrier and key until visit returns
-// false. The order may differ between replicas. A row is valid only during its
-// visit, which must not call the ledger.
-func (rl *RootLedger) Find(carrier ident.Carrier, key []byte, visit func(*Row) bool) {
-	rl.load()
-	l := rl.ledger
-	q := query{carrier: carrier, key: key, fingerprint: l.fingerprint(carrier, key), visit: visit}
-	if !l.active.find(rl, &q) || !l.frozen.find(rl, &q) || !rl.findInTail(&q) {
-		return
-	}
-	for i := len(rl.head.runs) - 1; i >= 0; i-- {
-		if rl.head.runs[i].finished() && !rl.findInRun(i, &q) {
-			return
-		}
-	}
-}
-
-// query is one call of Find. Functions that take one return whether to go on.
-type query struct {
-	carrier     ident.Carrier
-	key         []byte
-	fingerprint fingerprint
-	visit       func(*Row) bool
-}
-
-func (q *query) offer(row *Row) bool {
-	return row.Carrier != q.carrier || !bytes.Equal(row.Key, q.key) || q.visit(row)
-}
-
-func (rl *RootLedger) findInTail(q *query) bool {
-	if !rl.tail.mayHave(q.fingerprint) || !rl.storedAfter(rl.head.indexed) {
-		return true
-	}
-	escaping := *q
-	return rl.ledger.scanStored(rl.root, rl.head.indexed.sequence, escaping.offer)
-}
-
-func (rl *RootLedger) findInRun(i int, q *query) bool {
-	r := &rl.head.runs[i]
-	number := r.pageOf(q.fingerprint)
-	l := rl.ledger
-	if r.filters[number] == nil && l.cache.hasRoomForFilters() {
-		rl.keepFilters(r, r.readFilters(l.state, number))
-	}
-	known := r.filters[number]
-	if known != nil && !known.mayHave(q.fingerprint) {
-		return true
-	}
-	page := r.readPage(l.state, number, l.page[:0])
-	l.page = page
-	if known == nil && l.cache.makeRoom(rl, rl.head.runs[:i], filterBytes(len(page))) {
-		rl.keepFilter(r, number, newFilter(page))
-	}
-	escaping := *q
-	var searched uint64
-	for _, e := range page {
-		if e.fingerprint != q.fingerprint || e.sequence <= searched {
-			continue
-		}
-		// A chunk lies within one run, so searching all of it repeats no visit.
-		var more bool
-		searched, more = l.scanChunkOf(rl.root, e.sequence, escaping.offer)
-		if !more {
-			return false
-		}
-	}
-	return true
-}
-
 // Append files a copy of the row, and sets its Sequence.
 func (rl *RootLedger) Append(row *Row) {
 	rl.load()
@@ -127,24 +56,13 @@ func (rl *RootLedger) Append(row *Row) {
 	if rl.running != nil {
 		rl.running.add(row)
 	} else if pending >= l.tuning.hotRows {
-		rl.running = l.tally(rl)
+		rl.running = rl.Rows().tally()
+		rl.running.lastChained = &l.lastChained
 	}
 	if grown || rl.running != nil {
 		l.cache.reweigh(rl)
 	}
 }
-
-// Summary sums the rows. Its cost follows the number of carriers, and not the number of rows.
-func (rl *RootLedger) Summary() Summary {
-	if rl.running != nil {
-		return rl.running.summary()
-	}
-	return rl.ledger.tally(rl).summary()
-}
-
-// Scan visits the rows with a sequence above after, ascending, until visit returns
-// false. A row is valid only during its visit, which must not call the ledger.
-func (rl *RootLedger) Scan(after uint64, visit func(*Row) bool) { rl.ledger.scan(rl, after, visit) }
 
 // Retire hints that the root is fenced, so that its memory is freed as soon as
 // its rows are stored. It changes no answer.
@@ -165,24 +83,35 @@ type rootState struct {
 	tail tailSet
 }
 
-// readRootState changes nothing. The root must have no pending rows, so that no
-// checkpoint in flight is changing what it reads.
-func (l *Ledger) readRootState(root ident.Root) (o rootState) {
-	if value, found := l.state.Get(rootKey(headPrefix, root)); found {
+// readRootState shows the tail's rows to visit. The root must have no pending rows, so
+// that no checkpoint in flight is changing what it reads.
+func (h *history) readRootState(root ident.Root, hasher *hasher, visit func(*Row) bool) (o rootState) {
+	if value, found := h.state.Get(rootKey(headPrefix, root)); found {
 		o.head = decodeHead(value)
 		o.head.makeFilterSlots()
-		hasher := newHasher(l.meta.hashKey, l.tuning.hashMask)
-		l.scanStored(root, o.head.indexed.sequence, func(row *Row) bool {
+		h.scanStored(root, o.head.indexed.sequence, func(row *Row) bool {
 			o.tail.add(hasher.sum(row.Carrier, row.Key))
-			return true
+			return visit(row)
 		})
 	}
 	return o
 }
 
+// readRoot changes nothing, so several may run at once.
+func (l *Ledger) readRoot(root ident.Root) rootState {
+	return l.readRootState(root, new(newHasher(l.meta.hashKey, l.tuning.hashMask)), func(*Row) bool { return true })
+}
+
 func (rl *RootLedger) load() {
-	if !rl.loaded {
-		rl.open(rl.ledger.readRootState(rl.root))
+	if rl.loadIfNew(); !rl.loaded {
+		rl.open(rl.ledger.readRoot(rl.root))
+	}
+}
+
+// loadIfNew loads a root that takes no read, because the store is known not to have it.
+func (rl *RootLedger) loadIfNew() {
+	if !rl.loaded && !rl.ledger.state.MayHave(rootKey(headPrefix, rl.root)) {
+		rl.open(rootState{})
 	}
 }
 

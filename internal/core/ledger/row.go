@@ -31,6 +31,18 @@ type Row struct {
 	Amends uint64
 }
 
+// Clone returns a copy that shares no memory with the row.
+func (r *Row) Clone() Row {
+	c := *r
+	c.Carrier.Birth = cloneRoot(c.Carrier.Birth)
+	for _, field := range []*[]byte{
+		&c.Key, &c.Result, &c.Holder, &c.Operation, &c.ExternalRef, &c.Declaration, &c.SettledBy, &c.Note,
+	} {
+		*field = append([]byte(nil), *field...)
+	}
+	return c
+}
+
 // AgentKey returns the key as the agent gave it, which exports and digests show. Key differs from it when a
 // key has several rows: the later ones are filed under the key, a zero byte and a suffix.
 func (r *Row) AgentKey() []byte {

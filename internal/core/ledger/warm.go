@@ -26,6 +26,11 @@ type warmed struct {
 	at, count int
 }
 
+// Fingerprint returns a number that equal carriers and keys share, and others seldom do.
+func (l *Ledger) Fingerprint(carrier ident.Carrier, key []byte) uint64 {
+	return uint64(l.fingerprint(carrier, key))
+}
+
 // fingerprint spares a lookup that was warmed a second and a third hash, if it comes about in its turn.
 func (l *Ledger) fingerprint(carrier ident.Carrier, key []byte) fingerprint {
 	w, input := &l.warmed, l.hasher.spell(carrier, key)
@@ -67,12 +72,20 @@ func (l *Ledger) locate(lookups []Lookup, roots *[WarmBatch]*RootLedger) {
 	l.noise += noise
 }
 
-// Warm brings into the processor's cache what the lookups, and the Appends after
-// them, will read, and into memory the roots that they lack. It changes no answer.
+// WarmFinds brings into the processor's cache what a Find of each lookup will read. It changes no answer.
 //
 // One lookup is a chain of reads that each wait for memory. Taking the same link
 // of many chains at a time lets the waits overlap.
-func (l *Ledger) Warm(lookups []Lookup) {
+func (l *Ledger) WarmFinds(lookups []Lookup) { l.warm(lookups, true) }
+
+// WarmAppends does the same for an Append of each, and brings into memory the roots that they lack.
+func (l *Ledger) WarmAppends(lookups []Lookup) {
+	if allLoaded := l.warm(lookups, false); !allLoaded {
+		l.loadAll(lookups)
+	}
+}
+
+func (l *Ledger) warm(lookups []Lookup, finds bool) (allLoaded bool) {
 	w := &l.warmed
 	w.inputs, w.at, w.count = w.inputs[:0], 0, len(lookups)
 	for i := range lookups {
@@ -86,7 +99,7 @@ func (l *Ledger) Warm(lookups []Lookup) {
 	n := 0
 	for i := range lookups {
 		noise += l.active.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
-		if l.frozen != nil {
+		if finds && l.frozen != nil {
 			noise += l.frozen.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
 		}
 		roots[n], prints[n] = roots[i], w.prints[i]
@@ -101,10 +114,10 @@ func (l *Ledger) Warm(lookups []Lookup) {
 		noise += rl.warmOwn(prints[i])
 	}
 	l.noise += noise
-	l.warmFilters(roots[:n], prints[:n])
-	if n < len(lookups) || slices.ContainsFunc(roots[:n], func(rl *RootLedger) bool { return !rl.loaded }) {
-		l.loadAll(lookups)
+	if finds {
+		l.warmFilters(roots[:n], prints[:n])
 	}
+	return n == len(lookups) && !slices.ContainsFunc(roots[:n], func(rl *RootLedger) bool { return !rl.loaded })
 }
 
 // loadAll reads the missing roots together. One after another from a cold disk,
@@ -112,13 +125,13 @@ func (l *Ledger) Warm(lookups []Lookup) {
 func (l *Ledger) loadAll(lookups []Lookup) {
 	var missing []ident.Root
 	for _, lookup := range lookups {
-		root := lookup.Carrier.Birth
-		if rl := l.cache.find(root); (rl == nil || !rl.loaded) && !slices.Contains(missing, root) {
-			missing = append(missing, root)
+		rl := l.Root(lookup.Carrier.Birth)
+		if rl.loadIfNew(); !rl.loaded && !slices.Contains(missing, rl.root) {
+			missing = append(missing, rl.root)
 		}
 	}
 	states := make([]rootState, len(missing))
-	l.state.Overlap(len(missing), func(i int) { states[i] = l.readRootState(missing[i]) })
+	l.state.Overlap(len(missing), func(i int) { states[i] = l.readRoot(missing[i]) })
 	for i, root := range missing {
 		l.Root(root).open(states[i])
 	}
@@ -138,7 +151,6 @@ func (rl *RootLedger) warmOwn(f fingerprint) (noise uint64) {
 
 // probe is one lookup's page of one run.
 type probe struct {
-	owner *RootLedger
 	run   *run
 	page  uint64
 	value fingerprint
@@ -149,24 +161,18 @@ func (l *Ledger) warmFilters(roots []*RootLedger, prints []fingerprint) {
 	for i, rl := range roots {
 		for j := range min(len(rl.head.runs), cap(probes)-len(probes)) {
 			r := &rl.head.runs[j]
-			probes = append(probes, probe{rl, r, r.pageOf(prints[i]), prints[i]})
+			probes = append(probes, probe{r, r.pageOf(prints[i]), prints[i]})
 		}
 	}
 	var noise uint64
 	for _, p := range probes {
 		noise += uint64(len(p.run.filters[p.page]))
 	}
-	var missing []probe
 	for _, p := range probes {
 		if known := p.run.filters[p.page]; known != nil {
 			block, _ := known.locate(p.value)
 			noise += block[0]
-		} else if p.run.finished() && l.cache.hasRoomForFilters() {
-			missing = append(missing, p)
 		}
 	}
 	l.noise += noise
-	if len(missing) > 1 {
-		l.loadFilters(missing)
-	}
 }

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -12,116 +11,96 @@ import (
 )
 
 const (
-	// quantum is the cost that a root earns in each turn.
+	// A root may have commonCost in the common queue. The rest of its work waits in a backlog of its own.
+	commonCost = 48 << 10
+	// buckets count that cost by slot. A root that shares a full bucket only gets its backlog sooner.
+	buckets = 4096
+	// quantum is the cost that a backlog earns in each turn.
 	quantum = 4 << 10
-	// A root with more than heavyCost waiting is heavy. Equal shares alone would let it fill every entry, and
-	// everyone waits while a full entry is replicated and applied. So each heavy root is held to heavyRate,
-	// in cost for each millisecond, unless the heavy ones together then get less than the others do.
-	heavyCost = 64 << 10
-	heavyRate = 24 << 10
+	// Everyone waits while a full entry is replicated and applied. So the backlogs do not get all the room that
+	// is left: each gets backlogRate, in cost for each millisecond, or together as much as the common queue.
+	backlogRate = 24 << 10
 	// A root that has had the queue to itself for aloneAfter is not held back.
 	aloneAfter = time.Second
-	// unsortedCost is how much may wait before roots are told apart.
-	unsortedCost = 4 * heavyCost
-	// Items above largeCost have an allowance of their own in each entry, beside the small ones.
-	// Otherwise a few roots that each have one ready would fill several entries in a row.
-	largeCost      = 64 << 10
-	largeAllowance = entryCost / 4
 	// minLimit leaves room for the largest item.
 	minLimit      = 4 * entryCost
 	sweepInterval = MaxWait / 10
 )
 
-// fairQueue serves roots by deficit round robin. While little waits there is
-// nothing to share out, and it keeps no account of roots.
+// fairQueue serves the roots that have little waiting in order of arrival, and the others by deficit round robin.
 type fairQueue[T any] struct {
-	len, cost int
-	// surplus is the part of cost by which backlogs exceed heavyCost.
-	surplus int
-	// limit is set once a root that is not heavy has had work shed, to what was then left. The group as a whole is
-	// overloaded, and a root's own limit would not last. It holds until the queue is next empty.
-	limit int
-	// Either unsorted or backlogs has every item.
-	unsorted fifo[T]
+	cost     int
+	common   fifo[T]
+	inCommon [buckets]int32
 	backlogs map[ident.Root]*backlog[T]
 	// turns has the backlogs in the order in which they will be served.
-	turns            []*backlog[T]
+	turns []*backlog[T]
+
+	// limit is set once common work has been shed, to what the group serves in a quarter of MaxWait.
+	// So an overload is refused at once, and not after it has waited in vain. It holds until that queue is empty.
+	limit int
+	// served is about the cost that was taken in the last MaxWait.
+	served           int
 	sweepAt, takenAt time.Duration
 	// lastRoot is the root of the last item. It has the queue to itself from aloneAt.
 	lastRoot []byte
 	aloneAt  time.Duration
 }
 
-// backlog is one root's items. It exists only while it has any.
+// backlog is one root's excess. It exists only while it has any.
 type backlog[T any] struct {
 	fifo[T]
 	root   ident.Root
 	credit int
-	// earned is the credit that it has been given for the entry that is being filled.
-	earned int
-	// limit is set once an item has been shed, to what was then left. So the rest of
-	// a root's excess is refused at once, and not after it has waited in vain.
+	// limit is set once an item has been shed, to half of what was then left.
 	limit int
 }
 
-func (q *fairQueue[T]) add(it item[T]) bool {
-	q.noteRoot(it.root, it.arrived)
-	if q.len == 0 {
+func (q *fairQueue[T]) add(root ident.Root, it item[T]) bool {
+	q.noteRoot(root, it.arrived)
+	if q.common.len() == 0 {
 		q.limit = 0
 	}
-	if len(q.turns) == 0 && q.cost+it.cost <= unsortedCost {
-		q.unsorted.push(it)
-	} else {
-		for q.unsorted.len() > 0 {
-			earlier := q.unsorted.pop()
-			q.push(q.backlogOf(earlier.root), earlier)
-		}
-		b := q.backlogs[it.root]
-		if !q.hasRoom(b, it.cost) {
-			return false
-		}
-		if b == nil {
-			b = q.backlogOf(it.root)
-		}
-		q.push(b, it)
+	it.bucket = uint16(root.Slot() % buckets)
+	inCommon, b, own := &q.inCommon[it.bucket], q.backlogs[root], 0
+	if b != nil {
+		own = b.cost
 	}
-	q.len, q.cost = q.len+1, q.cost+it.cost
-	return true
-}
-
-func (q *fairQueue[T]) hasRoom(b *backlog[T], cost int) bool {
-	limit := cmp.Or(q.limit, maxWaitingCost)
-	if b == nil {
-		return share.Fits(cost, 0, q.cost, limit)
+	common := b == nil && int(*inCommon)+it.cost <= commonCost
+	if common {
+		own = int(*inCommon)
 	}
-	return share.Fits(cost, b.cost, q.cost, limit) && (b.limit == 0 || b.cost+cost <= b.limit)
-}
-
-func (q *fairQueue[T]) backlogOf(root ident.Root) *backlog[T] {
-	b := q.backlogs[root]
-	if b == nil {
-		if q.backlogs == nil {
-			q.backlogs = map[ident.Root]*backlog[T]{}
-		}
+	if !share.Fits(it.cost, own, q.cost, cmp.Or(q.limit, maxWaitingCost)) || b.lacksRoom(it.cost) {
+		return false
+	}
+	q.cost += it.cost
+	switch {
+	case common:
+		*inCommon += int32(it.cost)
+		q.common.push(it)
+	case b != nil:
+		b.push(it)
+	default:
 		// The root may point into a request, which a lasting backlog must not keep in memory.
 		b = &backlog[T]{root: ident.Root(strings.Clone(string(root)))}
 		q.backlogs[b.root], q.turns = b, append(q.turns, b)
+		b.push(it)
 	}
-	return b
+	return true
 }
 
-func (q *fairQueue[T]) push(b *backlog[T], it item[T]) {
-	b.push(it)
-	q.surplus += min(it.cost, max(b.cost-heavyCost, 0))
+func (b *backlog[T]) lacksRoom(cost int) bool {
+	return b != nil && b.limit > 0 && b.cost+cost > b.limit
 }
 
-func (q *fairQueue[T]) pop(from *fifo[T]) item[T] {
-	if from != &q.unsorted {
-		q.surplus -= min(from.head().cost, max(from.cost-heavyCost, 0))
+// move appends the first item of one of the queues to work.
+func (q *fairQueue[T]) move(from *fifo[T], work []T) []T {
+	it := from.head()
+	if from == &q.common {
+		q.inCommon[it.bucket] -= int32(it.cost)
 	}
-	it := from.pop()
-	q.len, q.cost = q.len-1, q.cost-it.cost
-	return it
+	q.cost -= it.cost
+	return from.moveHead(work)
 }
 
 func (q *fairQueue[T]) noteRoot(root ident.Root, now time.Duration) {
@@ -139,101 +118,69 @@ func (q *fairQueue[T]) ready(now time.Duration) int {
 	if now >= q.aloneAt {
 		return q.cost
 	}
-	return q.cost - q.surplus
+	return q.common.cost
 }
 
-// allowance returns the most that one root may earn for an entry that is made now.
-func (q *fairQueue[T]) allowance(now time.Duration) int {
-	heavy, othersCost := 0, 0
-	for _, b := range q.turns {
-		if b.cost > heavyCost {
-			heavy++
-		} else {
-			othersCost += b.cost
-		}
-	}
-	if heavy == 0 || now >= q.aloneAt {
-		return math.MaxInt
-	}
-	return max(int(heavyRate*min(now-q.takenAt, MaxWait)/time.Millisecond), othersCost/heavy)
-}
-
-// take appends items that cost at most about room in all, and perhaps some large ones.
+// take appends items that cost about room in all, or less.
 func (q *fairQueue[T]) take(work []T, room int, now time.Duration) []T {
-	for q.unsorted.len() > 0 {
-		work = append(work, q.pop(&q.unsorted).work)
+	before := q.cost
+	for forCommon := room - min(q.cost-q.common.cost, room/2); q.common.len() > 0 && before-q.cost < forCommon; {
+		work = q.move(&q.common, work)
 	}
-	largeRoom, allowance := largeAllowance, q.allowance(now)
-	q.takenAt = now
-	// postponed backlogs have earned a large item, for which this entry has no more room.
-	// Spent ones have earned their allowance.
-	var postponed, spent []*backlog[T]
-	for room > 0 && len(q.turns) > 0 {
+	allowance := room
+	if now < q.aloneAt {
+		allowance = max(len(q.turns)*int(backlogRate*min(now-q.takenAt, MaxWait)/time.Millisecond), before-q.cost)
+	}
+	for len(q.turns) > 0 && (allowance > 0 || len(work) == 0) {
 		b := q.turns[0]
 		q.turns[0], q.turns = nil, q.turns[1:]
-		if b.credit < b.head().cost {
-			b.credit, b.earned = b.credit+quantum, b.earned+quantum
+		b.credit, allowance = b.credit+quantum, allowance-quantum
+		for b.len() > 0 && b.head().cost <= b.credit && before-q.cost < room {
+			b.credit -= b.head().cost
+			work = q.move(&b.fifo, work)
 		}
-		for b.len() > 0 && b.head().cost <= b.credit && (b.head().cost <= largeCost || largeRoom > 0) {
-			it := q.pop(&b.fifo)
-			work, b.credit = append(work, it.work), b.credit-it.cost
-			if it.cost > largeCost {
-				largeRoom -= it.cost
-			} else {
-				room -= it.cost
-			}
-		}
-		switch {
-		case b.len() == 0:
+		if b.len() > 0 {
+			b.credit, q.turns = min(b.credit, b.head().cost), append(q.turns, b)
+		} else {
 			delete(q.backlogs, b.root)
-		case b.head().cost <= b.credit:
-			postponed = append(postponed, b)
-		case b.earned >= allowance && b.cost > heavyCost && len(work) > 0:
-			spent = append(spent, b)
-		default:
-			q.turns = append(q.turns, b)
+			allowance += b.credit
 		}
 	}
-	q.turns = append(slices.Insert(q.turns, 0, postponed...), spent...)
-	for _, b := range q.turns {
-		b.earned = 0
-	}
+	q.takenAt, q.served = now, q.served+before-q.cost
 	return work
 }
 
 func (q *fairQueue[T]) nextSweep() time.Duration {
-	if q.len == 0 {
+	if q.cost == 0 {
 		return never
 	}
 	return q.sweepAt
 }
 
-// removeLate returns the work that has waited too long. It looks only now and then, since it visits every root.
+// removeLate returns the work that has waited too long. It looks only now and then, since it visits every backlog.
 func (q *fairQueue[T]) removeLate(now time.Duration) (late []T) {
 	if now < q.sweepAt {
 		return nil
 	}
 	q.sweepAt = now + sweepInterval
-	sweep := func(f *fifo[T]) {
-		for f.len() > 0 && now-f.head().arrived > MaxWait {
-			late = append(late, q.pop(f).work)
+	q.served -= q.served / int(MaxWait/sweepInterval)
+	sweep := func(f *fifo[T]) (shed bool) {
+		for ; f.len() > 0 && now-f.head().arrived > MaxWait; shed = true {
+			late = q.move(f, late)
 		}
+		return shed
 	}
-	sweep(&q.unsorted)
-	overloaded := false
-	for _, b := range q.turns {
-		before := b.cost
-		sweep(&b.fifo)
-		overloaded = overloaded || b.cost < before && before <= heavyCost
+	if sweep(&q.common) || q.limit > 0 {
+		q.limit = max(q.served/4, minLimit)
+	}
+	q.turns = slices.DeleteFunc(q.turns, func(b *backlog[T]) bool {
+		if sweep(&b.fifo) {
+			b.limit = b.cost / 2
+		}
 		if b.len() == 0 {
 			delete(q.backlogs, b.root)
-		} else if b.cost < before {
-			b.limit = b.cost
 		}
-	}
-	if overloaded {
-		q.limit = max(q.cost, minLimit)
-	}
-	q.turns = slices.DeleteFunc(q.turns, func(b *backlog[T]) bool { return b.len() == 0 })
+		return b.len() == 0
+	})
 	return late
 }

@@ -2,12 +2,10 @@ package schedule
 
 import (
 	"time"
-
-	"github.com/rootfence/rootfence/ident"
 )
 
 type item[T any] struct {
-	root    ident.Root
+	bucket  uint16
 	cost    int
 	arrived time.Duration
 	work    T
@@ -34,12 +32,13 @@ func (f *fifo[T]) push(it item[T]) {
 	f.items, f.cost = append(f.items, it), f.cost+it.cost
 }
 
-func (f *fifo[T]) pop() item[T] {
-	it := *f.head()
-	*f.head() = item[T]{}
-	f.first, f.cost = f.first+1, f.cost-it.cost
-	if f.len() == 0 {
+// moveHead removes the first item, and appends its work.
+func (f *fifo[T]) moveHead(work []T) []T {
+	it := f.head()
+	work, f.cost = append(work, it.work), f.cost-it.cost
+	*it = item[T]{}
+	if f.first++; f.len() == 0 {
 		f.items, f.first = f.items[:0], 0
 	}
-	return it
+	return work
 }

@@ -3,8 +3,8 @@
 // Invariants:
 //   - Work that is added is later either proposed or shed, exactly once.
 //   - Urgent work goes first and is never shed, but leaves a quarter of each entry to live work.
-//   - Live work that does not fit in one entry is served in equal shares of cost to each root.
-//   - A root with a long backlog gets a bounded rate while others have work, so that their entries stay small.
+//   - A root's excess waits behind the work of roots that have little, and takes turns with other roots' excess.
+//   - That excess gets a bounded rate while others have work, so that their entries stay small.
 //   - Live work waits at most about MaxWait, and what waits has a bounded cost.
 //
 // Like the cores that use it, it has no clock or goroutine of its own.
@@ -55,6 +55,7 @@ type Scheduler[T any] struct {
 	patientUntil time.Duration
 	forecast     forecast
 
+	suspended bool
 	inFlight  int
 	overlapAt time.Duration
 }
@@ -62,14 +63,18 @@ type Scheduler[T any] struct {
 // New returns an empty scheduler. Both functions are called only by Step, and own the slice.
 // The first makes one entry of the work, and calls applied once that has been applied.
 func New[T any](propose func(work []T, applied func()), shed func(work []T)) *Scheduler[T] {
-	return &Scheduler[T]{propose: propose, shed: shed}
+	return &Scheduler[T]{propose: propose, shed: shed, live: fairQueue[T]{backlogs: map[ident.Root]*backlog[T]{}}}
 }
 
-// Add queues a root's live work. It returns false if the root has no room, and the work must be refused.
-func (s *Scheduler[T]) Add(root ident.Root, cost int, now time.Duration, work T) bool {
-	s.forecast.noteLive(now)
-	return s.live.add(item[T]{root: root, cost: cost, arrived: now, work: work})
+// Add queues a root's live work, whose deadline runs from when it arrived at the node.
+// It returns false if the root has no room, and the work must be refused.
+func (s *Scheduler[T]) Add(root ident.Root, cost int, arrived time.Duration, work T) bool {
+	s.forecast.noteLive(arrived)
+	return s.live.add(root, item[T]{cost: cost, arrived: arrived, work: work})
 }
+
+// HasBacklog reports whether the root has more waiting than it may put in the common queue.
+func (s *Scheduler[T]) HasBacklog(root ident.Root) bool { return s.live.backlogs[root] != nil }
 
 // AddUrgent queues work that a revoke may wait for. It returns false if there is no room.
 func (s *Scheduler[T]) AddUrgent(cost int, work T) bool {
@@ -108,6 +113,9 @@ func (s *Scheduler[T]) Hurry() {
 	}
 }
 
+// Suspend says whether Step must make no entries for now, because earlier ones are still being put together.
+func (s *Scheduler[T]) Suspend(suspended bool) { s.suspended = suspended }
+
 // Step sheds and proposes what is due. It returns when it should run again, if nothing is added or applied before.
 func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 	if late := s.live.removeLate(now); len(late) > 0 {
@@ -128,7 +136,7 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 	waiting, due := s.urgent.cost+s.live.cost, time.Duration(0)
 	switch {
-	case s.inFlight >= maxInFlight:
+	case s.suspended, s.inFlight >= maxInFlight:
 		return never
 	case s.urgent.cost+s.live.ready(now) >= entryCost:
 		return 0
@@ -144,15 +152,15 @@ func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 // take removes the work of one entry.
 func (s *Scheduler[T]) take(now time.Duration) []T {
 	live := s.live.ready(now)
-	work := make([]T, 0, min(s.urgent.len()+s.live.len, min(s.urgent.cost+live, entryCost)/operationCost+1))
+	work := make([]T, 0, min(s.urgent.len()+s.live.common.len(), entryCost/operationCost)+len(s.live.turns)*8)
 	room := entryCost
 	s.patientCost = 0
 	for s.urgent.len() > 0 && room > min(live, entryCost/4) {
 		if len(work) > 0 && s.urgent.head().cost > entryCost {
 			break // So large an item shares its entry with no other urgent one.
 		}
-		next := s.urgent.pop()
-		work, room = append(work, next.work), room-next.cost
+		room -= s.urgent.head().cost
+		work = s.urgent.moveHead(work)
 	}
 	return s.live.take(work, max(room, entryCost/4), now)
 }

@@ -108,7 +108,7 @@ func TestFloodsCostOtherRootsNothingButAFewEntries(t *testing.T) {
 			t.Errorf("%v: a small effect waited %v", flood, wait)
 		}
 		for i := range 5 {
-			if rate := g.served[fmt.Sprint("flood", i)] / 3000; rate < heavyRate*9/10 || rate > heavyRate*5/4 {
+			if rate := g.served[fmt.Sprint("flood", i)] / 3000; rate < backlogRate*9/10 || rate > backlogRate*5/4 {
 				t.Errorf("%v: a flood got %d in each millisecond: %v", flood, rate, g.served)
 			}
 		}
@@ -200,7 +200,7 @@ func TestEveryJobEndsOnceAndInTime(t *testing.T) {
 			t.Fatalf("root %s was served after %v", root, g.worstWait[root])
 		}
 	}
-	if len(g.shed) == 0 || len(g.live.backlogs) > 0 || g.live.len != 0 {
+	if len(g.shed) == 0 || len(g.live.backlogs) > 0 || g.live.cost != 0 {
 		t.Fatalf("%d roots were shed, and %d are left", len(g.shed), len(g.live.backlogs))
 	}
 }

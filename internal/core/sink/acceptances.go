@@ -7,7 +7,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
-	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -15,27 +14,23 @@ import (
 
 const (
 	pageBytes = 1 << 20
-	// maxPackedRows bounds how long one page keeps the partition from its effects.
+	// maxPackedRows bounds how long one page keeps other reads waiting.
 	maxPackedRows = 8000
 	countBytes    = 2
 	// sampleRows are packed before the rest of a page gets its room at once.
 	sampleRows = 32
 )
 
-func (r *role) takeListAcceptances(request *pb.ListAcceptances, reply replica.Answer[*pb.AcceptancePage]) {
-	r.leader.Read(func() { reply(r.packRows(request), nil) })
-}
-
 // packRows writes the number of acceptances, and then each as a Result followed by its carrier and key. Roots are
-// left out where they are the one asked for. The asker, and not the partition's one goroutine, builds the receipts.
-func (m *machine) packRows(request *pb.ListAcceptances) *pb.AcceptancePage {
+// left out where they are the one asked for. The asker builds the receipts.
+func (m *machine) packRows(request *pb.ListAcceptances, rows *ledger.Rows) *pb.AcceptancePage {
 	root, limit := ident.Root(request.Root), min(max(request.Rows, 1), maxPackedRows)
 	// What a receipt adds to a row counts too, since the page that must fit is the client's.
 	const labelsAndDigits = 32
 	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits
 	page, count := &pb.AcceptancePage{}, 0
 	packed := make([]byte, countBytes, 4<<10)
-	m.ledger.Root(root).Scan(request.After, func(row *ledger.Row) bool {
+	rows.Scan(request.After, func(row *ledger.Row) bool {
 		if row.Exported() {
 			birth := row.Carrier.Birth
 			if birth == root {

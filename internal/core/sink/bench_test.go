@@ -93,7 +93,7 @@ func BenchmarkLeaves(b *testing.B) {
 			leaves := make([]*pb.PartitionLeaf, 32)
 			for b.Loop() {
 				for i := range leaves {
-					leaves[i] = m.leaf(root)
+					leaves[i] = m.leaf(new(m.leafSource(root)))
 				}
 				m.sign(leaves)
 			}

@@ -12,38 +12,38 @@ type cursor struct {
 	in   codec.Reader
 
 	ops     [ledger.WarmBatch]Op
-	encoded [ledger.WarmBatch][]byte
+	rows    [ledger.WarmBatch]ledger.Row
 	lookups [ledger.WarmBatch]ledger.Lookup
 	at, end int
+	// noise keeps prefetching reads from being compiled away.
+	noise byte
 }
 
 func (c *cursor) reset(data []byte, warm func([]ledger.Lookup)) {
 	c.in, c.warm, c.at, c.end = codec.Reader{Rest: data}, warm, 0, 0
 }
 
-// next returns an operation and its bytes, which are valid until the next call,
+// next returns an operation, which is valid until the next call,
 // or nil at the end. A malformed operation ends the data early, and sets in.Failed.
-func (c *cursor) next() (*Op, []byte) {
+func (c *cursor) next() *Op {
 	if c.at == c.end {
 		c.fill()
 	}
 	if c.at == c.end {
-		return nil, nil
+		return nil
 	}
 	c.at++
-	return &c.ops[c.at-1], c.encoded[c.at-1]
+	return &c.ops[c.at-1]
 }
 
 func (c *cursor) fill() {
 	for c.at, c.end = 0, 0; c.end < len(c.ops) && len(c.in.Rest) > 0; c.end++ {
-		op, from := &c.ops[c.end], c.in.Rest
+		op := &c.ops[c.end]
 		if !op.decode(&c.in) {
 			c.in = codec.Reader{Failed: true}
 			break
 		}
-		c.encoded[c.end], c.lookups[c.end] = from[:len(from)-len(c.in.Rest)], ledger.Lookup{
-			Carrier: op.Carrier, Key: op.Key,
-		}
+		c.lookups[c.end] = ledger.Lookup{Carrier: op.Carrier, Key: op.Key}
 	}
 	if c.end > 1 {
 		c.warm(c.lookups[:c.end])

@@ -68,10 +68,13 @@ func (m *machine) authorize(s carrierRoots, view slotRanges) (ident.Root, Status
 }
 
 // known answers a Commit, Admit or GiveUp whose key has a past, or returns 0.
-func (m *machine) known(op *Op, s carrierRoots, digest *[32]byte) Status {
+func (m *machine) known(op *Op, s carrierRoots) Status {
+	if op.fresh {
+		return 0
+	}
 	recalled := m.recallKey(op, s)
 	if recalled && !m.result.Row.Outcome.FreesKey() {
-		if m.result.Row.PayloadDigest != *digest {
+		if m.result.Row.PayloadDigest != op.digest() {
 			return keyReused
 		}
 		return Replayed
@@ -81,7 +84,7 @@ func (m *machine) known(op *Op, s carrierRoots, digest *[32]byte) Status {
 		return Replayed
 	case open == nil:
 		return 0
-	case !bytes.Equal(open.admit.PayloadDigest, digest[:]):
+	case open.admit.digest() != op.digest():
 		return keyReused
 	case !bytes.Equal(open.admit.Holder, op.Holder):
 		if op.Kind == Admit && open.stop != nil && len(open.stop.Payload) > 0 {
@@ -97,7 +100,7 @@ func (m *machine) known(op *Op, s carrierRoots, digest *[32]byte) Status {
 }
 
 func (o *Op) digest() [32]byte {
-	if o.Kind == Commit {
+	if len(o.PayloadDigest) == 0 {
 		return sha256.Sum256(o.Payload)
 	}
 	return [32]byte(o.PayloadDigest)
@@ -112,8 +115,7 @@ func (m *machine) run(op *Op, at stamp, out *applied) Status {
 	case Amend:
 		return m.amend(op, s, at)
 	}
-	digest := op.digest()
-	status := m.known(op, s, &digest)
+	status := m.known(op, s)
 	if op.Kind == GiveUp {
 		return m.giveUp(op, s, status, at, out)
 	}
@@ -133,24 +135,27 @@ func (m *machine) run(op *Op, at stamp, out *applied) Status {
 		m.result.Row.Attempt = m.record.Attempts
 		return Permitted
 	}
-	row := ledger.Row{Carrier: op.Carrier, Key: op.Key, PayloadDigest: digest, TimeMs: at.timeMs}
-	row.Outcome, row.Result = m.commit(op, root)
+	// Before version 3, every replica ran the service.
+	row := ledger.Row{Carrier: op.Carrier, Key: op.Key, PayloadDigest: op.digest(), TimeMs: at.timeMs}
+	row.Outcome, row.Result = m.commit(at.state, op, root, m.ledger.Rows()+1)
 	return m.file(s, root, &row)
 }
 
-func (m *machine) commit(op *Op, root ident.Root) (ident.Outcome, []byte) {
-	effect := service.Effect{
-		Carrier: op.Carrier, Root: root, Sequence: m.ledger.Rows() + 1, Key: op.Key, Payload: op.Payload,
-	}
-	result, err := m.atomic.Apply(&m.state, effect)
+// commit runs the service for one effect.
+func (m *machine) commit(state *draftState, op *Op, root ident.Root, sequence uint64) (ident.Outcome, []byte) {
+	effect := service.Effect{Carrier: op.Carrier, Root: root, Sequence: sequence, Key: op.Key, Payload: op.Payload}
+	result, err := m.atomic.Apply(state, effect)
 	if err == nil {
 		err = limits.Count("bytes of result", len(result), limits.Result)
 	}
+	if err == nil && state.limited {
+		err = limits.Count("bytes of state that one effect writes", state.stagedBytes(), limits.StateWrites)
+	}
 	if err != nil {
-		m.state.discard()
+		state.discard()
 		text := err.Error()
 		return ident.Declined, []byte(text[:min(len(text), limits.Result)])
 	}
-	m.state.keep()
+	state.keep()
 	return ident.Committed, result
 }

@@ -3,6 +3,8 @@ package sink
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/core/ledger"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -20,18 +22,34 @@ type role struct {
 	// since is when it began to lead.
 	since replica.Instant
 
-	scheduler *schedule.Scheduler[waitingOp]
-	reserved  reservations
+	// scheduler has the operations that wait for an entry, and searcher those that wait for a search of the store.
+	scheduler, searcher *schedule.Scheduler[waitingOp]
+	reserved            reservations
+	splitting           []waitingOp
 
-	// deliveries has those that brought fences, and then those that only ask for leaves.
-	deliveries []*delivery
+	// These describe the entries that are being made, or are proposed and not yet applied.
+	keysUnderWay   map[uint64]int
+	fencesUnderWay map[ident.Root]int
+	// drafts has the runs that the service has not finished, and proposed those that are not yet applied.
+	drafts, proposed []*effectsRun
+	// held has the effects that cannot be decided until one of those is applied.
+	held []waitingOp
+
+	// deliveries has those that wait for their leaves.
+	deliveries     []*delivery
+	leavesUnderWay map[ident.Root]int
+	rowReads       rowReads
 	// drained has the fenced roots whose last permit has closed since the last step.
 	drained []ident.Root
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	r := &role{machine: m, leader: leader, view: newView(leader, m.names.Group, m.record), since: leader.Now()}
-	r.scheduler, r.reserved.byRoot = schedule.New(r.proposeOps, r.shedOps), map[ident.Root]int{}
+	r := &role{
+		machine: m, leader: leader, view: newView(leader, m.names.Group, m.record), since: leader.Now(),
+		reserved: reservations{byRoot: map[ident.Root]int{}}, keysUnderWay: map[uint64]int{},
+		fencesUnderWay: map[ident.Root]int{}, leavesUnderWay: map[ident.Root]int{},
+	}
+	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
 	return r
 }
 
@@ -42,13 +60,15 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Deliver:
 		r.deliver(request, replica.AnswerTo(request, reply))
 	case *pb.ListAcceptances:
-		r.takeListAcceptances(request, replica.AnswerTo(request, reply))
+		readRows(r, ident.Root(request.Root), replica.AnswerTo(request, reply),
+			func(rows *ledger.Rows) *pb.AcceptancePage { return r.packRows(request, rows) })
 	case *pb.ListPermits:
 		r.takeList(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:
-		r.leader.Read(func() { reply(r.amendments(request), nil) })
+		readRows(r, ident.Root(request.Root), replica.AnswerTo(request, reply),
+			func(rows *ledger.Rows) *pb.PartitionAmendments { return r.amendments(request, rows) })
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
 	case *pb.GetGauges:
@@ -64,5 +84,5 @@ func (r *role) Step() replica.Instant {
 	now := r.leader.Now()
 	r.reportDrained()
 	return min(r.view.step(r.names.Group.ID, now), r.endDeclared(now), r.scheduler.Step(now),
-		r.answerDeliveries(now), r.serveLists(now), r.wakeResolvers(now))
+		r.searcher.Step(now), r.answerDeliveries(now), r.serveLists(now), r.wakeResolvers(now))
 }

@@ -13,14 +13,33 @@ import (
 // AmendmentsPerReply keeps the amendments of all a root's partitions within one entry of its shard's log.
 const AmendmentsPerReply = 256
 
-// leaf returns what the partition knows about a fenced root. It is no evidence until sign has signed it.
-func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
-	group, fence, rows := m.names.Group, m.roots.Get(string(root)), m.ledger.Root(root).Summary()
+// leafSource is what the partition knows about a fenced root at one moment. Any goroutine may read it.
+type leafSource struct {
+	root                  ident.Root
+	manifestDigest        []byte
+	fenceIndex, fenceTerm uint64
+	rows                  *ledger.Rows
+	open                  []*leafv1.OpenPermit
+}
+
+func (m *machine) leafSource(root ident.Root) leafSource {
+	fence := m.roots.Get(string(root))
+	source := leafSource{root, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, m.ledger.Root(root).Rows(), nil}
+	for _, p := range m.permits.ofRoot(root) {
+		permit := &leafv1.OpenPermit{Carrier: p.admit.Carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
+		source.open = append(source.open, permit)
+	}
+	return source
+}
+
+// leaf uses nothing of the machine that changes. Its result is no evidence until sign has signed it.
+func (m *machine) leaf(source *leafSource) *pb.PartitionLeaf {
+	group, root, rows := m.names.Group, source.root, source.rows.Summary()
 	leaf := &leafv1.Leaf{
 		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name, Layout: uint32(group.Layout),
 		FirstSlot: uint32(group.First), LastSlot: uint32(group.Last), Root: root.Name(), Epoch: root.Epoch(),
-		ManifestDigest: fence.ManifestDigest, FenceIndex: fence.FenceIndex, FenceTerm: fence.FenceTerm,
-		Counts: certificate.PackCounts(root, rows.Tallies), RowsDigest: rows.Digest,
+		ManifestDigest: source.manifestDigest, FenceIndex: source.fenceIndex, FenceTerm: source.fenceTerm,
+		Counts: certificate.PackCounts(root, rows.Tallies), RowsDigest: rows.Digest, Open: source.open,
 	}
 	for i := range rows.Chains {
 		c := &rows.Chains[i]
@@ -37,10 +56,6 @@ func (m *machine) leaf(root ident.Root) *pb.PartitionLeaf {
 			ground.Carrier, ground.Note = g.Carrier.String(), g.Note
 		}
 		leaf.Grounds = append(leaf.Grounds, ground)
-	}
-	for _, p := range m.permits.ofRoot(root) {
-		permit := &leafv1.OpenPermit{Carrier: p.admit.Carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
-		leaf.Open = append(leaf.Open, permit)
 	}
 	return &pb.PartitionLeaf{
 		Root: []byte(root), Partition: uint32(group.ID), Signed: &leafv1.SignedLeaf{Body: certificate.EncodeLeaf(leaf)},
@@ -86,9 +101,9 @@ func carriersWith(outcome ident.Outcome, rows *ledger.Summary, amendments []ledg
 }
 
 // amendments signs the next amendments under a root. The reply has none if the asker has them all.
-func (m *machine) amendments(request *pb.GetAmendments) *pb.PartitionAmendments {
+func (m *machine) amendments(request *pb.GetAmendments, all *ledger.Rows) *pb.PartitionAmendments {
 	root, group := ident.Root(request.Root), m.names.Group
-	rows := m.ledger.Root(root).Summary()
+	rows := all.Summary()
 	out := &pb.PartitionAmendments{Partition: uint32(group.ID), Through: request.After}
 	if request.After >= uint64(len(rows.Amendments)) {
 		return out

@@ -2,9 +2,10 @@
 // effects against its fences, and the logic of its leader.
 //
 // Invariants:
-//   - Whether an effect is accepted is decided when its entry is applied, from
-//     replicated state alone: a known key first, then the fences, then the view
-//     that the entry names. A leader's own checks only ever refuse or replay.
+//   - An effect is decided by the state at its place in the log: a known key first, then the fences, then the
+//     leader's view. Apply decides a permit. The leader decides an atomic effect (effects.go), and Apply checks
+//     the fence again.
+//   - The leader's goroutine only decides. Other goroutines run the service, search the store and make leaves.
 //   - No permit opens and no atomic effect commits under a root after its fence,
 //     so a leaf without open permits never changes.
 //   - A (carrier, key) has at most one open permit, and at most one row that does not free the key.
@@ -44,12 +45,14 @@ type Config struct {
 const (
 	entryOps  = 1
 	entryFeed = 2
+	// entryEffects is from version 3.
+	entryEffects = 3
 )
 
 const (
-	recordKey    = "partition"
-	cachedRoots  = 1 << 17
-	cachedValues = 1 << 17
+	recordKey = "partition"
+	// cachedRootsBytes is between a half and all of the memory that cached fences and grants may take.
+	cachedRootsBytes = 32 << 20
 )
 
 type machine struct {
@@ -60,7 +63,7 @@ type machine struct {
 	records *store.Table[*pb.PartitionRecord]
 	record  *pb.PartitionRecord
 	roots   *store.Table[*pb.SinkRoot]
-	state   stagedState
+	state   *store.Values
 	ledger  *ledger.Ledger
 	permits permits
 	audit   *audit.Log
@@ -79,8 +82,8 @@ func Open(config Config) replica.Open {
 			signer:  config.Signers[group.Service],
 			atomic:  config.Atomic[group.Service],
 			records: store.NewTable[pb.PartitionRecord](state, 'p', 1),
-			roots:   store.NewTable[pb.SinkRoot](state, 'r', cachedRoots),
-			state:   stagedState{table: store.NewBytesTable(state, 's', cachedValues).Preload()},
+			roots:   store.NewTable[pb.SinkRoot](state, 'r', cachedRootsBytes).Weighed(weighRoot),
+			state:   store.OpenValues(state, 's', cachedStateBytes),
 			ledger:  ledger.Open(state, config.LedgerMemory, config.Signers[group.Service].Key),
 			audit:   audit.Open(state),
 		}
@@ -102,25 +105,33 @@ func Open(config Config) replica.Open {
 	}
 }
 
+// weighRoot estimates the memory of a root's record. A fence is set after the record is weighed, so it always counts.
+func weighRoot(root *pb.SinkRoot) int {
+	const recordBytes, grantBytes = 160, 192
+	return recordBytes + grantBytes*len(root.Grants)
+}
+
 func (m *machine) Checkpoint() store.Checkpoint {
 	record := proto.CloneOf(m.record)
 	record.Permits = m.permits.records()
 	m.records.Put(recordKey, record)
 	return store.Checkpoints{
-		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.table.Checkpoint(), m.ledger.Checkpoint(),
+		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.Checkpoint(), m.ledger.Checkpoint(),
 		m.audit.Checkpoint(),
 	}
 }
 
 func (m *machine) Apply(entry replica.Entry) any {
 	m.roots.Trim()
-	m.state.table.Trim()
 	m.ledger.FirstVersion = entry.Version == topology.FirstVersion
 	switch entry.Data[0] {
 	case entryOps:
 		return m.applyOps(entry)
 	case entryFeed:
 		return m.applyFeed(entry)
+	case entryEffects:
+		m.applyEffects(entry)
+		return nil
 	}
 	panic(fmt.Sprintf("sink: entry %d has the format %d, which is newer than this program", entry.Index, entry.Data[0]))
 }
@@ -134,36 +145,51 @@ type applied struct {
 	drained []ident.Root
 }
 
+func (a *applied) reserve(count int) {
+	a.results, a.ends = make([]byte, 0, count*typicalResultBytes), make([]int, 1, count+1)
+}
+
+func (a *applied) add(result *Result) {
+	a.results = result.append(a.results)
+	a.ends = append(a.ends, len(a.results))
+}
+
+func (a *applied) count() int { return len(a.ends) - 1 }
+
+func (a *applied) result(i int) []byte { return a.results[a.ends[i]:a.ends[i+1]] }
+
 // stamp is what the leader knew when it proposed an entry.
 type stamp struct {
 	timeMs  int64
 	view    slotRanges
 	version topology.Version
+	// state takes the writes of an entry in which Apply runs the service.
+	state *draftState
 }
 
 func (m *machine) applyOps(entry replica.Entry) *applied {
 	in := codec.Reader{Rest: entry.Data[1:]}
-	at := stamp{timeMs: int64(in.Uvarint()), view: in.Bytes(), version: entry.Version}
+	at := stamp{timeMs: int64(in.Uvarint()), view: in.Bytes(), version: entry.Version, state: newDraftState(m.state, 0)}
 	out := &applied{}
 	for len(in.Rest) > 0 {
 		count := in.Uvarint()
-		m.cursor.reset(in.Bytes(), m.ledger.Warm)
+		m.cursor.reset(in.Bytes(), m.ledger.WarmAppends)
 		if entry.Awaited && out.ends == nil {
-			out.results, out.ends = make([]byte, 0, count*typicalResultBytes), make([]int, 1, count+1)
+			out.reserve(int(count))
 		}
 		for range count {
-			op, _ := m.cursor.next()
+			op := m.cursor.next()
 			if op == nil {
 				panic(fmt.Sprintf("sink: entry %d holds a malformed operation", entry.Index))
 			}
 			m.result = Result{}
 			m.result.Status = m.run(op, at, out)
 			if entry.Awaited {
-				out.results = m.result.append(out.results)
-				out.ends = append(out.ends, len(out.results))
+				out.add(&m.result)
 			}
 		}
 	}
+	m.state.Apply(at.state.appendWrites(nil))
 	return out
 }
 

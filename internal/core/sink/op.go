@@ -31,6 +31,8 @@ const (
 	extended = 0x80
 	// inLayout is set in the stored kind of an operation whose layout is not 0.
 	inLayout = 0x40
+	// freshKey is set by the leader, in the log only, on an Admit whose key has no row and no permit. From version 3.
+	freshKey = 0x20
 )
 
 // The flags of an extended operation.
@@ -64,7 +66,12 @@ type Op struct {
 	SettledBy, Note []byte
 	// Exclusive makes an Admit wait for its twins. Nodes before the third version refuse it.
 	Exclusive bool
+
+	// fresh is freshKey. Append leaves it out.
+	fresh bool
 }
+
+func (o *Op) createsEffect() bool { return o.Kind == Commit || o.Kind == Admit }
 
 func (o *Op) flags() (flags byte) {
 	if o.Voidable {
@@ -106,7 +113,7 @@ func (o *Op) Append(b []byte) []byte {
 // field, the birth root too, points into the buffer: clone what is kept.
 func (o *Op) decode(r *codec.Reader) bool {
 	kind := r.Byte()
-	*o = Op{Kind: OpKind(kind &^ (extended | inLayout))}
+	*o = Op{Kind: OpKind(kind &^ (extended | inLayout | freshKey)), fresh: kind&freshKey != 0}
 	o.Carrier.Birth = viewRoot(r.Bytes())
 	o.Carrier.Ordinal = uint32(r.Uvarint())
 	if kind&inLayout != 0 {

@@ -1,125 +1,255 @@
 package sink
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// A request this small is searched for replays, since one that is all replays saves a whole entry.
-	smallRequestBytes  = 2 << 10
-	typicalResultBytes = 96
-)
+const typicalResultBytes = 96
 
-// waitingOp is an operation that is on its way into the log.
+// waitingOp is an operation that the leader has taken and not yet answered.
 type waitingOp struct {
 	encoded  []byte
 	request  *opsRequest
 	position int
-	// reservedFor is the root that an Admit has room for a permit under.
-	reservedFor ident.Root
+	// root is empty unless it would create an effect. It is the birth root, and once screened the authorizing one.
+	root ident.Root
+	// searches has those that were made for its key.
+	searches []*ledger.Search
+	// fingerprint is that of its key, while it is on its way through the log.
+	fingerprint uint64
+	// reserved says that an Admit has room for a permit under root, and fresh that its key has no past.
+	reserved, fresh bool
 }
 
-// takeOps answers the operations that need no entry, and schedules the rest.
-func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
-	now := r.leader.Now()
-	request := &opsRequest{reply: reply, inParts: ops.InParts}
-	at := conditions{
-		view: r.view.current(now), lowOnDisk: r.leader.LowOnDisk(), findReplays: len(ops.Data) < smallRequestBytes,
+func (w *waitingOp) cost() int { return schedule.Cost(1, len(w.encoded)) }
+
+// decode returns the operation in op.
+func (w *waitingOp) decode(op *Op) {
+	op.decode(&codec.Reader{Rest: w.encoded})
+	if digests := w.request.digests; len(digests) > 0 {
+		op.PayloadDigest = digests[w.position*sha256.Size:][:sha256.Size]
 	}
-	count, ok := r.countOps(ops.Data)
+}
+
+// takeOps queues the operations, and answers those that need no turn.
+//
+// Nearly every effect is screened only when its turn comes. So taking work in is far cheaper than doing it, and
+// a backlog stands in the queue, where roots take turns. An effect that would join its birth root's backlog is
+// screened now, since that root may be revoked, or the carrier may run under another.
+func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
+	request := &opsRequest{reply: reply, inParts: ops.InParts, digests: ops.PayloadDigests}
+	work, ok := r.split(ops.Data, request)
 	if !ok {
 		reply(nil, reason.Invalid.Errorf(
 			"an operation is malformed, or not for partition %s; check that all nodes share one map",
 			r.names.Group.Name))
 		return
 	}
-	request.results, request.unanswered = make([][]byte, count), count
-	r.cursor.reset(ops.Data, r.ledger.WarmRoots)
+	request.results, request.unanswered = make([][]byte, len(work)), len(work)
+	at := r.conditions()
+	request.arrived = at.now - time.Duration(ops.WaitedMicros)*time.Microsecond
 	checks := false
-	for position := range count {
-		op, encoded := r.cursor.next()
-		checks = checks || op.Kind == Check
-		r.result = Result{}
-		root, status := r.screen(op, len(encoded), at)
-		if status == 0 && !r.enqueue(op, root, now, waitingOp{encoded: encoded, request: request, position: position}) {
-			status = overloaded
+	for i := range work {
+		w, op := &work[i], &r.cursor.ops[0]
+		if w.root != "" && !r.scheduler.HasBacklog(w.root) && r.scheduler.Add(w.root, w.cost(), request.arrived, *w) {
+			continue
 		}
-		if status != 0 {
-			r.result.Status = status
-			request.answerNow(position, &r.result)
+		w.decode(op)
+		checks = checks || op.Kind == Check
+		if r.divert(op, w, r.screen(op, w, at)) && !r.enqueue(op, w, at.now) {
+			r.answerNow(w, r.whyNoRoom(op, w))
 		}
 	}
+	clear(work)
 	// Other early results wait to share a reply with the first that come from the log.
 	if checks || request.unanswered == 0 {
 		request.flush()
 	}
 }
 
-// countOps checks a whole request before any of it is taken.
-func (r *role) countOps(data []byte) (count int, ok bool) {
+// split checks a whole request before any of it is taken. The result is valid until the next call.
+func (r *role) split(data []byte, request *opsRequest) (work []waitingOp, ok bool) {
 	group := r.names.Group
 	var op Op
-	for in := (codec.Reader{Rest: data}); len(in.Rest) > 0; count++ {
-		if !op.decode(&in) || !group.Takes(op.Layout, op.Carrier) || (op.Kind == Commit) == group.External {
-			return 0, false
+	work = r.splitting[:0]
+	for in := (codec.Reader{Rest: data}); len(in.Rest) > 0; {
+		from := in.Rest
+		if !op.decode(&in) || op.fresh || !group.Takes(op.Layout, op.Carrier) || (op.Kind == Commit) == group.External {
+			return nil, false
+		}
+		work = append(work, waitingOp{encoded: from[:len(from)-len(in.Rest)], request: request, position: len(work)})
+		if op.createsEffect() {
+			work[len(work)-1].root = op.Carrier.Birth
 		}
 	}
-	return count, true
+	r.splitting = work
+	digests := len(request.digests)
+	return work, digests == 0 || !group.External && digests == len(work)*sha256.Size
 }
 
-// enqueue reports whether there was room. An operation that creates an effect has the root that authorizes it.
-func (r *role) enqueue(op *Op, root ident.Root, now replica.Instant, w waitingOp) bool {
-	cost := schedule.Cost(1, len(w.encoded))
-	if root == "" {
-		s := r.rootsOf(op.Carrier)
-		if s.birthFenced {
-			r.scheduler.Hurry() // The revoke is probably waiting for this.
-		} else if op.Kind == Settle && len(s.granted) == 0 {
-			return r.scheduler.AddDeferrable(cost, now, w)
+// each visits the operations in order. It decodes a few ahead, so that warm can fetch what they need all at once.
+func (r *role) each(work []waitingOp, warm func([]ledger.Lookup), visit func(*Op, *waitingOp)) {
+	c := &r.cursor
+	for chunk := range slices.Chunk(work, ledger.WarmBatch) {
+		for i := range chunk {
+			c.noise += chunk[i].encoded[0] // The processor then fetches them all at once.
 		}
-		return r.scheduler.AddUrgent(cost, w)
+		for i := range chunk {
+			chunk[i].decode(&c.ops[i])
+			c.lookups[i] = ledger.Lookup{Carrier: c.ops[i].Carrier, Key: c.ops[i].Key}
+		}
+		warm(c.lookups[:len(chunk)])
+		for i := range chunk {
+			visit(&c.ops[i], &chunk[i])
+		}
 	}
-	if op.Kind == Admit {
-		w.reservedFor = root
-	}
-	if !r.scheduler.Add(root, cost, now, w) {
-		return false
-	}
-	r.reserved.change(w.reservedFor, 1, len(w.encoded))
-	return true
 }
 
-func (r *role) proposeOps(work []waitingOp, done func()) {
+// divert carries out what screen has returned, and reports whether the operation goes on towards the log.
+func (r *role) divert(op *Op, w *waitingOp, status Status) (goesOn bool) {
+	switch status {
+	case 0:
+		return true
+	case unsearched:
+		r.queueSearch(op, w)
+	default:
+		r.answerNow(w, status)
+	}
+	return false
+}
+
+// enqueue reports whether there was room.
+func (r *role) enqueue(op *Op, w *waitingOp, now replica.Instant) bool {
+	cost := w.cost()
+	if w.root != "" {
+		return r.scheduler.Add(w.root, cost, w.request.arrived, *w)
+	}
+	if s := r.rootsOf(op.Carrier); s.birthFenced {
+		r.scheduler.Hurry() // The revoke is probably waiting for this.
+	} else if op.Kind == Settle && len(s.granted) == 0 {
+		return r.scheduler.AddDeferrable(cost, now, *w)
+	}
+	return r.scheduler.AddUrgent(cost, *w)
+}
+
+func (r *role) whyNoRoom(op *Op, w *waitingOp) Status {
+	if w.root == op.Carrier.Birth && r.scheduler.HasBacklog(w.root) && r.leader.Version() >= topology.ThirdVersion {
+		return Excess
+	}
+	return overloaded
+}
+
+// requeue gives operations that have had a turn the next one.
+func (r *role) requeue(work ...waitingOp) {
+	for _, w := range work {
+		r.scheduler.AddRequired(w.cost(), 0, w)
+	}
+}
+
+// takeTurn makes one entry of the operations that need it.
+func (r *role) takeTurn(work []waitingOp, done func()) {
+	at := r.conditions()
+	at.lookUp = true
+	decides := !r.names.Group.External && r.leader.Version() >= topology.ThirdVersion
+	var diverted []*opsRequest
+	taken := work[:0]
+	r.each(work, r.ledger.WarmFinds, func(op *Op, w *waitingOp) {
+		if op.createsEffect() && !r.divert(op, w, r.screen(op, w, at)) {
+			diverted = append(diverted, w.request)
+			return
+		}
+		w.fingerprint = r.ledger.Fingerprint(op.Carrier, op.Key)
+		// What the entries under way will do to this key, or to its root, is not yet in the state.
+		unsure := r.keysUnderWay[w.fingerprint] > 0
+		if decides && (unsure || r.fencesUnderWay[w.root] > 0) {
+			r.held = append(r.held, *w)
+			return
+		}
+		w.fresh = w.fresh && !unsure
+		r.keysUnderWay[w.fingerprint]++
+		w.request.logged++
+		taken = append(taken, *w)
+	})
+	for _, request := range diverted {
+		request.flushUnlessLogged()
+	}
+	switch {
+	case len(taken) == 0:
+		done()
+	case decides:
+		r.queueRun(taken, done)
+	default:
+		r.proposeOps(taken, at.view, done)
+	}
+}
+
+// proposeOps leaves the decisions to Apply.
+func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 	size := 0
 	for i := range work {
 		size += len(work[i].encoded)
 	}
-	view := r.view.current(r.leader.Now())
 	entry := append(make([]byte, 0, 4*binary.MaxVarintLen64+len(view)+size), entryOps)
 	entry = codec.AppendBytes(binary.AppendUvarint(entry, uint64(r.leader.WallTime().UnixMilli())), view)
 	entry = codec.AppendNumbers(entry, uint64(len(work)), uint64(size))
+	marksFresh := r.leader.Version() >= topology.ThirdVersion
 	for i := range work {
+		kindAt := len(entry)
 		entry = append(entry, work[i].encoded...)
+		if marksFresh && work[i].fresh {
+			entry[kindAt] |= freshKey
+		}
 	}
 	replica.Propose(r.leader, entry, func(out *applied) {
 		done()
 		r.drained = append(r.drained, out.drained...)
 		view := r.view.current(r.leader.Now())
+		r.leaveLog(work)
 		r.answerOps(work, func(i int) []byte {
-			result := out.results[out.ends[i]:out.ends[i+1]]
 			if !work[i].request.answersAtOnce() {
-				return result
+				return out.result(i)
 			}
-			return r.checkAdmitted(work[i].encoded, result, view)
+			return r.checkAdmitted(work[i].encoded, out.result(i), view)
 		})
 	})
+}
+
+// leaveLog takes operations that have been applied, or will not be proposed after all.
+func (r *role) leaveLog(work []waitingOp) {
+	for i := range work {
+		decrement(r.keysUnderWay, work[i].fingerprint)
+		work[i].request.logged--
+	}
+	if len(work) > 0 {
+		r.releaseHeld()
+	}
+}
+
+// releaseHeld gives another turn to the effects that waited for an entry under way.
+func (r *role) releaseHeld() {
+	r.requeue(r.held...)
+	r.held = nil
+}
+
+// decrement lowers a count, and forgets it at zero.
+func decrement[K comparable](counts map[K]int, key K) {
+	if n := counts[key]; n > 1 {
+		counts[key] = n - 1
+	} else {
+		delete(counts, key)
+	}
 }
 
 func (r *role) shedOps(work []waitingOp) {
@@ -127,11 +257,18 @@ func (r *role) shedOps(work []waitingOp) {
 	r.answerOps(work, func(int) []byte { return refusal })
 }
 
+// answerNow answers with m.result, and leaves it to the caller to flush the request.
+func (r *role) answerNow(w *waitingOp, status Status) {
+	r.result.Status = status
+	w.request.answerNow(w.position, &r.result)
+	r.reserved.release(w)
+}
+
 func (r *role) answerOps(work []waitingOp, result func(i int) []byte) {
 	for i := range work {
 		w := &work[i]
 		w.request.answer(w.position, result(i))
-		r.reserved.change(w.reservedFor, -1, len(w.encoded))
+		r.reserved.release(w)
 	}
 	for i := range work {
 		work[i].request.flush()

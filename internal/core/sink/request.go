@@ -10,6 +10,12 @@ type opsRequest struct {
 	reply replica.Answer[*pb.Results]
 	// inParts lets results leave as they come, so that a root with a backlog holds up nobody that shares its request.
 	inParts bool
+	// digests has the payloads' digests, if the sender has made them.
+	digests []byte
+	// arrived is when the operations reached the sender's node, which is when their deadline starts.
+	arrived replica.Instant
+	// logged counts the operations that are on their way through the log.
+	logged int
 	// results has, by position, those that are known and not yet sent. There are unsent of them, in unsentBytes.
 	results             [][]byte
 	unsent, unsentBytes int
@@ -32,6 +38,13 @@ func (q *opsRequest) answer(position int, result []byte) {
 
 // answersAtOnce reports that no result waits here for another.
 func (q *opsRequest) answersAtOnce() bool { return q.inParts || len(q.results) == 1 }
+
+// flushUnlessLogged lets results share a reply with those that are about to come from the log.
+func (q *opsRequest) flushUnlessLogged() {
+	if q.logged == 0 {
+		q.flush()
+	}
+}
 
 // flush sends what may be sent.
 func (q *opsRequest) flush() {

@@ -40,6 +40,8 @@ const (
 
 	// Fenced is no refusal. It answers Check as Stop does, and says that a fence is the cause.
 	Fenced
+	// Excess refuses an effect because its birth root has too many waiting. From version 3.
+	Excess
 )
 
 // Result answers one operation.
@@ -97,6 +99,9 @@ func (r *Result) Decode(in *codec.Reader) {
 	}
 }
 
+// ErrExcess explains the status Excess.
+var ErrExcess = reason.Overloaded.Errorf("too many effects of this root are waiting; slow down and try again")
+
 var refusals = map[Status]error{
 	revoked: reason.Revoked.Errorf(
 		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
@@ -105,6 +110,7 @@ var refusals = map[Status]error{
 		"this carrier's roots are fenced, and a rebind may still be under way; try again"),
 	overloaded: reason.Overloaded.Errorf(
 		"too many effects are waiting, for this root or in all; slow down and try again"),
+	Excess: ErrExcess,
 	lowOnDisk: reason.Overloaded.Errorf(
 		"a disk of this sink is nearly full; try again once an operator has freed space"),
 	inProgress: reason.InProgress.Errorf(

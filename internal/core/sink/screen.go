@@ -3,6 +3,8 @@ package sink
 import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/share"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica"
 )
 
 const (
@@ -12,55 +14,85 @@ const (
 	maxOpenPermitsRoot = 1 << 13
 )
 
-// conditions are what holds for every operation of one request.
+// conditions are what holds for every operation of one request or turn.
 type conditions struct {
-	view        slotRanges
-	lowOnDisk   bool
-	findReplays bool
+	now       replica.Instant
+	view      slotRanges
+	lowOnDisk bool
+	// lookUp says to look for the key of an effect that is authorized, too.
+	lookUp bool
 }
 
+func (r *role) conditions() conditions {
+	now := r.leader.Now()
+	return conditions{now: now, view: r.view.current(now), lowOnDisk: r.leader.LowOnDisk()}
+}
+
+// unsearched is no answer. It is screen's word for an operation whose key may be in the store.
+const unsearched Status = 0xff
+
 // screen answers an operation that needs no entry, and otherwise returns the status 0. With
-// that comes the authorizing root, if the operation would create an effect and not end one.
+// that it sets w.root, if the operation would create an effect and not end one.
 //
 // It needs no quorum either, even on a deposed leader. It gives a lasting answer
 // only from facts that no later entry can change: a settled row, or a key that
 // is absent after its carrier has ended.
-func (r *role) screen(op *Op, size int, at conditions) (ident.Root, Status) {
+func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
+	r.result = Result{}
 	if op.Kind == Check {
-		return "", r.explainCheck(op, r.check(op, at.view))
+		return r.explainCheck(op, r.check(op, at.view))
 	}
-	if refusal := r.checkFreesKey(op); refusal != 0 {
-		return "", refusal
-	}
-	if op.Kind != Commit && op.Kind != Admit {
-		return "", 0
+	if !op.createsEffect() {
+		return r.checkFreesKey(op)
 	}
 	s := r.rootsOf(op.Carrier)
+	refusal := r.admit(op, w, s, at)
+	if refusal == 0 && !at.lookUp {
+		return 0
+	}
+	status, needed := r.recall(op, w, s)
+	w.fresh = status == 0 && !r.past.sawFailure
+	switch {
+	case len(needed) > 0:
+		return unsearched
+	case status == 0:
+		return refusal
+	case status == Permitted: // It may have been settled meanwhile, which only the log can tell.
+		r.reserved.release(w)
+		w.root = ""
+		return 0
+	case status == keyReused && r.permits.find(op.Carrier, op.Key) != nil:
+		return inProgress // That permit may have failed meanwhile, which frees the key.
+	}
+	return status
+}
+
+// admit returns why a new effect would be refused. Otherwise it sets w.root, and reserves room for a permit.
+func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refusal Status) {
 	root, refusal := r.authorize(s, at.view)
 	switch {
 	case refusal != 0:
+		return refusal
 	case at.lowOnDisk:
-		refusal = lowOnDisk
-	case op.Kind == Admit && !r.hasRoomForPermit(root, size):
-		refusal = overloaded
-	case !at.findReplays || !r.recallKey(op, s) || r.result.Row.Outcome.FreesKey():
-		return root, 0
+		return lowOnDisk
+	case root == w.root && w.reserved:
+		return 0
+	case op.Kind == Admit && !r.hasRoomForPermit(root, len(w.encoded)):
+		return overloaded
 	}
+	r.reserved.release(w)
+	w.root = root
+	if op.Kind == Admit {
+		r.reserved.take(w)
+	}
+	return 0
+}
+
+// recall is known, without reading the store. Its status counts only if it needs no more searches.
+func (r *role) recall(op *Op, w *waitingOp, s carrierRoots) (status Status, needed []*ledger.Search) {
 	r.result = Result{}
-	digest := op.digest()
-	switch status := r.known(op, s, &digest); status {
-	case 0:
-		return root, refusal
-	case Permitted: // It may have been settled meanwhile, which only the log can tell.
-		return "", 0
-	case keyReused:
-		if r.permits.find(op.Carrier, op.Key) != nil { // That permit may have failed meanwhile, which frees the key.
-			return "", inProgress
-		}
-		return "", status
-	default:
-		return "", status
-	}
+	needed = r.ledger.WithoutReads(w.searches, func() { status = r.known(op, s) })
+	return status, needed
 }
 
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.
@@ -77,14 +109,17 @@ type reservations struct {
 	bytes  int
 }
 
-// change does nothing without a root.
-func (r *reservations) change(root ident.Root, permits, size int) {
-	if root == "" {
-		return
-	}
-	r.bytes += permits * size
-	r.byRoot[root] += permits
-	if r.byRoot[root] == 0 {
-		delete(r.byRoot, root)
+func (r *reservations) take(w *waitingOp) {
+	w.reserved = true
+	r.bytes += len(w.encoded)
+	r.byRoot[w.root]++
+}
+
+// release does nothing for an operation that holds no room.
+func (r *reservations) release(w *waitingOp) {
+	if w.reserved {
+		w.reserved = false
+		r.bytes -= len(w.encoded)
+		decrement(r.byRoot, w.root)
 	}
 }

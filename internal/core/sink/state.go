@@ -1,16 +1,31 @@
 package sink
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
-// stagedState is an atomic service's state. It holds one effect's writes back
-// until the service has accepted the effect.
-type stagedState struct {
-	table  *store.Table[[]byte]
-	writes []write
+// cachedStateBytes is between a half and all of the memory that a service's cached state may take.
+const cachedStateBytes = 96 << 20
+
+// writes has the last value of each key that an entry writes. Nil deletes the key.
+type writes map[string][]byte
+
+// draftState is the state that the service sees while one entry is made. It implements service.State.
+type draftState struct {
+	applied *store.Values
+	// earlier has the writes of the entries that may not be applied yet, oldest first.
+	earlier []writes
+	writes  writes
+	// keys has those of writes, in a repeatable order, and bytes is at least their encoded size.
+	keys  []string
+	bytes int
+	// limited says that the writes must fit in an entry.
+	limited bool
+	// staged has one effect's writes, until the service has accepted it.
+	staged []write
 }
 
 type write struct {
@@ -18,26 +33,56 @@ type write struct {
 	value []byte
 }
 
-func (s *stagedState) Get(key string) []byte {
-	for _, w := range slices.Backward(s.writes) {
+func (w write) size() int { return 2*binary.MaxVarintLen32 + len(w.key) + len(w.value) }
+
+// newDraftState has room for about that many keys.
+func newDraftState(applied *store.Values, keys int) *draftState {
+	return &draftState{applied: applied, writes: make(writes, keys), keys: make([]string, 0, keys)}
+}
+
+func (s *draftState) Get(key string) []byte {
+	for _, w := range slices.Backward(s.staged) {
 		if w.key == key {
 			return w.value
 		}
 	}
-	return s.table.Get(key)
+	if value, written := s.writes[key]; written {
+		return value
+	}
+	for _, earlier := range slices.Backward(s.earlier) {
+		if value, written := earlier[key]; written {
+			return value
+		}
+	}
+	return s.applied.Get(key)
 }
 
-func (s *stagedState) Set(key string, value []byte) { s.writes = append(s.writes, write{key, value}) }
+func (s *draftState) Set(key string, value []byte) { s.staged = append(s.staged, write{key, value}) }
 
-func (s *stagedState) keep() {
-	for _, w := range s.writes {
-		if w.value == nil {
-			s.table.Delete(w.key)
+func (s *draftState) stagedBytes() (total int) {
+	for _, w := range s.staged {
+		total += w.size()
+	}
+	return total
+}
+
+func (s *draftState) keep() {
+	for _, w := range s.staged {
+		if old, written := s.writes[w.key]; written {
+			s.bytes += len(w.value) - len(old)
 		} else {
-			s.table.Put(w.key, w.value)
+			s.keys, s.bytes = append(s.keys, w.key), s.bytes+w.size()
 		}
+		s.writes[w.key] = w.value
 	}
 	s.discard()
 }
 
-func (s *stagedState) discard() { s.writes = s.writes[:0] }
+func (s *draftState) discard() { s.staged = s.staged[:0] }
+
+func (s *draftState) appendWrites(b []byte) []byte {
+	for _, key := range s.keys {
+		b = store.AppendWrite(b, key, s.writes[key])
+	}
+	return b
+}

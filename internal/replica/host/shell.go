@@ -53,6 +53,8 @@ func (s *shell) Background(job func()) {
 	}
 }
 
+func (s *shell) Compute(job func()) { s.Background(job) }
+
 func (s *shell) Fail(err error) {
 	s.halt()
 	select {

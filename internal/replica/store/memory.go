@@ -124,6 +124,8 @@ func (v *memoryView) Get(key []byte) ([]byte, bool) {
 	return bytes.Clone(p.value), found
 }
 
+func (v *memoryView) MayHave(key []byte) bool { return v.tree().Has(pair{key: key}) }
+
 func (v *memoryView) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	// The visitor gets copies that are later overwritten, so a caller that keeps one fails here as
 	// it would with Pebble.

@@ -41,7 +41,7 @@ func (m *metered) end(began time.Time, reads int) {
 
 // Get does not count a key that a filter in memory rules out.
 func (m *metered) Get(key []byte) (value []byte, found bool) {
-	if db, onDisk := m.Reader.(*pebbleDB); m.counts() && (!onDisk || !db.filters.lacks(key)) {
+	if m.counts() && m.MayHave(key) {
 		defer m.end(m.begin(), 1)
 	}
 	return m.Reader.Get(key)

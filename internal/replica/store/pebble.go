@@ -26,7 +26,6 @@ type pebbleDB struct {
 	// lastBatch is a size in bytes, from which the next starts.
 	lastBatch    int
 	stopPrefetch func()
-	jobs         *backgroundJobs
 	filters      *keyFilters
 	pace         *pace
 }
@@ -57,7 +56,6 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		pebbleReader: pebbleReader{db, h},
 		db:           db,
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
-		jobs:         newBackgroundJobs(),
 		filters:      newKeyFilters(db),
 		pace:         pace,
 	}, nil
@@ -66,14 +64,17 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 func (p *pebbleDB) Close() error {
 	p.pace.lifted.Store(true)
 	p.stopPrefetch()
-	p.jobs.all.Wait() // A job's reads may start to build a filter.
 	p.filters.close()
 	return p.db.Close()
 }
 
+func (p *pebbleDB) MayHave(key []byte) bool {
+	p.health.checkRead(nil)
+	return !p.filters.lacks(key)
+}
+
 func (p *pebbleDB) Get(key []byte) (value []byte, found bool) {
-	if p.filters.lacks(key) {
-		p.health.checkRead(nil)
+	if !p.MayHave(key) {
 		return nil, false
 	}
 	value, found = p.pebbleReader.Get(key)
@@ -226,6 +227,8 @@ func (r pebbleReader) Get(key []byte) (value []byte, found bool) {
 	}
 	return bytes.Clone(r.value(it)), true
 }
+
+func (pebbleReader) MayHave([]byte) bool { return true }
 
 func (r pebbleReader) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	if to != nil && bytes.Compare(from, to) >= 0 {

@@ -20,15 +20,14 @@ const Permanent = 'R'
 type Reader interface {
 	// Get returns a value that the caller owns.
 	Get(key []byte) (value []byte, found bool)
+	// MayHave reports false only for a key that is absent. It answers from memory.
+	MayHave(key []byte) bool
 	// Scan visits the keys in [from, to) in order, until visit returns false. A nil
 	// bound is open. Key and value are valid only during the visit.
 	Scan(from, to []byte, visit func(key, value []byte) bool)
 	// Overlap runs a few jobs that only read, perhaps at the same time, and returns
 	// when all have. A job's panic reaches the caller.
 	Overlap(n int, job func(i int))
-	// Background runs a job that only reads, at once or on another goroutine, unless it has too many. No
-	// answer may depend on when the job runs. A failed read may end the job without reaching the caller.
-	Background(job func()) (started bool)
 }
 
 // ReadError is the panic value of a failed read.

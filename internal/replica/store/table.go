@@ -160,23 +160,6 @@ func (t *Table[V]) Has(key string) bool {
 	return found
 }
 
-// maxPreloadBytes bounds the time that Preload takes.
-const maxPreloadBytes = 32 << 20
-
-// Preload returns the table, which must be new, with as many stored keys in its cache as fit. One scan
-// costs far less than the reads, one for each key, that would otherwise slow the first seconds after a start.
-func (t *Table[V]) Preload() *Table[V] {
-	bytes := 0
-	t.state.Scan([]byte(t.prefix), []byte{t.prefix[0] + 1}, func(key, value []byte) bool {
-		c := &cell[V]{key: string(key[1:]), value: t.decode(value), present: true}
-		c.weight = t.weightOf(c)
-		t.remember(c)
-		bytes += len(key) + len(value)
-		return t.weight < t.capacity && bytes < maxPreloadBytes
-	})
-	return t
-}
-
 func (t *Table[V]) cached(key string) *cell[V] {
 	if t.last != nil && t.last.key == key {
 		return t.last

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -109,15 +110,15 @@ func TestACheckpointIgnoresLaterChangesInPlace(t *testing.T) {
 	}
 }
 
-func TestPreloadCachesTheKeysThatFit(t *testing.T) {
-	volume := store.NewMemory()
-	create(t, volume, "state", map[string]string{"s": "before", "ta": "1", "tb": "2", "tc": "3", "u": "after"})
-	table := store.NewBytesTable(opened(t, volume, "state"), 't', 2).Preload()
+func TestValuesPreloadTheKeysThatFit(t *testing.T) {
+	volume, large := store.NewMemory(), strings.Repeat("2", 4<<10)
+	create(t, volume, "state", map[string]string{"s": "before", "ta": "1", "tb": large, "tc": "3", "u": "after"})
+	values := store.OpenValues(opened(t, volume, "state"), 't', len(large))
 	volume.Corrupt("state")
-	if a, b := table.Get("a"), table.Get("b"); string(a) != "1" || string(b) != "2" {
+	if a, b := values.Get("a"), values.Get("b"); string(a) != "1" || string(b) != large {
 		t.Errorf("the values are %q and %q", a, b)
 	}
-	if !isReadError(readError(func() { table.Get("c") })) {
+	if !isReadError(readError(func() { values.Get("c") })) {
 		t.Error("a key past the capacity was cached")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -26,12 +27,17 @@ func TestANodeWhoseWritesFailExitsAndTheOthersGoOn(t *testing.T) {
 	// Writes past this offset fail. The node's messages stay below it, and its replicated log does not.
 	const victim, sizeLimit = "authority-1", 1 << 20
 	check(t, unix.Prlimit(cluster.PID(victim), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: sizeLimit, Max: sizeLimit}, nil))
-	for key := range 16 {
-		_, err := operator.Commit(t.Context(), "tickets", &apiv1.CommitRequest{
-			Token: token, Key: fmt.Sprint(key), Payload: make([]byte, sizeLimit/8),
+	const keyBytes = 200
+	var commits errgroup.Group
+	commits.SetLimit(256)
+	for key := range 2 * sizeLimit / keyBytes {
+		commits.Go(func() error {
+			request := &apiv1.CommitRequest{Token: token, Key: fmt.Sprintf("%0*d", keyBytes, key)}
+			_, err := operator.Commit(t.Context(), "tickets", request)
+			return err
 		})
-		check(t, err)
 	}
+	check(t, commits.Wait())
 	localtest.Eventually(t, func() error {
 		crash := fmt.Sprint(cluster.Crashes())
 		if !strings.Contains(crash, victim+" has ended (exit status 1)") || !strings.Contains(crash, "cannot go on") {

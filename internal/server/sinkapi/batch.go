@@ -2,6 +2,7 @@ package sinkapi
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -18,10 +19,10 @@ type batch struct {
 	server *Server
 	routes *topology.Map
 	out    *outbox
+	// arrived is as in request.
+	arrived time.Time
 	// serviceOf returns a call's service, if the caller may use it.
 	serviceOf func(*apiv1.SinkCall) (*hosted, error)
-	// note, if set, is told the root of birth of each valid commit, and "" for any other valid call.
-	note func(ident.Root)
 
 	requests []*request
 	external []*externalCalls
@@ -41,7 +42,7 @@ func (b *batch) start(calls []*apiv1.SinkCall) {
 	var refused []*apiv1.SinkAnswer
 	var refusals relay.Refusals
 	for i, call := range calls {
-		if err := b.add(call, len(calls)-i); err != nil {
+		if err := b.add(call, calls[i:]); err != nil {
 			refused = append(refused, &apiv1.SinkAnswer{Id: call.Id, Error: refusals.Detail(err)})
 		}
 	}
@@ -54,8 +55,8 @@ func (b *batch) start(calls []*apiv1.SinkCall) {
 	b.out.Give(refused)
 }
 
-// add takes one call. left is how many the batch still has, with this one.
-func (b *batch) add(call *apiv1.SinkCall, left int) error {
+// add takes one call. rest is those that the batch still has, with this one.
+func (b *batch) add(call *apiv1.SinkCall, rest []*apiv1.SinkCall) error {
 	h, err := b.serviceOf(call)
 	if err != nil {
 		return err
@@ -65,11 +66,6 @@ func (b *batch) add(call *apiv1.SinkCall, left int) error {
 	if err != nil {
 		return err
 	}
-	if b.note != nil && op.Kind == sink.Commit {
-		b.note(op.Carrier.Birth)
-	} else if b.note != nil {
-		b.note("")
-	}
 	if op.Kind == sink.Commit && partition.External {
 		return b.addExternal(h.runner, partition.ID, op.Carrier, call)
 	}
@@ -78,12 +74,11 @@ func (b *batch) add(call *apiv1.SinkCall, left int) error {
 	})
 	if at < 0 {
 		// Clients route by leader, so the first partition of a batch is often its only one.
-		const usualOpSize = 128
-		expected := min(left/(1+len(b.requests))+1, opsPerRequest)
+		expected := rest[:min((len(rest)+len(b.requests))/(1+len(b.requests)), opsPerRequest)]
 		at = len(b.requests)
 		b.requests = append(b.requests, &request{
-			server: b.server, partition: partition,
-			data: make([]byte, 0, expected*usualOpSize), ops: make([]sentOp, 0, expected),
+			server: b.server, partition: partition, arrived: b.arrived,
+			data: make([]byte, 0, encodedSize(expected, &op)), ops: make([]sentOp, 0, len(expected)),
 		})
 	}
 	r := b.requests[at]
@@ -93,6 +88,18 @@ func (b *batch) add(call *apiv1.SinkCall, left int) error {
 		r.send(b.out)
 	}
 	return nil
+}
+
+// encodedSize estimates the size of a request from its calls and the first of its operations.
+// Growing the buffer instead would copy large payloads several times.
+func encodedSize(calls []*apiv1.SinkCall, first *sink.Op) (size int) {
+	const lengthsAndNumbers = 16
+	each := len(first.Carrier.Birth) + len(first.Key) + len(first.PayloadDigest) + len(first.Holder) +
+		len(first.Operation) + len(first.ExternalRef) + lengthsAndNumbers
+	for i := 0; i < len(calls) && size < bytesPerRequest; i++ {
+		size += each + len(calls[i].Commit.GetPayload()) + len(calls[i].Settle.GetResult())
+	}
+	return size
 }
 
 func (b *batch) addExternal(

@@ -29,12 +29,13 @@ type hosted struct {
 	runner *effects.Runner
 	// verified is set for the guard of an embedded upstream, whose every token has passed prepare as a Commit.
 	verified bool
+	excess   *excess
 }
 
 func (s *Server) host(name string) *hosted {
-	h := &hosted{server: s, name: name}
+	h := &hosted{server: s, name: name, excess: &excess{}}
 	if upstream := s.config.Upstreams[name]; upstream != nil {
-		verified := &hosted{server: s, name: name, verified: true}
+		verified := &hosted{server: s, name: name, verified: true, excess: h.excess}
 		h.runner = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock)
 	}
 	return h
@@ -91,6 +92,9 @@ func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error
 		return err
 	}
 	if !h.verified {
+		if (kind == sink.Commit || kind == sink.Admit) && h.excess.refuses(t.Carrier.Birth) {
+			return sink.ErrExcess
+		}
 		if err := h.server.config.Keyring.Verify(t, h.name); err != nil {
 			return err
 		}

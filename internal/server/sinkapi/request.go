@@ -1,6 +1,8 @@
 package sinkapi
 
 import (
+	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -32,6 +34,10 @@ type request struct {
 	partition *topology.Group
 	data      []byte
 	ops       []sentOp
+	// digests has those of the payloads. They are made here, where streams run side by side.
+	digests []byte
+	// arrived is when the node read the calls, or zero if that was just now.
+	arrived time.Time
 	// whole asks for receipts with the fields that a stream leaves out.
 	whole bool
 	// urgent says that it only checks and ends permits, which a revoke may be waiting for.
@@ -55,6 +61,10 @@ type sentOp struct {
 
 func (r *request) add(id uint64, op *sink.Op) {
 	r.data, r.urgent = op.Append(r.data), endsPermits(op.Kind)
+	if op.Kind == sink.Commit {
+		digest := sha256.Sum256(op.Payload)
+		r.digests = append(slices.Grow(r.digests, (cap(r.ops)-len(r.ops))*sha256.Size), digest[:]...)
+	}
 	sent := sentOp{id: id, kind: op.Kind, carrier: op.Carrier}
 	// A streamed commit's key would keep its whole batch in memory, and its answer has no use for it.
 	if r.whole || op.Kind != sink.Commit {
@@ -73,7 +83,13 @@ func (r *request) send(out *outbox) {
 	out.Owe(weight)
 	options := replica.CallOptions{Timeout: requestTimeout, Urgent: r.urgent}
 	ops := &pb.Ops{Data: r.data, InParts: true}
-	r.data = nil
+	if r.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion {
+		ops.PayloadDigests = r.digests
+		if !r.arrived.IsZero() {
+			ops.WaitedMicros = uint32(min(time.Since(r.arrived), requestTimeout).Microseconds())
+		}
+	}
+	r.data, r.digests = nil, nil
 	replica.Call(r.server.config.Caller, r.partition.ID, ops, options, func(results *pb.Results, err error) {
 		part := relay.Part[*apiv1.SinkAnswer]{Via: r.partition.ID}
 		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return r.unpack(all, results, err) }
@@ -127,6 +143,9 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 	answer.Id, op.answered = op.id, true
 	if err == nil {
 		err = result.Err()
+	}
+	if result.Status == sink.Excess {
+		r.server.hosted[r.partition.Service].excess.note(op.carrier.Birth)
 	}
 	switch {
 	case err != nil:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -20,7 +19,6 @@ func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 	ctx := calls.Context()
 	key, service := rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader)
 	var budget relay.WaitBudget
-	var flood brake
 	enter := func(batch []*apiv1.SinkCall) error {
 		// A revoke may be waiting for a settlement.
 		if slices.ContainsFunc(batch, func(c *apiv1.SinkCall) bool { return c.Settle != nil }) {
@@ -37,8 +35,7 @@ func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 			g := s.gate(key, cmp.Or(received.Service, service))
 			g.checkKey(received.Calls)
 			b := batch{server: s, routes: s.config.Caller.Map(), out: out, serviceOf: g.pass}
-			now := time.Now()
-			b.note = func(root ident.Root) { flood.noteCall(root, now) }
+			b.arrived = time.Now()
 			if err := enter(received.Calls); err != nil {
 				b.serviceOf = func(*apiv1.SinkCall) (*hosted, error) { return nil, err }
 				b.start(received.Calls)
@@ -46,13 +43,11 @@ func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 			}
 			b.start(received.Calls)
 			s.config.Workers.Leave()
-			time.Sleep(flood.pause(received.Calls, time.Now()))
 		},
 		Size: func(a *apiv1.SinkAnswer) int {
 			return usualAnswerSize + len(a.Receipt.GetResult()) + len(a.Receipt.GetExternalRef()) + len(a.Permit)
 		},
 		Send: func(answers []*apiv1.SinkAnswer, leaders map[uint32]uint64) error {
-			flood.noteAnswers(answers)
 			return calls.Send(&apiv1.SinkAnswers{Answers: answers, Leaders: leaders})
 		},
 	}.Serve(s.config.Life, s.config.Caller, s.config.Self)

@@ -28,6 +28,8 @@ const (
 	Label       = 256
 	Payload     = 1 << 20
 	Result      = 66 << 10
+	// StateWrites bounds the keys and values that an atomic service sets for one effect, since they must fit in an entry.
+	StateWrites = 32 << 20
 	// Message bounds one request, or one batch in a stream.
 	Message = 8 << 20
 	// Evidence bounds what a manifest and a tally for each service of each of its carriers could come to.

@@ -27,7 +27,11 @@ type Ops struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The caller takes the results in several replies, as they come.
-	InParts       bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
+	InParts bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
+	// The SHA-256 of each operation's payload, if all are commits and the sender has hashed them. From version 3.
+	PayloadDigests []byte `protobuf:"bytes,20,opt,name=payload_digests,json=payloadDigests,proto3" json:"payload_digests,omitempty"`
+	// How long the operations have already waited in the sender. From version 3.
+	WaitedMicros  uint32 `protobuf:"varint,21,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +78,20 @@ func (x *Ops) GetInParts() bool {
 		return x.InParts
 	}
 	return false
+}
+
+func (x *Ops) GetPayloadDigests() []byte {
+	if x != nil {
+		return x.PayloadDigests
+	}
+	return nil
+}
+
+func (x *Ops) GetWaitedMicros() uint32 {
+	if x != nil {
+		return x.WaitedMicros
+	}
+	return 0
 }
 
 // Results of operations, one after another. Read them with sink.Result.Decode.
@@ -599,10 +617,12 @@ var File_rootfence_internal_v1_partition_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\n" +
-	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\"4\n" +
+	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\"\x82\x01\n" +
 	"\x03Ops\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
-	"\bin_parts\x18\x02 \x01(\bR\ainParts\"`\n" +
+	"\bin_parts\x18\x02 \x01(\bR\ainParts\x12'\n" +
+	"\x0fpayload_digests\x18\x14 \x01(\fR\x0epayloadDigests\x12#\n" +
+	"\rwaited_micros\x18\x15 \x01(\rR\fwaitedMicros\"`\n" +
 	"\aResults\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\x12#\n" +

@@ -196,6 +196,26 @@ var mutants = []mutant{
 		{sink + "past.go", "failed := row.Outcome.FreesKey()", "failed := row.Outcome == ident.Failed"},
 	}},
 
+	// The rules by which a leader decides ahead of its log.
+	{"decides-key-under-way", []edit{
+		{sink + "queue.go", "decides && (unsure || ", "decides && ("},
+	}},
+	{"decides-under-fence", []edit{
+		{sink + "queue.go", " || r.fencesUnderWay[w.root] > 0) {", ") {"},
+	}},
+	{"overtaken-by-fence", []edit{
+		{sink + "effects.go", "if len(run.overtaking) > 0 &&", "if len(run.overtaking) < 0 &&"},
+	}},
+	{"blind-to-earlier-writes", []edit{
+		{sink + "effects.go", "append(run.earlier, earlier.writes)", "nil"},
+	}},
+	{"fresh-key-under-way", []edit{
+		{sink + "queue.go", "w.fresh = w.fresh && !unsure", ""},
+	}},
+	{"unsearched-key", []edit{
+		{sink + "screen.go", "case len(needed) > 0:", "case len(needed) < 0:"},
+	}},
+
 	// The parts of the restart rule.
 	{"adopt", []edit{
 		{restart, "r.term, r.vote = max(r.term, heard), uint64(r.node.self)", "r.vote = uint64(r.node.self)"},

@@ -1,0 +1,55 @@
+package ledger
+
+import "github.com/rootfence/rootfence/ident"
+
+// Rows is one root's rows at one moment. Another goroutine may read it while the ledger
+// goes on, until a checkpoint that begins after that moment is written.
+type Rows struct {
+	root    ident.Root
+	stored  history
+	plan    storedPlan
+	pending [2]pendingRows
+	// running is a copy of a busy root's tallies, or nil.
+	running *tallySet
+}
+
+// storedPlan says which of a root's records a sum has to read.
+type storedPlan struct{ tallies, rows bool }
+
+// Rows reads nothing from the store.
+func (rl *RootLedger) Rows() *Rows {
+	l := rl.ledger
+	rl.loadIfNew()
+	rows := &Rows{
+		root: rl.root, stored: l.storedHistory(), pending: [2]pendingRows{l.frozen.rowsOf(rl), l.active.rowsOf(rl)},
+		plan: storedPlan{tallies: !rl.loaded || rl.head.folded.rows > 0, rows: rl.storedAfter(rl.head.folded)},
+	}
+	if rl.running != nil {
+		rows.running = rl.running.snapshot()
+	}
+	return rows
+}
+
+// Scan visits the rows with a sequence above after, ascending, until visit returns
+// false. A row is valid only during its visit.
+func (r *Rows) Scan(after uint64, visit func(*Row) bool) {
+	_ = r.stored.scanStored(r.root, after, visit) && r.scanPending(after, visit)
+}
+
+func (r *Rows) scanPending(after uint64, visit func(*Row) bool) bool {
+	return r.pending[0].scan(r.root, after, visit) && r.pending[1].scan(r.root, after, visit)
+}
+
+// Summary sums the rows. Its cost follows the number of carriers, and not the number of rows.
+func (r *Rows) Summary() Summary {
+	if r.running != nil {
+		return r.running.summary()
+	}
+	return r.tally().summary()
+}
+
+func (r *Rows) tally() *tallySet {
+	set, through := r.stored.tallyStored(r.root, r.plan)
+	r.scanPending(through, set.add)
+	return set
+}
