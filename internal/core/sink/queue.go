@@ -161,7 +161,7 @@ func (r *role) requeue(work ...waitingOp) {
 // takeTurn makes one entry of the operations that need it.
 func (r *role) takeTurn(work []waitingOp, done func()) {
 	at := r.conditions()
-	at.lookUp = true
+	at.itsTurn = true
 	decides := !r.names.Group.External && r.leader.Version() >= topology.ThirdVersion
 	var diverted []*opsRequest
 	taken := work[:0]

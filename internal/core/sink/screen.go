@@ -19,8 +19,8 @@ type conditions struct {
 	now       replica.Instant
 	view      slotRanges
 	lowOnDisk bool
-	// lookUp says to look for the key of an effect that is authorized, too.
-	lookUp bool
+	// itsTurn is false for an operation that is about to be queued, whose key and room can wait.
+	itsTurn bool
 }
 
 func (r *role) conditions() conditions {
@@ -47,7 +47,7 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 	}
 	s := r.rootsOf(op.Carrier)
 	refusal := r.admit(op, w, s, at)
-	if refusal == 0 && !at.lookUp {
+	if refusal == 0 && !at.itsTurn {
 		return 0
 	}
 	status, needed := r.recall(op, w, s)
@@ -75,14 +75,13 @@ func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refus
 		return refusal
 	case at.lowOnDisk:
 		return lowOnDisk
-	case root == w.root && w.reserved:
-		return 0
-	case op.Kind == Admit && !r.hasRoomForPermit(root, len(w.encoded)):
-		return overloaded
 	}
 	r.reserved.release(w)
 	w.root = root
-	if op.Kind == Admit {
+	if op.Kind == Admit && at.itsTurn {
+		if !r.hasRoomForPermit(root, len(w.encoded)) {
+			return overloaded
+		}
 		r.reserved.take(w)
 	}
 	return 0

@@ -52,7 +52,7 @@ func (r *role) startSearches(work []waitingOp, done func()) {
 // resume screens operations again, now that their searches have been made.
 func (r *role) resume(work []waitingOp) {
 	at := r.conditions()
-	at.lookUp = true
+	at.itsTurn = true
 	r.each(work, r.ledger.WarmRoots, func(op *Op, w *waitingOp) {
 		if r.divert(op, w, r.screen(op, w, at)) {
 			r.requeue(*w)
