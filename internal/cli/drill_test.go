@@ -51,7 +51,7 @@ func TestDrillRefusesBadFlagsBeforeItStarts(t *testing.T) {
 	for flag, want := range map[string]string{
 		"--share=3/2": "I from 1 to N", "--share=1/2x": "I from 1 to N", "--share=5/5": "roots is 0",
 		"--rate=-1": "effects_per_second is -1", "--start-at=noon": "is not a time",
-		"--in-flight=-1": "cannot be negative",
+		"--in-flight=-1": "cannot be negative", "--wide": "widens a draw", "--profile-of=drill": "nowhere to go",
 	} {
 		if status, output, _ := runDrill(t, "1", flag); status != 1 || !strings.Contains(output, want) {
 			t.Errorf("%s: status %d, output %q, want %q", flag, status, output, want)

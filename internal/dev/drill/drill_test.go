@@ -198,6 +198,10 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 			"only processes that the run started",
 		},
 		{`"name": "x"`, drill.Options{Cluster: "cluster.json", Shards: 2}, "names a running one"},
+		{`"duration_s": 9`, drill.Options{UpgradeAt: 1}, "name it with --program"},
+		{`"duration_s": 9`, drill.Options{Program: "old", UpgradeAt: 10}, "--upgrade-at is outside"},
+		{`"duration_s": 9`, drill.Options{Profiles: drill.Profiles{At: 10}}, "--profile-for is outside"},
+		{`"name": "x"`, drill.Options{Program: "./absent", Dir: t.TempDir(), Log: logTo(t)}, "laying out the cluster"},
 		{`"name": "x"`, drill.Options{StartAt: time.Unix(1, 0)}, "in the past"},
 	} {
 		_, err := drill.Run(t.Context(), parse(t, test.rest), test.options)

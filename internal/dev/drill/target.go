@@ -38,7 +38,8 @@ func (o *Options) suit(w *workload.Workload) error {
 	refuse(!o.StartAt.IsZero() && time.Until(o.StartAt) < 0,
 		"--start-at is in the past; choose a time after set-up will have ended")
 	refuse(o.UpgradeAt != 0 && o.Program == "", "--upgrade-at needs a release to upgrade from; name it with --program")
-	refuse(o.UpgradeAt < 0 || o.UpgradeAt > w.Duration, "--upgrade-at is outside timed traffic; choose a time within it")
+	refuse(o.UpgradeAt < 0 || o.UpgradeAt > w.Duration,
+		"--upgrade-at is outside timed traffic; choose a time within it")
 	refuse(o.UpgradeAt != 0 && len(w.ProcessFaults()) > 0,
 		"a rolling upgrade waits for every node to be well, and the workload has faults; leave out either")
 	refuse(o.Profiles.At < 0 || o.Profiles.At > w.Duration || o.Profiles.For < 0,

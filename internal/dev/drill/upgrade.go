@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -23,7 +24,11 @@ func (r *run) upgrade(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.rec.End-r.rec.Now())
 	defer cancel()
 	from := max(topology.LowestVersion, topology.Version(r.client.Map().ClusterVersion))
-	if err := r.upgradeNodes(ctx); err != nil {
+	err := r.restartNodes(ctx)
+	if err == nil {
+		err = r.await(ctx, func() error { return r.versionHasRisen(ctx) })
+	}
+	if err != nil {
 		r.rec.Complaints.Add(record.Progress, "the upgrade did not end in timed traffic", err.Error)
 		return
 	}
@@ -32,19 +37,28 @@ func (r *run) upgrade(ctx context.Context) {
 		Start: float64(r.UpgradeAt), End: (r.rec.Now() - r.rec.Start).Seconds(),
 	}
 	r.Log.Info("the version has risen", "to", topology.HighestVersion)
+	// Each node now replays a log that spans both versions, and its followers get to lead.
+	if err := r.restartNodes(ctx); err != nil && ctx.Err() == nil {
+		r.rec.Complaints.Add(record.Progress, "the nodes could not be restarted after the upgrade", err.Error)
+	}
 }
 
-func (r *run) upgradeNodes(ctx context.Context) error {
-	for _, node := range r.file.Nodes {
+// restartNodes starts with the authority if the seed is odd, and otherwise ends with it.
+func (r *run) restartNodes(ctx context.Context) error {
+	nodes := slices.Clone(r.file.Nodes)
+	if r.w.Seed%2 == 0 {
+		slices.Reverse(nodes)
+	}
+	for _, node := range nodes {
 		if err := r.await(ctx, func() error { return r.safeToRestart(ctx, node.Name) }); err != nil {
 			return err
 		}
-		r.Log.Info("upgrading", "node", node.Name)
+		r.Log.Info("restarting with this program", "node", node.Name)
 		if err := r.local.Upgrade(node.Name); err != nil {
 			return err
 		}
 	}
-	return r.await(ctx, func() error { return r.versionHasRisen(ctx) })
+	return nil
 }
 
 // await returns nil as soon as try does. If a process crashes or ctx ends first, it says what was awaited.

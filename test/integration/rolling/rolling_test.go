@@ -43,15 +43,21 @@ func buildLastRelease(t *testing.T) (program string) {
 // Every kind of traffic and of revoke goes on before the upgrade, through it, and after the version has risen.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	old := buildLastRelease(t)
-	for name, options := range map[string]drill.Options{
-		"a process for each replica": {Shards: 2},
-		"three processes":            {Shards: 2, Partitions: 2, Colocate: true},
+	for name, test := range map[string]struct {
+		seed    int64
+		options drill.Options
+	}{
+		"the authority first": {1, drill.Options{Shards: 2}},
+		"the sinks first":     {2, drill.Options{Shards: 2}},
+		"three processes":     {1, drill.Options{Shards: 2, Partitions: 2, Colocate: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, err := workload.Read("../../../workloads/small/upgrade.json")
 			if err != nil {
 				t.Fatal(err)
 			}
+			options := test.options
+			w.Seed = test.seed
 			options.Binary, options.Program, options.UpgradeAt = localtest.Binary(t), old, 4
 			options.Dir, options.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
 			report, err := drill.Run(t.Context(), w, options)

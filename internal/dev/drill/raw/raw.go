@@ -82,7 +82,8 @@ func NewPool(ctx context.Context, routes *topology.Map, config *tls.Config) *Poo
 
 // Drain waits until every call has ended, or ctx has. No call may be offered meanwhile.
 func (p *Pool) Drain(ctx context.Context) {
-	for p.busy() && pause.For(ctx, batchEvery) {
+	for p.busy() && ctx.Err() == nil {
+		pause.For(ctx, batchEvery)
 	}
 }
 

@@ -54,7 +54,10 @@ func serve(t *testing.T, protocol Protocol, handler func(grpc.ServerStream) erro
 		Nodes: []*apiv1.Node{{Id: 1, Name: "node", Url: "http://" + listener.Addr().String()}},
 		Groups: []*apiv1.Group{
 			{Id: 1, Name: "control", Kind: topology.KindControl, Members: []uint64{1}},
-			{Id: 2, Name: "authority.0", Kind: topology.KindAuthority, Members: []uint64{1}, LastSlot: uint32(ident.LastSlot)},
+			{
+				Id: 2, Name: "authority.0", Kind: topology.KindAuthority, Members: []uint64{1},
+				LastSlot: uint32(ident.LastSlot),
+			},
 		},
 	})
 	if err != nil {

@@ -103,7 +103,8 @@ func TestWideDrawsFillTheirRanges(t *testing.T) {
 		}
 	}
 	near := func(n, share float64) bool { return math.Abs(n/draws-share) < 0.03 }
-	if len(services) != 13 || len(revokes) != 321 || !near(atOnce, 0.25) || !near(peaks, 1.0/3) || !near(history, 0.25) {
+	if len(services) != 13 || len(revokes) != 321 ||
+		!near(atOnce, 0.25) || !near(peaks, 1.0/3) || !near(history, 0.25) {
 		t.Errorf("%d numbers of services and %d rates; %v revoke at once, %v have peaks and %v a history",
 			len(services), len(revokes), atOnce, peaks, history)
 	}
