@@ -173,7 +173,8 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 		out.respond(mcpwire.Success(result))
 	case q.method == "ping" && !q.stateless():
 		out.respond(mcpwire.Success(mcpwire.Fields{}))
-	case q.method == "server/discover" && q.stateless():
+	case q.method == "server/discover" && q.stateless() && (offer.Discovered != nil || !offer.PrivateSessions):
+		// Otherwise a client falls back to a session, in which it can be told that the server's state is lost.
 		out.respond(mcpwire.Success(discover(offer)))
 	case q.method == "tools/list" && !g.server.HasOwnTools(q.client.Agent):
 		listTools(out, offer, q.params.Text("cursor"))

@@ -1,12 +1,19 @@
 package mcpguard_test
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestSessions(t *testing.T) {
@@ -14,6 +21,7 @@ func TestSessions(t *testing.T) {
 	forEach(t, cluster, "the server loses one", []setup{httpSessions}, lostSession)
 	forEach(t, cluster, "one with state ends with its gateway",
 		[]setup{httpSessions, stdioSessions, stdioStateless}, sessionEndsWithGateway)
+	forEach(t, cluster, "a client that may choose gets one", []setup{httpSessions}, negotiatedSession)
 	forEach(t, cluster, "one ends with its stdio server", stdioSetups, sessionEndsWithProcess)
 	forEach(t, cluster, "one without state works at any gateway", []setup{httpStateless, httpWithoutIDs}, sessionMoves)
 }
@@ -53,6 +61,27 @@ func sessionEndsWithGateway(t *testing.T, r *rig) {
 	a.call("first", "{}", "").says(t, `"rootfence/replayed":true`)
 	a.call("k", "{}", "")
 	a.expectOutcomes("committed", "committed")
+}
+
+// negotiatedSession has the official client, which prefers the protocol that has no way to report a lost session.
+func negotiatedSession(t *testing.T, r *rig) {
+	var behind atomic.Pointer[mcpguard.Gateway]
+	behind.Store(r.gateway)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		behind.Load().ServeHTTP(w, request)
+	}))
+	defer front.Close()
+	session := must.Get(mcp.NewClient(&mcp.Implementation{Name: "agent"}, nil).
+		Connect(t.Context(), &mcp.StreamableClientTransport{Endpoint: front.URL}, nil))
+	defer session.Close()
+	call := &mcp.CallToolParams{Name: "do", Meta: mcp.Meta{"rootfence/token": r.agent(t, stateless).warm().Token}}
+	must.Get(session.CallTool(t.Context(), call))
+	r.startGateway(t)
+	behind.Store(r.gateway)
+	if _, err := session.CallTool(t.Context(), call); !errors.Is(err, mcp.ErrSessionMissing) {
+		t.Errorf("after a restart the call ended with %v", err)
+	}
+	r.expectCalls(t, 2)
 }
 
 func sessionEndsWithProcess(t *testing.T, r *rig) {

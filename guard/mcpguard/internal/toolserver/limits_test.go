@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/test/must"
@@ -26,7 +28,7 @@ func TestACallThatEndsInMidLineNeverArrives(t *testing.T) {
 		giveUp()
 	}()
 	large := mcpwire.Notification("first", mcpwire.Fields{"pad": strings.Repeat("x", 4<<20)}.Object())
-	if err := p.send(ctx, large, nil); !errors.Is(err, ErrNoAnswer) {
+	if err := p.send(ctx, large, http.Header{gate.AttemptHeader: {"1"}}); !errors.Is(err, ErrNoAnswer) {
 		t.Fatalf("got %v", err)
 	}
 	go func() {
@@ -61,5 +63,23 @@ func TestARootWithManySessionsLosesItsOwn(t *testing.T) {
 	}
 	if len(table.byAgent) != maxSessions {
 		t.Errorf("%d sessions are left", len(table.byAgent))
+	}
+}
+
+func TestASessionThatHasEndedNeverBeginsAgain(t *testing.T) {
+	table := &sessions{server: &Server{life: t.Context()}, byAgent: map[Agent]*session{}}
+	carrier := ident.Carrier{Birth: ident.NewRoot("root", 1), Ordinal: 1}
+	var clients []Client
+	for n := range 3 * remembered {
+		client := Client{Agent: Agent{carrier, strconv.Itoa(n)}, Stamp: Stamp{"run", table.stamped.Add(1)}}
+		s := table.newSession(client.Agent)
+		s.conn.session = "at the server"
+		table.drop(client.Agent, s)
+		clients = append(clients, client)
+	}
+	for _, client := range clients {
+		if s, _ := table.take(t.Context(), client); s != nil {
+			t.Fatalf("session %s began again", client.Session)
+		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	// exitTimeout is how long a server has to end after its input is closed, and again after SIGTERM.
 	exitTimeout   = 5 * time.Second
 	maxLoggedLine = 1 << 10
+	// atomicWrite is how much any pipe takes whole or not at all.
+	atomicWrite = 512
 )
 
 // process is a server that speaks on its standard input and output.
@@ -124,7 +126,7 @@ func (p *process) exchange(
 	id, answered := string(request["id"]), make(chan Reply, 1)
 	p.waiting.Store(id, answered)
 	defer p.waiting.Delete(id)
-	if err := p.send(ctx, request, nil); err != nil {
+	if err := p.send(ctx, request, header); err != nil {
 		return Reply{}, err
 	}
 	waiting := ctx
@@ -166,7 +168,7 @@ func (p *process) untilRead(ctx context.Context) (_ context.Context, stop func()
 	}
 }
 
-func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Header) error {
+func (p *process) send(ctx context.Context, message mcpwire.Object, header http.Header) error {
 	line := append(mcpwire.Encode(message), '\n')
 	select {
 	case p.writing <- struct{}{}:
@@ -182,6 +184,10 @@ func (p *process) send(ctx context.Context, message mcpwire.Object, _ http.Heade
 	if p.unfinished {
 		// The mark keeps the line that was broken off from ever being valid JSON.
 		line = append([]byte("\x00\n"), line...)
+	}
+	if header.Get(gate.AttemptHeader) == "" && len(line) > atomicWrite {
+		// An agent that hangs up on a poll must not get half a line written, at which some servers end.
+		ctx = context.WithoutCancel(ctx)
 	}
 	n, err := p.write(ctx, line)
 	if n == 0 {
