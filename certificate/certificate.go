@@ -67,6 +67,8 @@ type Certificate struct {
 	Follows  string `json:"follows,omitzero"`
 
 	Final bool `json:"final"`
+	// Incomplete is set if a restore ended the epoch. It is then forced and indeterminate.
+	Incomplete *Incomplete `json:"incomplete,omitzero"`
 	// Forced says that a permit under this epoch was abandoned, so the revoke ended unacknowledged.
 	Forced    bool    `json:"forced"`
 	Verdict   Verdict `json:"verdict"`

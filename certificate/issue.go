@@ -53,6 +53,8 @@ type Input struct {
 	Releases []Release
 	// Final needs a closed leaf from every partition that the manifest reaches, and every release.
 	Final bool
+	// Incomplete takes the place of all leaves and releases.
+	Incomplete *Incomplete
 	// FirstFormat is for a certificate that became final under version 1, and must keep its bytes.
 	FirstFormat bool
 
@@ -172,6 +174,9 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 	}
 	for _, signed := range in.Amendments {
 		c.SignedAmendments = append(c.SignedAmendments, recordOf(signed))
+	}
+	if c.Incomplete = in.Incomplete; c.Incomplete != nil {
+		return s, c.judgeIncomplete(ev)
 	}
 	return s, c.judge(ev)
 }

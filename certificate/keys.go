@@ -51,6 +51,8 @@ type Trust struct {
 	Version int          `json:"version"`
 	Cluster string       `json:"cluster"`
 	Keys    []TrustedKey `json:"keys"`
+	// Earlier is the cluster that this one was restored from. Its keys speak only for that cluster.
+	Earlier *Trust `json:"earlier,omitzero"`
 }
 
 // TrustedKey is a public key, and the one signer that it may speak for.
@@ -107,6 +109,9 @@ func (t *Trust) check() error {
 			return fmt.Errorf("%.160q and %.160q share a key, so each could sign as the other", other, k.Signer)
 		}
 		listed[[2]string{k.Signer, k.ID}], signers[string(k.PublicKey)] = true, k.Signer
+	}
+	if t.Earlier != nil {
+		return t.Earlier.check()
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/rootfence/rootfence/api/commonv1"
 	"github.com/rootfence/rootfence/ident"
 )
 
@@ -38,6 +39,16 @@ type Row struct {
 	Note        string `json:"note,omitzero"`
 	// Amends must be empty: an amendment is in a certificate, and in no export.
 	Amends string `json:"amends,omitzero"`
+}
+
+// RowOf returns a receipt as an export has it.
+func RowOf(r *commonv1.Receipt) *Row {
+	return &Row{
+		ID: r.Id, Root: r.Root, Epoch: r.Epoch, Outcome: r.Outcome, Carrier: r.Carrier, Service: r.Service,
+		Key: r.Key, PayloadDigest: r.PayloadDigest, TimeMs: r.TimeMs, Result: r.Result,
+		AttemptID: r.AttemptId, Operation: r.Operation, ExternalRef: r.ExternalRef,
+		Declaration: r.Declaration, SettledBy: r.SettledBy, Note: r.Note, Amends: r.Amends,
+	}
 }
 
 // UncheckedFields names the fields that are not checked in the rows that LedgerReport.PartlyChecked counts.

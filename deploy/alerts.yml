@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is low on disk, so its groups refuse new effects and spawns."
 
+      - alert: RootfenceArchiveBehind
+        expr: max without (instance) (rootfence_archive_lag_seconds) > 60
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.group }} cannot archive, so its disks fill and a restore would lack its history."
+
       - alert: RootfencePortShort
         expr: rootfence_port_short == 1
         for: 1m

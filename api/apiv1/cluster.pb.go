@@ -862,8 +862,12 @@ type NodeStatus struct {
 	Issuer   string `protobuf:"bytes,23,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// Those of its atomic services whose code says that their roots share no state.
 	PartitionableServices []string `protobuf:"bytes,70,rep,name=partitionable_services,json=partitionableServices,proto3" json:"partitionable_services,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Whether it has an archive. Without one, nothing is ever deleted.
+	Archives bool `protobuf:"varint,55,opt,name=archives,proto3" json:"archives,omitempty"`
+	// How long its disk would last at the recent rate. Absent if the disk is not filling.
+	DiskDaysLeft  *float64 `protobuf:"fixed64,56,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1006,6 +1010,20 @@ func (x *NodeStatus) GetPartitionableServices() []string {
 		return x.PartitionableServices
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetArchives() bool {
+	if x != nil {
+		return x.Archives
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskDaysLeft() float64 {
+	if x != nil && x.DiskDaysLeft != nil {
+		return *x.DiskDaysLeft
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -1319,6 +1337,86 @@ func (x *NodeHealth) GetStatus() *NodeStatus {
 	return nil
 }
 
+type ArchiveHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age of the oldest sealed batch that is not in the archive yet.
+	LagMs uint64 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// Ended roots that are still on the nodes, due or not.
+	WaitingRoots uint64 `protobuf:"varint,2,opt,name=waiting_roots,json=waitingRoots,proto3" json:"waiting_roots,omitempty"`
+	// Why uploads fail, and for how long they have.
+	Failure   string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailingMs uint64 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs,proto3" json:"failing_ms,omitempty"`
+	// The archive has, or is about to have, all that a restore needs.
+	Restorable    bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveHealth) Reset() {
+	*x = ArchiveHealth{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveHealth) ProtoMessage() {}
+
+func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
+func (*ArchiveHealth) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ArchiveHealth) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *ArchiveHealth) GetWaitingRoots() uint64 {
+	if x != nil {
+		return x.WaitingRoots
+	}
+	return 0
+}
+
+func (x *ArchiveHealth) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *ArchiveHealth) GetFailingMs() uint64 {
+	if x != nil {
+		return x.FailingMs
+	}
+	return 0
+}
+
+func (x *ArchiveHealth) GetRestorable() bool {
+	if x != nil {
+		return x.Restorable
+	}
+	return false
+}
+
 type GroupHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1350,13 +1448,15 @@ type GroupHealth struct {
 	// The keys of final certificates whose signatures are not stored yet. The list is whole only if it is known.
 	SigningKeysNeeded []string `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
 	SigningKeysKnown  bool     `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent if it does not archive.
+	Archive       *ArchiveHealth `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1468,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1481,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -1531,6 +1631,13 @@ func (x *GroupHealth) GetSigningKeysKnown() bool {
 	return false
 }
 
+func (x *GroupHealth) GetArchive() *ArchiveHealth {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 type CheckRestartRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1540,7 +1647,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1659,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1672,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -1586,7 +1693,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1705,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1718,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -1640,7 +1747,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1759,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1772,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -1694,7 +1801,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1813,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1826,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -1746,7 +1853,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1865,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1878,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -1792,7 +1899,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1911,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1924,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -1854,7 +1961,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1973,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1986,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -1914,7 +2021,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2033,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2046,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -1958,7 +2065,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2077,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2090,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -2002,7 +2109,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2121,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2134,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2054,7 +2161,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2173,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2186,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -2124,7 +2231,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2243,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2256,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -2186,7 +2293,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2305,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2318,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -2247,7 +2354,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2366,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2379,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -2307,7 +2414,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2426,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2439,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Key) GetName() string {
@@ -2390,7 +2497,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2509,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2522,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -2452,7 +2559,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2571,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2584,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -2509,7 +2616,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2628,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2641,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type ListKeysResponse struct {
@@ -2546,7 +2653,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2665,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2678,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2590,7 +2697,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2709,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2722,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -2698,7 +2805,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xa7\x04\n" +
+	"\x14GetNodeStatusRequest\"\x81\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -2717,7 +2824,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\bproblems\x18\x15 \x03(\tR\bproblems\x12\x1b\n" +
 	"\ttoken_key\x18\x16 \x01(\rR\btokenKey\x12\x16\n" +
 	"\x06issuer\x18\x17 \x01(\tR\x06issuer\x125\n" +
-	"\x16partitionable_services\x18F \x03(\tR\x15partitionableServices\"\xaa\x02\n" +
+	"\x16partitionable_services\x18F \x03(\tR\x15partitionableServices\x12\x1a\n" +
+	"\barchives\x187 \x01(\bR\barchives\x12)\n" +
+	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
+	"\x0f_disk_days_left\"\xaa\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2746,7 +2856,16 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xc6\x05\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xa4\x01\n" +
+	"\rArchiveHealth\x12\x15\n" +
+	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12#\n" +
+	"\rwaiting_roots\x18\x02 \x01(\x04R\fwaitingRoots\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1d\n" +
+	"\n" +
+	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x12\x1e\n" +
+	"\n" +
+	"restorable\x18\x05 \x01(\bR\n" +
+	"restorable\"\xfd\x05\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2771,7 +2890,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0fpending_revokes\x18\x11 \x01(\x04R\x0ependingRevokes\x12*\n" +
 	"\x11oldest_pending_ms\x18\x12 \x01(\x04R\x0foldestPendingMs\x12.\n" +
 	"\x13signing_keys_needed\x18\x19 \x03(\tR\x11signingKeysNeeded\x12,\n" +
-	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\")\n" +
+	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\x125\n" +
+	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchive\")\n" +
 	"\x13CheckRestartRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
 	"\x14CheckRestartResponse\x12\x12\n" +
@@ -2881,7 +3001,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
@@ -2899,95 +3019,97 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetHealthRequest)(nil),        // 13: rootfence.v1.GetHealthRequest
 	(*Health)(nil),                  // 14: rootfence.v1.Health
 	(*NodeHealth)(nil),              // 15: rootfence.v1.NodeHealth
-	(*GroupHealth)(nil),             // 16: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 17: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 18: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 19: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 20: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 21: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 22: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 23: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 24: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 25: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 26: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 27: rootfence.v1.AddServiceRequest
-	(*GrowServiceRequest)(nil),      // 28: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 29: rootfence.v1.DeclareRequest
-	(*MapChange)(nil),               // 30: rootfence.v1.MapChange
-	(*Key)(nil),                     // 31: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 32: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 33: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 34: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 35: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 36: rootfence.v1.RevokeKeyRequest
-	nil,                             // 37: rootfence.v1.GetMapResponse.LeadersEntry
-	(*commonv1.Declarations)(nil),   // 38: rootfence.v1.Declarations
+	(*ArchiveHealth)(nil),           // 16: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 17: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 18: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 19: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 20: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 21: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 22: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 23: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 24: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 25: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 26: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 27: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 28: rootfence.v1.AddServiceRequest
+	(*GrowServiceRequest)(nil),      // 29: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 30: rootfence.v1.DeclareRequest
+	(*MapChange)(nil),               // 31: rootfence.v1.MapChange
+	(*Key)(nil),                     // 32: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 33: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 34: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 35: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 36: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 37: rootfence.v1.RevokeKeyRequest
+	nil,                             // 38: rootfence.v1.GetMapResponse.LeadersEntry
+	(*commonv1.Declarations)(nil),   // 39: rootfence.v1.Declarations
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	37, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	38, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	6,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	4,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	5,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
 	6,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
 	3,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	38, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	39, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	7,  // 8: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	12, // 9: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
 	15, // 10: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	16, // 11: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	17, // 11: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
 	4,  // 12: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
 	11, // 13: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
 	12, // 14: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	4,  // 15: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	4,  // 16: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	3,  // 17: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	5,  // 18: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	38, // 19: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 20: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	31, // 21: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	31, // 22: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 23: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	10, // 24: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	13, // 25: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	17, // 26: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	34, // 27: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	8,  // 28: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	19, // 29: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	21, // 30: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	22, // 31: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	23, // 32: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	26, // 33: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	24, // 34: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	25, // 35: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	27, // 36: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	28, // 37: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	29, // 38: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	32, // 39: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	36, // 40: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	1,  // 41: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 42: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 43: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	18, // 44: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	35, // 45: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 46: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	20, // 47: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	30, // 48: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	30, // 49: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	30, // 50: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	30, // 51: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	30, // 52: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	30, // 53: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	30, // 54: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	30, // 55: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	30, // 56: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	33, // 57: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	33, // 58: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	41, // [41:59] is the sub-list for method output_type
-	23, // [23:41] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 15: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	4,  // 16: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	4,  // 17: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	3,  // 18: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	5,  // 19: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	39, // 20: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 21: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	32, // 22: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	32, // 23: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	0,  // 24: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	10, // 25: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	13, // 26: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	18, // 27: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	35, // 28: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	8,  // 29: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	20, // 30: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	22, // 31: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	23, // 32: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	24, // 33: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	27, // 34: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	25, // 35: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	26, // 36: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	28, // 37: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	29, // 38: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	30, // 39: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	33, // 40: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	37, // 41: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	1,  // 42: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 43: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 44: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	19, // 45: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	36, // 46: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 47: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	21, // 48: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	31, // 49: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	31, // 50: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	31, // 51: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	31, // 52: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	31, // 53: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	31, // 54: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	31, // 55: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	31, // 56: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	31, // 57: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	34, // 58: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	34, // 59: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	42, // [42:60] is the sub-list for method output_type
+	24, // [24:42] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -2995,13 +3117,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	if File_rootfence_v1_cluster_proto != nil {
 		return
 	}
+	file_rootfence_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -180,7 +180,10 @@ type Revocation struct {
 	OpenPermits uint32 `protobuf:"varint,17,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	// It is cut, and its shard's new leader cannot tell yet whether the last one acknowledged it. If that one did,
 	// the acknowledgement stands. Only Revoke and ListRoots say so. The calls about one epoch fail as UNAVAILABLE.
-	Unconfirmed   bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The epoch is archived, and this answer did not wait for the archive. It has the state and the counts, and
+	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke says so.
+	Brief         bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +340,13 @@ func (x *Revocation) GetOpenPermits() uint32 {
 func (x *Revocation) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Revocation) GetBrief() bool {
+	if x != nil {
+		return x.Brief
 	}
 	return false
 }
@@ -1164,7 +1174,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xc5\x04\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xdb\x04\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1188,7 +1198,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06shared\x18\x0f \x01(\rR\x06shared\x12'\n" +
 	"\x0ffenced_services\x18\x10 \x03(\tR\x0efencedServices\x12!\n" +
 	"\fopen_permits\x18\x11 \x01(\rR\vopenPermits\x12 \n" +
-	"\vunconfirmed\x18\x12 \x01(\bR\vunconfirmed\"\xab\x01\n" +
+	"\vunconfirmed\x18\x12 \x01(\bR\vunconfirmed\x12\x14\n" +
+	"\x05brief\x187 \x01(\bR\x05brief\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

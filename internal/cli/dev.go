@@ -41,7 +41,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
     --final-status crm=500 --reads-have-no-effects crm --finished-within crm=30s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if command.Flags().Changed("services") || !local.Exists(spec.Dir) {
+			if command.Flags().Changed("services") || !local.Exists(spec.Dir) && spec.RestoreFrom == "" {
 				for _, name := range services {
 					spec.Services = append(spec.Services, local.StandIn(strings.TrimSpace(name)))
 				}
@@ -63,6 +63,9 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	declarations.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))
 	flags.IntVar(&spec.Partitions, "partitions", 0, "partitions of each service (default 1)")
+	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
+	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
+	flags.StringVar(&spec.RestoreFrom, "restore-from", "", restoreFromUsage)
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
@@ -80,6 +83,7 @@ func runDev(command *cobra.Command, spec local.Spec) error {
 	if err != nil {
 		return err
 	}
+	writeRestored(command.OutOrStdout(), cluster.Restored)
 	if isNew {
 		err = writeProxiesDeclarations(command.OutOrStdout(), spec.Services)
 	}

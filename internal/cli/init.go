@@ -2,17 +2,21 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/generations"
 )
 
 func newInitCommand() *cobra.Command {
-	var out string
+	var out, restoreFrom string
 	command := &cobra.Command{
 		Use:   "init DESCRIPTION --out DIR",
 		Short: "Turn a description of machines and services into each node's configuration and keys",
@@ -33,25 +37,35 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 			if err != nil {
 				return err
 			}
-			plan, err := initCluster(args[0], dir)
+			var source *generations.Source
+			if restoreFrom != "" {
+				if source, err = generations.FindSource(command.Context(), restoreFrom); err != nil {
+					return err
+				}
+			}
+			plan, err := initCluster(command.Context(), args[0], dir, source)
 			if err != nil {
 				return err
+			}
+			if source != nil {
+				writeRestored(command.OutOrStdout(), source.Origin)
 			}
 			return printPlan(command.OutOrStdout(), plan, out)
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the `DIR` to write to")
+	command.Flags().StringVar(&restoreFrom, "restore-from", "", restoreFromUsage)
 	requireFlags(command, "out")
 	cobra.CheckErr(command.MarkFlagDirname("out"))
 	return command
 }
 
-func initCluster(descriptionPath, dir string) (*config.Plan, error) {
+func initCluster(ctx context.Context, descriptionPath, dir string, source *generations.Source) (*config.Plan, error) {
 	var description config.Description
 	if err := config.ReadJSON(descriptionPath, &description); err != nil {
 		return nil, err
 	}
-	plan, err := config.Generate(description)
+	plan, claimArchive, err := generations.Begin(ctx, description, source)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", descriptionPath, err)
 	}
@@ -60,6 +74,13 @@ func initCluster(descriptionPath, dir string) (*config.Plan, error) {
 		return nil, err
 	}
 	if err := plan.Write(dir); err != nil {
+		return nil, err
+	}
+	if err := claimArchive(); err != nil {
+		// No node has these keys yet, and leaving them would refuse the next try.
+		for _, path := range config.Outputs(dir) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
 		return nil, err
 	}
 	return plan, config.WriteClusterFile(dir, plan.ClusterFile(dir))

@@ -90,6 +90,7 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(),
 		newAuditCommand(),
 		newRotateCommand(),
+		newArchiveCommand(),
 		newUpstreamCommand(),
 	)
 	return root

@@ -72,6 +72,7 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 		return err
 	}
 	fmt.Fprintln(w)
+	writeStorage(w, health)
 	say(w, "The cluster version is %d.", versionOf(health.ClusterVersion))
 	if versionOf(health.ClusterVersion) < topology.LowestVersion {
 		say(w, "The node that answered runs version 1, and sees each upgraded node as silent. Upgrade every node.")

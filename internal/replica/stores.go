@@ -44,32 +44,60 @@ func storedGroups(volume store.Volume) (groups []topology.GroupID, err error) {
 // Bootstrap gives a founding member of a group its first state. A group starts in no
 // other way, unless the map names its founders, since empty disks may as well be lost ones.
 func Bootstrap(volume store.Volume, group *topology.Group) error {
-	stored, err := storedGroups(volume)
-	if err != nil {
-		return err
+	return BootstrapFrom(volume, []*topology.Group{group}, nil)
+}
+
+// Seed fills the empty store that a group begins with. It must write the same state for every member.
+type Seed func(*topology.Group, store.DB) error
+
+// BootstrapFrom is Bootstrap for several groups, and a seed that may be nil. If the seed fails, none is created.
+func BootstrapFrom(volume store.Volume, groups []*topology.Group, seed Seed) error {
+	for _, group := range groups {
+		s := stores{volume: volume, group: group.ID}
+		if exists, err := s.hasAny(); err != nil {
+			return err
+		} else if exists {
+			return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node",
+				group.Name)
+		}
+		err := s.receive(true, firstCheckpoint(group.Members).writeTo)
+		if err == nil && seed != nil {
+			err = seed(group, s.incoming)
+		}
+		if err := errors.Join(err, s.close()); err != nil {
+			return err
+		}
 	}
-	if slices.Contains(stored, group.ID) {
-		return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node",
-			group.Name)
+	for _, group := range groups {
+		s := stores{volume: volume, group: group.ID}
+		if err := volume.Rename(s.name(storeIncoming), s.name(storeMain)); err != nil {
+			return err
+		}
 	}
-	s := stores{volume: volume, group: group.ID}
-	return s.create(group.Members)
+	return nil
+}
+
+func firstCheckpoint(voters []topology.NodeID) checkpoint {
+	return checkpoint{position{1, 1}, membership{voters: sortedSet(slices.Clone(voters))}, topology.FirstVersion}
+}
+
+// hasAny reports whether the group has a whole store, sound or not.
+func (s *stores) hasAny() (bool, error) {
+	for _, suffix := range []string{storeMain, storeArrived, storeDamaged} {
+		if exists, err := s.exists(suffix); err != nil || exists {
+			return exists, err
+		}
+	}
+	return false, nil
 }
 
 // found bootstraps a running node for a group that the map has just added, unless it has a store of that group.
 // If it had one and lost it, this gives it back its first state, which the restart rule treats as any old disk.
 func (s *stores) found(founders []topology.NodeID) error {
-	for _, suffix := range []string{storeMain, storeArrived, storeDamaged} {
-		if exists, err := s.exists(suffix); err != nil || exists {
-			return err
-		}
+	if exists, err := s.hasAny(); err != nil || exists {
+		return err
 	}
-	return s.create(founders)
-}
-
-func (s *stores) create(voters []topology.NodeID) error {
-	first := checkpoint{position{1, 1}, membership{voters: sortedSet(slices.Clone(voters))}, topology.FirstVersion}
-	if err := s.receive(true, first.writeTo); err != nil {
+	if err := s.receive(true, firstCheckpoint(founders).writeTo); err != nil {
 		return errors.Join(err, s.close())
 	}
 	if err := s.close(); err != nil {

@@ -18,7 +18,9 @@ import (
 
 func TestTheGuideToGrowing(t *testing.T) { guides.Run(t, "docs/growing.md") }
 
-func grow(f *fleet.Fleet, partitions uint32) { localtest.Grow(f, f.Client, partitions, fleet.Services...) }
+func grow(f *fleet.Fleet, partitions uint32) {
+	localtest.Grow(f, f.Client, partitions, fleet.Services...)
+}
 
 // The roots of the traffic are in layout 0 and in added partitions, and the successor adopts carriers of them all.
 // The services grow again under it, and then each of their nodes loses its disk in turn.

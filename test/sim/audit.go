@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ func (w *world) audit() {
 	ledger := w.exportLedger()
 	h.Judge(ledger)
 	w.amendSome(ledger)
+	w.auditArchive(ledger)
 	w.compareReplicas()
 }
 
@@ -73,8 +75,14 @@ func (w *world) awaitClients() {
 
 // awaitReplicas waits until each group is on the map's nodes and no others, and all have applied what is committed.
 func (w *world) awaitReplicas() {
+	// A leader with an archive never stops making entries. Its replicas must reach one that came after this began.
+	targets := map[topology.GroupID]uint64{}
 	behind := func(g *topology.Group) bool {
 		applied, commit, whole := w.standing(g)
+		if w.archives() && whole {
+			targets[g.ID] = cmp.Or(targets[g.ID], commit)
+			commit = targets[g.ID]
+		}
 		stray := func(n *node) bool { return n.holds(g) != slices.Contains(g.Members, n.id) }
 		return !whole || applied < commit || slices.ContainsFunc(w.nodes, stray)
 	}

@@ -54,10 +54,12 @@ func (n *node) start() {
 	}
 	p.clockOffset = w.between(time.Millisecond, 1000*time.Hour) - p.clock()
 	n.process, n.log.FailSyncs, n.storeChangesLeft = p, false, 0
+	archived := w.archiveFor(p)
+	p.archives = archived != nil
 	var err error
 	p.Node, err = replica.Start(replica.Config{
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
-		Open: p.spyOn(w.machines), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
+		Open: p.spyOn(w.machinesWith(archived)), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
 		Peers:          access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
 		HighestVersion: highestVersion,
 	})

@@ -42,6 +42,8 @@ type plan struct {
 	linger time.Duration
 	// storm is how long faults and traffic last, and the gaps are the usual times between two of each.
 	storm, faultGap, actionGap time.Duration
+	archive                    archivePlan
+
 	// hiccup is the chance that a reading of the clock, or a frame that is sent, meets a pause or a crash.
 	hiccup float64
 	// ambush is the chance that a fault follows at once on something that a node logs.
@@ -114,7 +116,7 @@ func nodeName(id topology.NodeID) string { return fmt.Sprintf("n%d", id) }
 
 func (p *plan) clusterMap() *apiv1.ClusterMap {
 	m := &apiv1.ClusterMap{
-		ClusterId: clusterID, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()), ManifestLimit: p.manifestLimit,
+		ClusterId: clusterID, Generation: 1, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()), ManifestLimit: p.manifestLimit,
 		ClusterVersion: uint32(cmp.Or(p.version, topology.HighestVersion)),
 	}
 	for i := range p.nodes {

@@ -18,7 +18,7 @@ type process struct {
 	w    *world
 	node *node
 	*replica.Node
-	dead bool
+	dead, archives bool
 	// resumeAt ends a pause. The rest of a step that a pause interrupts runs at
 	// once, but sees the clock of that time, and its frames leave only then.
 	resumeAt time.Duration

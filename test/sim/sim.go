@@ -20,6 +20,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -53,6 +54,9 @@ func Run(seed uint64, log io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
 	p.grows = seed >= FirstGrowingSeed
+	if seed >= FirstArchivingSeed {
+		p.archive, p.grows = drawArchivePlan(random), seed%4 == 0
+	}
 	report := play(p, random, log, (*world).storm)
 	if report.Failure != nil {
 		report.Failure = fmt.Errorf("seed %d: %w\nreplay it with: make sim SEED=%d", seed, report.Failure, seed)
@@ -74,10 +78,11 @@ type world struct {
 	network *network
 	groups  map[topology.GroupID]*groupFacts
 
-	machines map[string]replica.Open
-	signers  map[string]certificate.Signer
-	history  *history.History
+	trust   *certificate.Trust
+	signers map[string]certificate.Signer
+	history *history.History
 	clients
+	archiving
 
 	stormy     bool
 	faults     mix
@@ -138,14 +143,8 @@ func (w *world) build() {
 		trust.Keys = append(trust.Keys, w.signers[owner].Trusted(owner))
 	}
 	w.history = history.New(trust, w.longestLease(), func() time.Duration { return w.now })
-	w.machines = map[string]replica.Open{
-		topology.KindControl:   control.Open(w.initial),
-		topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: certificate.Authority}),
-		topology.KindSink: sink.Open(sink.Config{
-			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: paymentService{w}},
-			LedgerMemory: w.plan.ledgerMemory,
-		}),
-	}
+	w.trust, w.history.AnswersExpire = trust, w.archives()
+	w.objects, w.garbled, w.refusals = &objects{w: w, data: map[string][]byte{}}, map[string]bool{}, map[topology.NodeID]bool{}
 	for i := range w.plan.nodes {
 		w.nodes = append(w.nodes, &node{w: w, id: topology.NodeID(i + 1), media: w.blankMedia()})
 	}
@@ -160,6 +159,17 @@ func (w *world) build() {
 	for _, n := range w.nodes {
 		n.backups = []media{n.clone()}
 		n.start()
+	}
+}
+
+func (w *world) machinesWith(archived *archive.Config) map[string]replica.Open {
+	return map[string]replica.Open{
+		topology.KindControl:   control.Open(w.initial),
+		topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: certificate.Authority, Archive: archived}),
+		topology.KindSink: sink.Open(sink.Config{
+			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: paymentService{w}},
+			LedgerMemory: w.plan.ledgerMemory, Archive: archived,
+		}),
 	}
 }
 
@@ -181,6 +191,7 @@ func (w *world) storm() {
 	w.stormy = true
 	w.spawn(w.injectFaults)
 	w.spawn(w.sendTraffic)
+	w.startArchive()
 	if w.plan.grows {
 		w.spawn(w.growServices)
 	}

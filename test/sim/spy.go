@@ -141,6 +141,9 @@ func (s *spy) answers(reads []proto.Message) (answers []proto.Message) {
 	role := s.Machine.Lead(reader{s.process})
 	for _, read := range reads {
 		role.Request(read, func(answer proto.Message, _ error) { answers = append(answers, answer) })
+		if s.process.archives {
+			role.Step() // It takes what the archive has answered.
+		}
 	}
 	return answers
 }

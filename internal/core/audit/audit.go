@@ -96,10 +96,7 @@ func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
 	if request.Actor != "" || request.Action != "" {
 		return l.listMatches(request)
 	}
-	page := &pb.AuditPage{After: request.After}
-	for page.After < l.count && l.newest[page.After/pageSize] < request.SinceMs {
-		page.After = min((page.After/pageSize+1)*pageSize, l.count)
-	}
+	page := &pb.AuditPage{After: l.start(request)}
 	l.events.Scan(string(encode(page.After)), func(_ string, event *apiv1.AuditEvent) bool {
 		page.More = len(page.Events) == pageSize
 		if !page.More {
@@ -108,6 +105,15 @@ func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
 		return !page.More
 	})
 	return page
+}
+
+// start returns the number of events before the request's page.
+func (l *Log) start(request *pb.ListAudit) uint64 {
+	after := request.After
+	for after < l.count && l.newest[after/pageSize] < request.SinceMs {
+		after = min((after/pageSize+1)*pageSize, l.count)
+	}
+	return after
 }
 
 // Checkpoint freezes the events since the last one.

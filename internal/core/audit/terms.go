@@ -43,6 +43,7 @@ func (l *Log) openTerms() {
 	if stored := l.counts.Get(indexedKey); stored != nil {
 		l.indexed = binary.BigEndian.Uint64(stored)
 	}
+	l.indexed = max(l.indexed, l.archivedBlocks()*pageSize) // A restored log has no index of those.
 	l.events.Scan(string(encode(l.indexed)), func(key string, event *apiv1.AuditEvent) bool {
 		l.indexTerms(binary.BigEndian.Uint64([]byte(key))-1, event)
 		return true

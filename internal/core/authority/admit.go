@@ -57,13 +57,7 @@ func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1
 		if r.routes.Get(service) != nil {
 			continue
 		}
-		route := &pb.Route{Service: service}
-		for _, g := range r.leader.Map().Partitions(service) {
-			partition := &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)}
-			if g.Layout == 0 {
-				route.Partitions = append(route.Partitions, partition)
-			}
-		}
+		route := routeOf(r.leader.Map(), service)
 		if route.Partitions == nil {
 			reply(nil, reason.Unavailable.Errorf(
 				"shard %s has not yet heard of the service %q; try again", r.group.Name, service))

@@ -40,7 +40,7 @@ func (m *machine) birth(b *pb.Birth) born {
 	root := ident.Root(b.Root)
 	record := m.root(root)
 	f := m.manifests.get(root, record)
-	before := bornBytes(root, record, f)
+	before, carriers, size := bornBytes(root, record, f), f.len(), len(f.data)
 	for i, data := 0, b.Entries; len(data) > 0; i++ {
 		var e entry
 		e, data = nextEntry(data)
@@ -49,6 +49,7 @@ func (m *machine) birth(b *pb.Birth) born {
 		}
 	}
 	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
+	m.noteBorn(root, carriers, f.data[size:])
 	return out
 }
 
@@ -57,6 +58,9 @@ func (m *machine) birth(b *pb.Birth) born {
 func (m *machine) planBirth(b *pb.Birth) (out born, writes bool) {
 	root := ident.Root(b.Root)
 	record := m.root(root)
+	if err := m.checkHere(root, record); err != nil {
+		return born{err: err}, false
+	}
 	first, _ := nextEntry(b.Entries)
 	parent := first.parent(root)
 	var holding *pb.Holding
@@ -134,6 +138,9 @@ func nameTaken(name string) error {
 func (m *machine) name(n *pb.Naming) born {
 	parent := ident.CarrierFromKey(n.Parent)
 	record := m.root(parent.Birth)
+	if err := m.checkHere(parent.Birth, record); err != nil {
+		return born{err: err}
+	}
 	holding := holdingOf(record, parent.Ordinal)
 	var out born
 	for _, child := range n.Children {

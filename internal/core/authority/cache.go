@@ -29,7 +29,7 @@ func openRecords[M any, V interface {
 // weighRoot runs at each change of a record, so it takes a typical size for each shared carrier.
 func weighRoot(record *pb.RootRecord) int {
 	const recordBytes, itemBytes, sharedBytes = 384, 32, 512
-	size := recordBytes + len(record.Cut.GetReason()) + proto.Size(record.Survivors)
+	size := recordBytes + len(record.Cut.GetReason()) + proto.Size(record.Survivors) + len(record.RecalledManifest)
 	size += itemBytes * (len(record.Services) + len(record.Partitions) + len(record.OtherIssuers))
 	for name, value := range record.Labels {
 		size += itemBytes + len(name) + len(value)

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"cmp"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
@@ -135,13 +137,14 @@ func (c Certifier) Amend(d *pb.RootDetail, news []*pb.PartitionAmendments, timeM
 func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificate.Input {
 	e := d.Evidence
 	in := &certificate.Input{
-		Cluster: c.Cluster, Root: rootOfDetail(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
+		Cluster: cmp.Or(d.Cluster, c.Cluster), Root: rootOfDetail(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
 		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
 		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
 		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
 		Layouts:  manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
 		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
 	}
+	in.Incomplete = incomplete(d.Loss)
 	if d.Cut.Packed {
 		in.Services = d.Root.Services
 	}

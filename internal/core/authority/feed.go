@@ -22,7 +22,7 @@ type feed struct {
 	// offset is how many items come before these.
 	offset uint64
 	items  []*pb.FeedItem
-	// urgent is the length of the feed up to its last item that is no grant.
+	// urgent is the length of the feed up to its last fence or end.
 	urgent uint64
 
 	// runs has the stored runs, oldest first, and stored is the length at the last checkpoint.
@@ -37,7 +37,7 @@ func (f *feed) length() uint64 { return f.offset + uint64(len(f.items)) }
 
 func (f *feed) add(item *pb.FeedItem) {
 	f.items = append(f.items, item)
-	if item.Grant == nil {
+	if item.Grant == nil && item.Final == nil {
 		f.urgent = f.length()
 	}
 }

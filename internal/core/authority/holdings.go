@@ -121,6 +121,7 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 			record.Adopted = slices.Insert(record.Adopted, at, adoption)
 			m.save(root, record)
 			m.reserveAdoption(root, adoption, +1)
+			m.stream.NoteMessage(noteAdopted, string(root), adoption)
 		}
 	}
 	return errs
@@ -174,7 +175,7 @@ func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
 // checkHold reports whether the root is to be added to the carrier.
 func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing bool, err error) {
 	birth := m.root(carrier.Birth)
-	err = mayHold(carrier, birth, root)
+	err = cmp.Or(m.checkHere(carrier.Birth, birth), mayHold(carrier, birth, root))
 	return err == nil && !wasRebound(holdingOf(birth, carrier.Ordinal), []byte(root)), err
 }
 

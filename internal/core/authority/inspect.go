@@ -37,7 +37,7 @@ func (r reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.R
 func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
-	if record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
+	if !hasLeft(record) && record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
 		reply(r.rootDetail(root, request), nil)
 		return
 	}
@@ -56,6 +56,8 @@ func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Root
 func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	v := r.revokes[root]
 	switch {
+	case hasLeft(r.root(root)):
+		r.archivist.inspect(r.root(root), request, reply)
 	case v == nil || !request.Evidence:
 		reply(r.rootDetail(root, request), nil)
 	case mayWait && !v.state.early() && v.state != draining:
@@ -94,6 +96,7 @@ func (r reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetai
 	record := r.root(root)
 	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name, Layouts: record.Layouts}
 	_, d.Partitions = r.extent(root, record)
+	d.Loss = record.Loss
 	if request.Manifest {
 		d.Manifest = r.manifests.data(root, record)
 		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)

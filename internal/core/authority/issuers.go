@@ -19,14 +19,18 @@ type caller interface {
 // mayUse checks that the caller may get an epoch's token, start the next epoch, or rebind to or from it.
 // The key that created the root keeps that right when an operator has reauthorized it. No answer ever changes.
 func (m *machine) mayUse(c caller, root ident.Root, record *pb.RootRecord) error {
+	if err := m.checkHere(root, record); err != nil {
+		return err
+	}
 	actsFor := func(issuer string) bool {
 		return c.GetActor() == issuer || slices.Contains(c.GetRights().GetIssuers(), issuer)
 	}
 	if m.version == topology.FirstVersion || c.GetRights().GetOperator() || actsFor(record.Issuer) {
 		return nil
 	}
-	if actsFor(m.root(ident.NewRoot(root.Name(), 1)).Issuer) {
-		return nil
+	first := ident.NewRoot(root.Name(), 1)
+	if err := m.checkHere(first, m.root(first)); err != nil || actsFor(m.root(first).Issuer) {
+		return err
 	}
 	return reason.Forbidden.Errorf(
 		"root %q belongs to the key %q; use another root, or a key with the role %s or %s",

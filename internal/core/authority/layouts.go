@@ -70,7 +70,7 @@ func (m *machine) replyToSpawn(parent ident.Carrier, children []*apiv1.CarrierSp
 		return b.reply(nil)
 	}
 	home := m.root(parent.Birth)
-	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil
+	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil && !isTombstone(home)
 	for i, key := range b.carriers {
 		if birth := key[:len(key)-4]; string(birth) != string(parent.Birth) {
 			child := m.children.Get(childKey(parent, children[i].Name))

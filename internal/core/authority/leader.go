@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -24,6 +25,7 @@ type leadership struct {
 	leader    replica.Leader
 	timers    timers
 	questions perShard[[]stateQuestion]
+	archivist *archivist
 }
 
 // role is a shard's leader. It passes each request to the job that it belongs to.
@@ -57,6 +59,10 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.releaser, r.reporter = releaser{l, r.revoker.revokes}, reporter{r.revoker}
 	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
 	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
+	var err error
+	if l.archivist, err = newArchivist(l, r.reporter); err != nil {
+		return archive.Refusal{Cause: err}
+	}
 	r.revoker.resume()
 	l.after(filingAfter, l.keepFiling)
 	return r
@@ -68,6 +74,12 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 			"shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
 		return
 	}
+	if !r.archivist.recallFor(request, reply, r) {
+		r.serve(request, reply)
+	}
+}
+
+func (r *role) serve(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Authorize:
 		r.admitter.takeAuthorize(request, replica.AnswerTo(request, reply))
@@ -95,7 +107,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.ListUnsigned:
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
-		reply(r.reporter.gauges(), nil)
+		reply(r.archivist.Measure(r.reporter.gauges()), nil)
 	case *pb.Pin:
 		r.takePin(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFinal:
@@ -154,7 +166,8 @@ func (r *role) Step() replica.Instant {
 	r.trim()
 	now := r.leader.Now()
 	r.timers.fire(now)
-	wake := r.revoker.step(now)
+	wake := r.archivist.step(now)
+	wake = min(wake, r.revoker.step(now))
 	r.sendQuestions()
 	r.rebinder.step(now)
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())

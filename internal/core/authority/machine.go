@@ -27,6 +27,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -38,6 +39,7 @@ import (
 type Config struct {
 	// SigningKeyID names the key that will sign the certificates that this node makes final.
 	SigningKeyID string
+	Archive      *archive.Config
 }
 
 // entryFormat is the first byte of an entry. A new format takes a new number.
@@ -69,6 +71,11 @@ type machine struct {
 	history  historyIndex
 	signatures
 
+	stored store.Reader
+	stream *archive.Stream
+	// wanted has tombstones that requests have met. It is a hint for the leader, and decides nothing.
+	wanted []ident.Root
+
 	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
 	version       topology.Version
 	manifestLimit int
@@ -77,27 +84,32 @@ type machine struct {
 // Open returns the constructor of shards.
 func Open(config Config) replica.Open {
 	return func(group *topology.Group, state store.Reader) replica.Machine {
-		m := &machine{
-			config:         config,
-			group:          group,
-			roots:          store.NewTable[pb.RootRecord](state, 'r', cachedRootBytes).Weighed(weighRoot),
-			counters:       openRecords[pb.Counter](state, 'n', cachedSmallBytes),
-			unacknowledged: openRootSet(state, 'u'),
-			pending:        openRootSet(state, 'w'),
-			manifests:      newManifests(state, 'm'),
-			children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
-			evidence:       openRecords[pb.Evidence](state, 'e', cachedRecordBytes),
-			pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
-			routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
-			feeds:          openFeeds(state, 'f'),
-			reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
-			audit:          audit.Open(state),
-			history:        openHistoryIndex(state),
-			signatures:     openSignatures(state),
-		}
-		m.openReserve()
-		return m
+		return openMachine(config, group, state)
 	}
+}
+
+func openMachine(config Config, group *topology.Group, state store.Reader) *machine {
+	m := &machine{
+		config:         config,
+		group:          group,
+		roots:          store.NewTable[pb.RootRecord](state, rootsPrefix, cachedRootBytes).Weighed(weighRoot),
+		counters:       openRecords[pb.Counter](state, 'n', cachedSmallBytes),
+		unacknowledged: openRootSet(state, 'u'),
+		pending:        openRootSet(state, 'w'),
+		manifests:      newManifests(state, 'm'),
+		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
+		evidence:       openRecords[pb.Evidence](state, 'e', cachedRecordBytes),
+		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
+		routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
+		feeds:          openFeeds(state, 'f'),
+		reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
+		audit:          audit.Open(state),
+		history:        openHistoryIndex(state),
+		signatures:     openSignatures(state),
+	}
+	m.openReserve()
+	m.stored, m.stream = state, archive.OpenStream(state, append(m.audit.Tables(), m.history.terms)...)
+	return m
 }
 
 type table interface {
@@ -120,7 +132,7 @@ func (m *machine) trim() {
 
 func (m *machine) Checkpoint() store.Checkpoint {
 	m.reserves.Put(reserveKey, proto.CloneOf(m.reserve))
-	all := store.Checkpoints{m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint()}
+	all := store.Checkpoints{m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint()}
 	for _, t := range m.tables() {
 		all = append(all, t.Checkpoint())
 	}
@@ -194,6 +206,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_FileOlderRoots:
 		m.fileOlderRoots()
+		return result{}
+	case *pb.ShardEntry_Archive:
+		m.applyArchive(c.Archive)
 		return result{}
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)

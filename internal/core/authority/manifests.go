@@ -3,6 +3,8 @@ package authority
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -23,6 +25,8 @@ type manifests struct {
 	// grown has roots with entries that no checkpoint has, and retired those that turned final since the last.
 	grown   []piece
 	retired []ident.Root
+	// erased has those that the next checkpoint deletes.
+	erased map[ident.Root]bool
 }
 
 func newManifests(state store.Reader, prefix byte) *manifests {
@@ -42,11 +46,11 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 	if f := ms.final[root]; f != nil {
 		return f
 	}
+	if isTombstone(record) {
+		panic(fmt.Sprintf("authority: the manifest of %s is in the archive", root))
+	}
 	f := &manifest{}
-	ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, data []byte) bool {
-		f.addAll(root, data)
-		return true
-	})
+	f.addAll(root, ms.read(root, record))
 	f.frozen = len(f.data)
 	for _, a := range record.Adopted {
 		f.weight += adoptionWeight(a)
@@ -91,6 +95,13 @@ func (ms *manifests) data(root ident.Root, record *pb.RootRecord) (data []byte) 
 	if !record.Final || ms.open[root] != nil || ms.final[root] != nil {
 		return slices.Clip(ms.get(root, record).data)
 	}
+	return ms.read(root, record)
+}
+
+func (ms *manifests) read(root ident.Root, record *pb.RootRecord) (data []byte) {
+	if hasLeft(record) {
+		return record.RecalledManifest
+	}
 	ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, piece []byte) bool {
 		data = append(data, piece...)
 		return true
@@ -108,7 +119,16 @@ func (ms *manifests) add(root ident.Root, f *manifest, e entry) uint32 {
 // retire lets a final root's manifest leave memory once it is stored.
 func (ms *manifests) retire(root ident.Root) { ms.retired = append(ms.retired, root) }
 
+// erase deletes the manifest of a final root.
+func (ms *manifests) erase(root ident.Root) {
+	if ms.erased == nil {
+		ms.erased = map[ident.Root]bool{}
+	}
+	ms.erased[root] = true
+}
+
 type manifestCheckpoint struct {
+	erased  map[ident.Root]bool
 	of      *manifests
 	pieces  []piece
 	retired []ident.Root
@@ -123,19 +143,27 @@ type piece struct {
 }
 
 func (ms *manifests) checkpoint() store.Checkpoint {
-	c := &manifestCheckpoint{of: ms, pieces: ms.grown, retired: ms.retired}
+	c := &manifestCheckpoint{of: ms, pieces: ms.grown, retired: ms.retired, erased: ms.erased}
 	for i := range c.pieces {
 		p := &c.pieces[i]
 		p.data, p.of.frozen = p.of.data[p.offset:], len(p.of.data)
 	}
-	ms.grown, ms.retired = nil, nil
+	ms.grown, ms.retired, ms.erased = nil, nil, nil
 	return c
 }
 
 func (c *manifestCheckpoint) Write(w store.Writer) {
 	slices.SortFunc(c.pieces, func(a, b piece) int { return cmp.Compare(a.root, b.root) })
 	for _, p := range c.pieces {
-		w.Set(c.of.key(p.root, uint32(p.offset)), p.data)
+		if !c.erased[p.root] {
+			w.Set(c.of.key(p.root, uint32(p.offset)), p.data)
+		}
+	}
+	for _, root := range slices.Sorted(maps.Keys(c.erased)) {
+		c.of.state.Scan(c.of.key(root, 0), c.of.key(root, 1<<32-1), func(key, _ []byte) bool {
+			w.Delete(key)
+			return true
+		})
 	}
 }
 

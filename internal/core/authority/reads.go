@@ -44,7 +44,7 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 	case *pb.ListRoots:
 		r.list(replica.Background, request.Filter, request.After, reply)
 	case *pb.ListAudit:
-		reply(r.audit.List(request), nil)
+		r.audit.Read(r.archivist.Worker, request, replica.AnswerTo(request, reply))
 	default:
 		reply(nil, reason.Invalid.Errorf("shard %s does not serve %T; upgrade its nodes", r.group.Name, request))
 	}
@@ -52,7 +52,9 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 
 func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
 	candidates := r.candidates(filter, after)
-	r.readAhead(priority, r.fetchRecords(candidates...), func() { reply(r.page(candidates, filter), nil) })
+	r.readAhead(priority, r.fetchRecords(candidates...), func() {
+		r.archivist.completePage(r.page(candidates, filter), filter, reply)
+	})
 }
 
 // candidates returns the next roots of the smallest set that has all that match the filter.
@@ -92,7 +94,7 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 	for i, root := range candidates {
 		if record := r.root(root); record != nil && r.matches(root, record, filter) {
 			page.Roots = append(page.Roots, r.describe(root, record))
-			if mustReadEvidence(record) {
+			if mustReadEvidence(record) || hasLeft(record) {
 				evidenceReads++
 			}
 		}
@@ -105,17 +107,22 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 	return page
 }
 
-func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
+func hasLabelsAndIssuer(record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
 	for key, want := range filter.GetLabels() {
 		if got, ok := record.Labels[key]; !ok || got != want {
 			return false
 		}
 	}
+	return filter.GetIssuer() == "" || issuedBy(record, filter.Issuer)
+}
+
+// matches lets any labels and issuer pass for an epoch that is in the archive.
+func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
 	id, part := root.Name(), filter.GetContains()
 	if filter.GetIgnoreCase() {
 		id, part = strings.ToLower(id), strings.ToLower(part)
 	}
-	return (filter.GetIssuer() == "" || issuedBy(record, filter.Issuer)) &&
+	return (hasLeft(record) || hasLabelsAndIssuer(record, filter)) &&
 		strings.Contains(id, part) &&
 		(len(filter.GetStates()) == 0 || slices.Contains(filter.States, r.state(root, record)))
 }

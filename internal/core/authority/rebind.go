@@ -121,7 +121,8 @@ func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
 
 func (m *machine) knows(carrier ident.Carrier) bool {
 	birth := m.root(carrier.Birth)
-	return birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.get(carrier.Birth, birth).len()
+	return isTombstone(birth) ||
+		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.get(carrier.Birth, birth).len()
 }
 
 func (r *rebinder) queueAdoption(b *rebind) {
@@ -265,6 +266,9 @@ func (r *rebinder) awaitGrants(b *rebind) {
 
 func (r *rebinder) partitionsOf(key []byte) []uint32 {
 	carrier := ident.CarrierFromKey(key)
+	if hasLeft(r.root(carrier.Birth)) {
+		return nil // It has ended, so its grants no longer matter.
+	}
 	return r.bornPartitions(carrier, r.root(carrier.Birth))
 }
 

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -62,7 +63,7 @@ func (m *machine) releases(command *pb.Releases) {
 
 // release takes a drained root from a carrier whose home is here. It returns the answer, or nil if there is none yet.
 func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool, live [][]byte) *pb.Release {
-	if answer := releaseBy(m.holding(carrier), root).GetRelease(); answer != nil {
+	if answer := cmp.Or(m.releaseOfEnded(carrier), releaseBy(m.holding(carrier), root).GetRelease()); answer != nil {
 		return answer
 	}
 	h := m.editHolding(carrier, m.root(carrier.Birth))
@@ -157,6 +158,9 @@ func (r releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
 		h := r.holding(carrier)
+		if r.releaseOfEnded(carrier) != nil {
+			continue
+		}
 		// A birth root releases only carriers that had a grant. One that another root only listed is released for it.
 		birth := r.revokes[carrier.Birth]
 		if birth != nil && h.GetGrants() == 0 && releaseBy(h, carrier.Birth) == nil {
@@ -177,8 +181,9 @@ func (r releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases
 func (r releaser) answeredReleases(request *pb.Releases) *pb.Releases {
 	out := &pb.Releases{}
 	for _, asked := range request.Releases {
-		h := r.holding(ident.CarrierFromKey(asked.Release.Carrier))
-		if answer := releaseBy(h, ident.Root(asked.Root)).GetRelease(); answer != nil {
+		carrier := ident.CarrierFromKey(asked.Release.Carrier)
+		recorded := releaseBy(r.holding(carrier), ident.Root(asked.Root)).GetRelease()
+		if answer := cmp.Or(recorded, r.releaseOfEnded(carrier)); answer != nil {
 			out.Releases = append(out.Releases, &pb.RootRelease{Root: asked.Root, Release: answer})
 		}
 	}

@@ -16,7 +16,11 @@ import (
 )
 
 func (m *machine) newestEpoch(name string) uint32 {
-	return uint32(m.counters.Get(string(ident.NewRoot(name, 0))).GetValue())
+	newest := uint32(m.counters.Get(string(ident.NewRoot(name, 0))).GetValue())
+	if newest == 0 && m.root(ident.NewRoot(name, 1)) != nil {
+		return 1 // An only epoch loses its counter when it is archived.
+	}
+	return newest
 }
 
 func (m *machine) countLive(change int) {
@@ -117,6 +121,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	}
 	m.save(root, record)
 	m.startHistory()
+	m.noteRecord(root, record)
 	m.manifests.create(root)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
@@ -167,6 +172,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 			Packed:         m.version > topology.FirstVersion,
 		}
 		m.save(root, record)
+		m.noteRecord(root, record)
 		m.pending.add(root)
 		m.countLive(-1)
 		m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // partitions returns, for each service, the partition that owns the slot in that service's layout.
@@ -29,4 +30,15 @@ func (m *machine) adoptedPartitions(a *pb.Adoption) []uint32 {
 func (m *machine) bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32 {
 	scope := m.manifests.get(carrier.Birth, birth).at(carrier.Ordinal).scope
 	return m.partitions(scope.names(nil, birth.Services), carrier.Home(), birth.Layouts)
+}
+
+// routeOf returns the partitions that a service began with, which are none if the map lacks it.
+func routeOf(m *topology.Map, service string) *pb.Route {
+	route := &pb.Route{Service: service}
+	for _, g := range m.Partitions(service) {
+		if g.Layout == 0 {
+			route.Partitions = append(route.Partitions, &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)})
+		}
+	}
+	return route
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -82,11 +83,12 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions) (found []ident.Root
 	for _, r := range command.Revisions {
 		root := ident.Root(r.Root)
 		record, stored := m.root(root), m.revisions.Get(string(root)).GetRevisions()
-		if !record.GetFinal() || int(r.Number) != len(stored) {
+		if !record.GetFinal() || hasLeft(record) || int(r.Number) != len(stored) {
 			continue
 		}
 		stored = append(slices.Clip(stored), r.Revision)
 		m.revisions.Put(string(root), &pb.Revisions{Revisions: stored})
+		m.stream.Push(archive.Soon, root)
 		if r.Number == 0 {
 			m.removeUnsigned(root)
 		} else {

@@ -194,6 +194,9 @@ func birthCost(children, bytes int) int {
 
 func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
 	record := r.root(root)
+	if err := r.checkHere(root, record); err != nil {
+		return nil, err
+	}
 	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.get(root, record).len() {
 		// The token proves that the parent exists, so a newer leader has it.
 		return nil, reason.Unavailable.Errorf(

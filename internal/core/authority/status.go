@@ -61,6 +61,9 @@ func (r reporter) state(root ident.Root, record *pb.RootRecord) string {
 }
 
 func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
+	if hasLeft(record) {
+		return briefRevocation(root, record, r.state(root, record))
+	}
 	out := &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
 		Acknowledged: r.acknowledged(root, record), Forced: record.Forced,

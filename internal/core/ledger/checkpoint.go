@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
@@ -17,6 +20,7 @@ type checkpoint struct {
 	tallies map[*RootLedger]*tallySet
 	// unlisted has the roots that left memory before their rows in this generation, if any, were appended.
 	unlisted []ident.Root
+	erased   map[ident.Root]bool
 
 	// Write leaves these for Done.
 	after     meta
@@ -51,10 +55,10 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 			tallies[rl] = rl.running.snapshot()
 		}
 	}
-	unlisted := l.cache.unlisted
-	l.cache.unlisted = nil
+	unlisted, erased := l.cache.unlisted, l.erased
+	l.cache.unlisted, l.erased = nil, nil
 	return &checkpoint{
-		unlisted: unlisted, directory: l.directory,
+		unlisted: unlisted, erased: erased, directory: l.directory,
 		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
 		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
 	}
@@ -63,7 +67,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 // Write implements store.Checkpoint.
 func (c *checkpoint) Write(w store.Writer) {
 	c.after, c.updates = c.before, nil
-	if c.rows == c.before.rows && len(c.before.replaced)+len(c.unlisted) == 0 {
+	if c.rows == c.before.rows && len(c.before.replaced)+len(c.unlisted)+len(c.erased) == 0 {
 		return
 	}
 	for _, r := range c.before.replaced {
@@ -83,7 +87,14 @@ func (c *checkpoint) Write(w store.Writer) {
 	writer.addTag = writer.appendTag
 	writer.places = c.history.frozen.byRoot()
 	for _, rl := range c.history.frozen.roots {
-		writer.write(rl)
+		if c.erased[rl.root] {
+			writer.written += int(c.history.frozen.spanOf(rl).rows)
+		} else {
+			writer.write(rl)
+		}
+	}
+	for _, root := range slices.Sorted(maps.Keys(c.erased)) {
+		writer.erase(root)
 	}
 	c.directory = writer.changes.write(w, c.history.state, c.directory)
 	w.Set(metaKey, appendMeta(nil, &c.after))
@@ -103,6 +114,9 @@ func (c *checkpoint) Done() {
 	l.directory = c.directory
 	for i := range c.updates {
 		c.updates[i].install()
+	}
+	for _, root := range slices.Sorted(maps.Keys(c.erased)) {
+		l.cache.forget(root)
 	}
 	l.cache.afterCheckpoint()
 }

@@ -48,6 +48,10 @@ type Ledger struct {
 	// FirstVersion is set by package sink, while it appends the rows of version 1's entries.
 	// They come before all others.
 	FirstVersion bool
+	// Appended, if set, hears of each new row. It must not call the ledger. Any first row of a root is maybeFirst.
+	Appended func(root ident.Root, row *Row, maybeFirst bool)
+	// erased has the roots that the next checkpoint deletes.
+	erased map[ident.Root]bool
 
 	history
 	tuning tuning

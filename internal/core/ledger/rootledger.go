@@ -19,6 +19,8 @@ type RootLedger struct {
 	// NoRecord is the sink's to set, when it has no fence or grant for the root.
 	// It turns false when the root leaves memory.
 	NoRecord bool
+	// reported says that Ledger.Appended has heard of a row.
+	reported bool
 	// rows counts the root's rows, pending ones too.
 	rows uint64
 	// tail has the rows after those indexed. It stops growing at the length that makes a checkpoint index it.
@@ -40,6 +42,10 @@ func (rl *RootLedger) Append(row *Row) {
 	l.rows++
 	rl.rows++
 	row.Sequence = l.rows
+	if l.Appended != nil {
+		l.Appended(rl.root, row, !rl.reported)
+		rl.reported = true
+	}
 	if l.FirstVersion {
 		l.lastChained = l.rows
 	}

@@ -21,13 +21,18 @@ const (
 	sampleRows = 32
 )
 
+// scanner visits a root's rows with a sequence above after, in order.
+type scanner interface {
+	Scan(after uint64, visit func(*ledger.Row) bool)
+}
+
 // packRows writes the number of acceptances, and then each as a Result followed by its carrier and key. Roots are
 // left out where they are the one asked for. The asker builds the receipts.
-func (m *machine) packRows(request *pb.ListAcceptances, rows *ledger.Rows) *pb.AcceptancePage {
+func (n Names) packRows(request *pb.ListAcceptances, rows scanner) *pb.AcceptancePage {
 	root, limit := ident.Root(request.Root), min(max(request.Rows, 1), maxPackedRows)
 	// What a receipt adds to a row counts too, since the page that must fit is the client's.
 	const labelsAndDigits = 32
-	spelling := 2*len(root) + len(m.names.Group.Name) + len(m.names.Group.Service) + labelsAndDigits
+	spelling := 2*len(root) + len(n.Group.Name) + len(n.Group.Service) + labelsAndDigits
 	page, count := &pb.AcceptancePage{}, 0
 	packed := make([]byte, countBytes, 4<<10)
 	rows.Scan(request.After, func(row *ledger.Row) bool {

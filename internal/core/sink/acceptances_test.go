@@ -78,7 +78,7 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 			pages := 0
 			for after := uint64(0); pages == 0 || after != 0; pages++ {
 				request := sent(&pb.ListAcceptances{Root: []byte(root), After: after, Rows: tc.asked})
-				page := sent(m.packRows(request, m.ledger.Root(root).Rows()))
+				page := sent(m.names.packRows(request, m.ledger.Root(root).Rows()))
 				receipts := must.Get(m.names.Unpack(root, page))
 				if size := proto.Size(&apiv1.ListAcceptancesResponse{Acceptances: receipts}); size > pageBytes*5/4 {
 					t.Errorf("a page has %d bytes", size)
@@ -97,7 +97,7 @@ func TestPagesHoldEveryAcceptanceOnce(t *testing.T) {
 func TestAPageThatIsCutShortOrTooLongIsRefused(t *testing.T) {
 	root := ident.NewRoot("a", 1)
 	m, _ := filled(root, 6, 3)
-	whole := m.packRows(&pb.ListAcceptances{Root: []byte(root), Rows: 10}, m.ledger.Root(root).Rows())
+	whole := m.names.packRows(&pb.ListAcceptances{Root: []byte(root), Rows: 10}, m.ledger.Root(root).Rows())
 	longer := append(slices.Clone(whole.Packed), 0)
 	for length := range len(longer) + 1 {
 		page := &pb.AcceptancePage{Packed: longer[:length]}

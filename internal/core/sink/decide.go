@@ -109,6 +109,9 @@ func (o *Op) digest() [32]byte {
 // run applies one operation, and leaves the rest of its answer in m.result.
 func (m *machine) run(op *Op, at stamp, out *applied) Status {
 	s := m.rootsOf(op.Carrier)
+	if s.ended && m.needsArchive(op, s) {
+		return inArchive
+	}
 	switch op.Kind {
 	case Settle:
 		return m.settle(op, s, at, out)

@@ -3,9 +3,9 @@ package sink
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rootfence/rootfence/internal/core/ledger"
-
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -15,10 +15,11 @@ import (
 // role is a partition's leader.
 type role struct {
 	*machine
-	leader replica.Leader
-	view   *view
-	lists  lists
-	expiry expiry
+	leader    replica.Leader
+	view      *view
+	lists     lists
+	expiry    expiry
+	archivist *archivist
 	// since is when it began to lead.
 	since replica.Instant
 
@@ -50,6 +51,10 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		fencesUnderWay: map[ident.Root]int{}, leavesUnderWay: map[ident.Root]int{},
 	}
 	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
+	var err error
+	if r.archivist, err = newArchivist(r); err != nil {
+		return archive.Refusal{Cause: err}
+	}
 	return r
 }
 
@@ -60,19 +65,21 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Deliver:
 		r.deliver(request, replica.AnswerTo(request, reply))
 	case *pb.ListAcceptances:
-		readRows(r, ident.Root(request.Root), replica.AnswerTo(request, reply),
-			func(rows *ledger.Rows) *pb.AcceptancePage { return r.packRows(request, rows) })
+		answer := replica.AnswerTo(request, reply)
+		readRows(r, ident.Root(request.Root), answer, func() bool { return r.archivist.list(request, answer) },
+			func(rows *ledger.Rows) *pb.AcceptancePage { return r.names.packRows(request, rows) })
 	case *pb.ListPermits:
 		r.takeList(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:
-		readRows(r, ident.Root(request.Root), replica.AnswerTo(request, reply),
+		root, answer := ident.Root(request.Root), replica.AnswerTo(request, reply)
+		readRows(r, root, answer, func() bool { return r.archivist.amendments(request, answer) },
 			func(rows *ledger.Rows) *pb.PartitionAmendments { return r.amendments(request, rows) })
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
 	case *pb.GetGauges:
-		reply(r.gauges(), nil)
+		reply(r.archivist.Measure(r.gauges()), nil)
 	default:
 		reply(nil,
 			reason.Invalid.Errorf("partition %s does not serve %T; upgrade its nodes", r.names.Group.Name, request))
@@ -83,6 +90,6 @@ func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
 	r.reportDrained()
-	return min(r.view.step(r.names.Group.ID, now), r.endDeclared(now), r.scheduler.Step(now),
+	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now), r.scheduler.Step(now),
 		r.searcher.Step(now), r.answerDeliveries(now), r.serveLists(now), r.wakeResolvers(now))
 }

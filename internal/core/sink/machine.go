@@ -20,6 +20,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -39,6 +40,7 @@ type Config struct {
 	Atomic map[string]service.Atomic
 	// LedgerMemory bounds each partition's duplicate index, in bytes.
 	LedgerMemory int64
+	Archive      *archive.Config
 }
 
 // The first byte of an entry. A new format takes a new number.
@@ -47,6 +49,8 @@ const (
 	entryFeed = 2
 	// entryEffects is from version 3.
 	entryEffects = 3
+	// entryArchive is too.
+	entryArchive = 4
 )
 
 const (
@@ -68,6 +72,13 @@ type machine struct {
 	permits permits
 	audit   *audit.Log
 
+	archiveConfig *archive.Config
+	stored        store.Reader
+	stream        *archive.Stream
+	places        *store.Table[*pb.ArchivedRows]
+	// fetched has an operation's rows under archived roots, while the leader answers it.
+	fetched map[ident.Root][]ledger.Row
+
 	// Scratch space, kept here so that an effect allocates nothing.
 	cursor cursor
 	result Result
@@ -82,7 +93,7 @@ func Open(config Config) replica.Open {
 			signer:  config.Signers[group.Service],
 			atomic:  config.Atomic[group.Service],
 			records: store.NewTable[pb.PartitionRecord](state, 'p', 1),
-			roots:   store.NewTable[pb.SinkRoot](state, 'r', cachedRootsBytes).Weighed(weighRoot),
+			roots:   store.NewTable[pb.SinkRoot](state, rootsPrefix, cachedRootsBytes).Weighed(weighRoot),
 			state:   store.OpenValues(state, 's', cachedStateBytes),
 			ledger:  ledger.Open(state, config.LedgerMemory, config.Signers[group.Service].Key),
 			audit:   audit.Open(state),
@@ -96,6 +107,8 @@ func Open(config Config) replica.Open {
 		}
 		m.permits = loadPermits(m.record.Permits)
 		m.record.Permits = nil
+		m.archiveConfig = config.Archive
+		m.openStream(state)
 		for root := range m.permits.byRoot {
 			if m.fenced(root) {
 				m.permits.noteFence(root)
@@ -108,7 +121,7 @@ func Open(config Config) replica.Open {
 // weighRoot estimates the memory of a root's record. A fence is set after the record is weighed, so it always counts.
 func weighRoot(root *pb.SinkRoot) int {
 	const recordBytes, grantBytes = 160, 192
-	return recordBytes + grantBytes*len(root.Grants)
+	return recordBytes + grantBytes*(len(root.Grants)+len(root.Extents))
 }
 
 func (m *machine) Checkpoint() store.Checkpoint {
@@ -117,7 +130,7 @@ func (m *machine) Checkpoint() store.Checkpoint {
 	m.records.Put(recordKey, record)
 	return store.Checkpoints{
 		m.records.Checkpoint(), m.roots.Checkpoint(), m.state.Checkpoint(), m.ledger.Checkpoint(),
-		m.audit.Checkpoint(),
+		m.audit.Checkpoint(), m.places.Checkpoint(), m.stream.Checkpoint(),
 	}
 }
 
@@ -127,6 +140,9 @@ func (m *machine) Apply(entry replica.Entry) any {
 	switch entry.Data[0] {
 	case entryOps:
 		return m.applyOps(entry)
+	case entryArchive:
+		m.applyArchive(decodeArchiveEntry(entry))
+		return nil
 	case entryFeed:
 		return m.applyFeed(entry)
 	case entryEffects:
@@ -223,6 +239,7 @@ func (m *machine) applyFeed(entry replica.Entry) (fences newFences) {
 			root.FenceIndex, root.FenceTerm, root.ManifestDigest = entry.Index, entry.Term, item.Fence.ManifestDigest
 			m.ledger.Root(ident.Root(item.Fence.Root)).Retire()
 			m.permits.noteFence(ident.Root(item.Fence.Root))
+			m.noteIfDrained(viewRoot(item.Fence.Root))
 			if len(m.permits.byRoot[viewRoot(item.Fence.Root)]) == 0 && !root.Indeterminate {
 				fences.confirmed = append(fences.confirmed, uint32(i))
 			} else {
@@ -234,6 +251,8 @@ func (m *machine) applyFeed(entry replica.Entry) (fences newFences) {
 			if at, found := slices.BinarySearch(m.record.GrantingShards, item.Grant.Shard); !found {
 				m.record.GrantingShards = slices.Insert(m.record.GrantingShards, at, item.Grant.Shard)
 			}
+		case item.Final != nil:
+			m.takeFinal(ident.Root(item.Final))
 		case item.Ended != nil:
 			m.editGrants(ident.CarrierFromKey(item.Ended)).Ended = true
 		}

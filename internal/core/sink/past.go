@@ -71,7 +71,7 @@ func (m *machine) search(s carrierRoots, key []byte, attempt uint64, holder []by
 		if i > 0 {
 			p.root = viewRoot(s.granted[i-1])
 		}
-		m.ledger.Root(p.root).Find(s.carrier, key, p.visit)
+		m.findUnder(s, p.root, key, p.visit)
 	}
 	return m.result.Row.Outcome != 0
 }

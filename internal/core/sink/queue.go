@@ -74,7 +74,7 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 	}
 	clear(work)
 	// Other early results wait to share a reply with the first that come from the log.
-	if checks || request.unanswered == 0 {
+	if checks || request.parked || request.unanswered == 0 {
 		request.flush()
 	}
 }
@@ -122,6 +122,8 @@ func (r *role) divert(op *Op, w *waitingOp, status Status) (goesOn bool) {
 	switch status {
 	case 0:
 		return true
+	case inArchive:
+		r.archivist.answer(*w)
 	case unsearched:
 		r.queueSearch(op, w)
 	default:

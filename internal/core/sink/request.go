@@ -21,6 +21,8 @@ type opsRequest struct {
 	unsent, unsentBytes int
 	unanswered          int
 	finished            bool
+	// parked says that an operation waits for the archive, which no other may wait for.
+	parked bool
 	// early holds the results that needed no entry.
 	early []byte
 }

@@ -42,6 +42,9 @@ const (
 	Fenced
 	// Excess refuses an effect because its birth root has too many waiting. From version 3.
 	Excess
+
+	// inArchive is the refusal of an operation whose key the archive has not answered for.
+	inArchive
 )
 
 // Result answers one operation.
@@ -103,6 +106,8 @@ func (r *Result) Decode(in *codec.Reader) {
 var ErrExcess = reason.Overloaded.Errorf("too many effects of this root are waiting; slow down and try again")
 
 var refusals = map[Status]error{
+	inArchive: reason.Unavailable.Errorf("this carrier has ended, and the archive has not said whether this key " +
+		"was used; try again, or have an operator run `rootfence archive check`"),
 	revoked: reason.Revoked.Errorf(
 		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
 	staleView: reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),

@@ -25,9 +25,15 @@ type waitingRead struct {
 }
 
 // readRows answers with what read makes of the rows, on another goroutine.
-func readRows[R proto.Message](r *role, root ident.Root, reply replica.Answer[R], read func(*ledger.Rows) R) {
+// First, archived may take the request and report that the rows have left.
+func readRows[R proto.Message](
+	r *role, root ident.Root, reply replica.Answer[R], archived func() bool, read func(*ledger.Rows) R,
+) {
 	var answer R
 	start := func() {
+		if archived() {
+			return
+		}
 		r.rowReads.running++
 		rows := r.ledger.Root(root).Rows()
 		r.leader.Offload(replica.Background, func() { answer = read(rows) }, func() {

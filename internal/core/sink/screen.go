@@ -42,6 +42,9 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 	if op.Kind == Check {
 		return r.explainCheck(op, r.check(op, at.view))
 	}
+	if r.stream.Started() && r.needsArchive(op, r.rootsOf(op.Carrier)) {
+		return inArchive
+	}
 	if !op.createsEffect() {
 		return r.checkFreesKey(op)
 	}

@@ -130,12 +130,7 @@ func (p product) Verify(envelope string) (check.Export, error) {
 type export struct{ rows *certificate.LedgerCheck }
 
 func (e export) Add(r *apiv1.Receipt) error {
-	return e.rows.Add(&certificate.Row{
-		ID: r.Id, Root: r.Root, Epoch: r.Epoch, Outcome: r.Outcome, Carrier: r.Carrier, Service: r.Service,
-		Key: r.Key, PayloadDigest: r.PayloadDigest, TimeMs: r.TimeMs, Result: r.Result,
-		AttemptID: r.AttemptId, Operation: r.Operation, ExternalRef: r.ExternalRef,
-		Declaration: r.Declaration, SettledBy: r.SettledBy, Note: r.Note,
-	})
+	return e.rows.Add(certificate.RowOf(r))
 }
 
 func (e export) Finish() error {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/generations"
 )
 
 const (
@@ -37,6 +38,8 @@ type Cluster struct {
 	File *client.ClusterFile
 	// Path is where cluster.json is.
 	Path string
+	// Restored is set if Start has restored the cluster.
+	Restored *generations.Origin
 
 	spec   Spec
 	reaper *reaper

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/filelock"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/generations"
 )
 
 // What a local cluster adds to the directory that its plan is written to.
@@ -92,15 +93,25 @@ func (c *Cluster) open(ctx context.Context) (*config.Plan, *record, error) {
 }
 
 func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
+	source, err := c.spec.findSource(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	ports, claim, err := ClaimPorts(c.spec.ports())
 	if err != nil {
 		return nil, nil, err
 	}
 	c.held = append(c.held, claim)
 	description, upstreams := c.spec.describe(ports.First)
-	plan, err := config.Generate(description)
+	if description.Archive, err = c.spec.archiveSetting(nil); err != nil {
+		return nil, nil, err
+	}
+	plan, claimArchive, err := generations.Begin(ctx, description, source)
 	if err != nil {
 		return nil, nil, err
+	}
+	if source != nil {
+		c.Restored = source.Origin
 	}
 	r := &record{Version: config.Version, Ports: ports, Upstreams: upstreams}
 	if err := config.WriteJSON(c.path(recordFile), r); err != nil {
@@ -110,6 +121,9 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 		err = plan.Write(c.spec.Dir)
 	} else {
 		plan, err = c.layOutByRelease(ctx, description)
+	}
+	if err == nil {
+		err = claimArchive()
 	}
 	if err != nil {
 		return nil, nil, err
@@ -165,6 +179,9 @@ func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 		return nil, err
 	}
 	if err := c.spec.checkAgainst(&plan.Description); err != nil {
+		return nil, err
+	}
+	if err := c.updateArchive(ctx, plan); err != nil {
 		return nil, err
 	}
 	// The claim only steers other clusters away. Whether the ports are free is found out next.

@@ -40,6 +40,11 @@ type Spec struct {
 	ManifestLimit int
 	// LedgerMemory is in bytes, for each replica of a partition. It is rounded up to whole MiB.
 	LedgerMemory int64
+	// Archive is a directory or an s3:// URL, and ArchiveAfter how long an ended root stays on the nodes.
+	Archive      string
+	ArchiveAfter time.Duration
+	// RestoreFrom is the archive of a lost cluster, whose place a new one takes.
+	RestoreFrom string
 	// TLS protects the client ports.
 	TLS bool
 	// PeerProxy is an HTTP CONNECT proxy through which nodes dial each other, so that a test can cut them off.

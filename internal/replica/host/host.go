@@ -50,6 +50,13 @@ type Host struct {
 
 // Bootstrap makes a stopped node a founding member of groups. It refuses a group that the directory already has.
 func Bootstrap(dataDir string, self topology.NodeID, m *topology.Map, groups []topology.GroupID) error {
+	return BootstrapFrom(dataDir, self, m, groups, nil)
+}
+
+// BootstrapFrom is Bootstrap for groups whose first state a seed writes, unless that is nil.
+func BootstrapFrom(
+	dataDir string, self topology.NodeID, m *topology.Map, groups []topology.GroupID, seed replica.Seed,
+) error {
 	for _, id := range groups {
 		if g := m.Group(id); g == nil || !slices.Contains(g.Members, self) {
 			return fmt.Errorf("the map does not make node %d a member of group %d; "+
@@ -61,10 +68,12 @@ func Bootstrap(dataDir string, self topology.NodeID, m *topology.Map, groups []t
 		return err
 	}
 	defer d.lock.Close()
+	var founded []*topology.Group
 	for _, id := range groups {
-		if err := replica.Bootstrap(d.volume, m.Group(id)); err != nil {
-			return fmt.Errorf("%s: %w", dataDir, err)
-		}
+		founded = append(founded, m.Group(id))
+	}
+	if err := replica.BootstrapFrom(d.volume, founded, seed); err != nil {
+		return fmt.Errorf("%s: %w", dataDir, err)
 	}
 	return nil
 }

@@ -172,3 +172,14 @@ func (w treeWriter) Set(key, value []byte) {
 }
 
 func (w treeWriter) Delete(key []byte) { w.tree.Delete(pair{key: key}) }
+
+func (w treeWriter) DeleteRange(from, to []byte) {
+	var found []pair
+	w.tree.AscendRange(pair{key: from}, pair{key: to}, func(p pair) bool {
+		found = append(found, p)
+		return true
+	})
+	for _, p := range found {
+		w.tree.Delete(p)
+	}
+}

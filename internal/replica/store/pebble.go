@@ -188,6 +188,11 @@ func (w *batchWriter) Delete(key []byte) {
 	w.note(w.batch.Delete(key, nil))
 }
 
+func (w *batchWriter) DeleteRange(from, to []byte) {
+	w.reserve(len(from) + len(to))
+	w.note(w.batch.DeleteRange(from, to, nil))
+}
+
 // reserve grows a large batch piece by piece. Pebble would copy it in one call
 // that cannot be preempted, and a garbage collection would keep other goroutines
 // waiting for that, for tens of milliseconds.

@@ -9,7 +9,7 @@
 // upper-case letters to package ledger, and lower-case letters to state machines.
 package store
 
-// Permanent is the first byte of the keys that are never overwritten or deleted,
+// Permanent is the first byte of the keys that are never overwritten, and are deleted only by the range,
 // whose large values can therefore be written to disk just once.
 const Permanent = 'R'
 
@@ -42,6 +42,8 @@ func (e *ReadError) Unwrap() error { return e.Err }
 type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange deletes the keys in [from, to).
+	DeleteRange(from, to []byte)
 }
 
 // Checkpoint is a state machine's changes up to one log index, frozen.

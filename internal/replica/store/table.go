@@ -37,6 +37,8 @@ type Table[V any] struct {
 	generation uint64
 	// last is the cell in recent that was used last, since a Put mostly follows its Get.
 	last *cell[V]
+	// observer, if set, hears of each write.
+	observer func(key string, value []byte, present bool)
 }
 
 // cell is a key's value, whichever maps lead to it. A frozen one never changes,
@@ -201,6 +203,9 @@ func (t *Table[V]) set(key string, value V, present bool) {
 	t.weight, c.weight = t.weight+weight-c.weight, weight
 	if c.generation != t.generation {
 		c.generation, t.dirty[c.key] = t.generation, c
+	}
+	if t.observer != nil {
+		t.report(c)
 	}
 }
 

@@ -27,6 +27,8 @@ type Values struct {
 	saved uint64
 	// noise keeps prefetching reads from being compiled away.
 	noise uint64
+	// observer, if set, hears of each write.
+	observer func(key string, value []byte, present bool)
 }
 
 // record is a key and its value, or its deletion, as AppendWrite spells them.
@@ -138,6 +140,9 @@ func (v *Values) Apply(writes []byte) (ok bool) {
 		v.noise += v.recent.prefetch(hashes[:n])
 		for i, r := range records[:n] {
 			v.put(hashes[i], r)
+			if v.observer != nil {
+				v.observer(r.key(), r.value(), r.value() != nil)
+			}
 		}
 	}
 	return true

@@ -62,7 +62,10 @@ type Config struct {
 	Peers          access.Peers
 	// Problems returns what else the node knows to need attention, as lines for `rootfence status`.
 	Problems func() []string
-	Log      *slog.Logger
+	// Archives says that the node has an archive. DiskDaysLeft may be nil, and may return nil.
+	Archives     bool
+	DiskDaysLeft func() *float64
+	Log          *slog.Logger
 }
 
 // Server implements apiv1.ClusterServer. Its errors have reasons.

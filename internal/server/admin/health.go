@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	maxLag = 5_000
 	// slowRevoke is far beyond a failover.
 	slowRevoke = 10 * time.Second
+	// slowArchive is the history that a restore may lack.
+	slowArchive = 10 * time.Second
 )
 
 // GetHealth implements apiv1.ClusterServer.
@@ -192,6 +195,7 @@ func setGauges(g *apiv1.GroupHealth, from *pb.Gauges) {
 	g.Measured, g.ViewCurrent, g.ViewAgeMs, g.LedgerRows = true, from.ViewCurrent, from.ViewAgeMs, from.LedgerRows
 	g.OpenPermits, g.OverduePermits, g.OldestPermitMs = from.OpenPermits, from.OverduePermits, from.OldestPermitMs
 	g.LiveRoots, g.PendingRevokes, g.OldestPendingMs = from.LiveRoots, from.PendingRevokes, from.OldestPendingMs
+	g.Archive = from.Archive
 	g.SigningKeysNeeded, g.SigningKeysKnown = from.SigningKeysNeeded, from.SigningKeysKnown
 }
 
@@ -202,6 +206,10 @@ func gaugeProblems(g *apiv1.GroupHealth) (problems []string) {
 	if g.Measured && g.Kind == topology.KindSink && !g.ViewCurrent {
 		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects",
 			g.Name))
+	}
+	if a := g.Archive; max(a.GetLagMs(), a.GetFailingMs()) > uint64(slowArchive.Milliseconds()) {
+		problems = append(problems, fmt.Sprintf("%s cannot archive, so its history stays on its disks: %s",
+			g.Name, cmp.Or(a.Failure, "the store is too slow")))
 	}
 	if g.OverduePermits > 0 {
 		problems = append(problems, fmt.Sprintf("%s has %d overdue permits, which would hold up a revoke",

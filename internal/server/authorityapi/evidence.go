@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -22,6 +23,9 @@ func (a *Server) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.
 	}
 	states, err := a.await(ctx, a.shardOf(r.Root), []*apiv1.RootEpoch{r}, 0)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.completeStates(ctx, states); err != nil {
 		return nil, err
 	}
 	return a.confirmedState(ctx, states[0])
@@ -64,14 +68,17 @@ func (a *Server) ListAcceptances(
 		return nil, err
 	}
 	root, out := ident.NewRoot(r.Root, detail.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
-	for len(partitions) > 0 && len(out.Acceptances) < relay.FullPage && proto.Size(out) < relay.FullPageBytes {
+	cluster, generation := authority.RowsOf(detail, a.cluster)
+	for asked := 0; len(partitions) > 0 && len(out.Acceptances) < relay.FullPage &&
+		proto.Size(out) < relay.FullPageBytes && (generation == 0 || asked < maxRestoredReads); asked++ {
 		// Pages double, so that a short list costs a partition little, and a long one takes few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.Number, Rows: max(relay.FullPage, at.Listed)}
+		request.Generation = generation
 		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(partitions[0]))
 		if err != nil {
 			return nil, err
 		}
-		receipts, err := sink.Names{Cluster: a.cluster, Group: partitions[0]}.Unpack(root, page)
+		receipts, err := sink.Names{Cluster: cluster, Group: partitions[0]}.Unpack(root, page)
 		if err != nil {
 			return nil, err
 		}

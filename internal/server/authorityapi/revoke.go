@@ -49,6 +49,7 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	}
 	if r.DryRun {
 		states, err := a.look(ctx, roots)
+		a.completeIfIdle(ctx, states)
 		return &apiv1.RevokeResponse{Revocations: states}, err
 	}
 	states := make([]*apiv1.Revocation, len(roots))
@@ -65,6 +66,7 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	if err != nil {
 		return nil, explainCut(roots, states, err)
 	}
+	a.completeIfIdle(ctx, states)
 	return concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
 }
 

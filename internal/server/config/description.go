@@ -50,6 +50,8 @@ type Description struct {
 	Services       []ServiceDescription `json:"services"`
 	// Colocate puts every partition on the authority's nodes.
 	Colocate bool `json:"colocate,omitzero"`
+	// Archive is where history goes. Without one, nothing is ever deleted.
+	Archive *Archive `json:"archive,omitzero"`
 
 	LeaseMs         int `json:"leaseMs,omitzero"`
 	ManifestLimit   int `json:"manifestLimit,omitzero"`
@@ -133,7 +135,7 @@ func (d *Description) check() error {
 		checkRange("the number of machines", len(d.Machines), 1, maxNodes),
 		checkRange("the number of services", len(d.Services), 1, maxNodes/Replicas),
 	}
-	problems = append(problems, checkPath("dataDir", d.DataDir))
+	problems = append(problems, checkPath("dataDir", d.DataDir), d.Archive.check())
 	for i, m := range d.Machines[:min(len(d.Machines), maxNodes)] {
 		problems = append(problems, checkSpelling(m, d.Machines[:i]))
 	}

@@ -157,6 +157,7 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 	scratch := &placer{Plan: &Plan{Description: p.Description, Map: &apiv1.ClusterMap{}}}
 	node := scratch.addNode(name, machine).Placement
 	node.Settings = model.withIdentityOf(node.Settings)
+	node.Archive = p.Description.Archive
 	for i, s := range node.Services {
 		if s.Listen != "" {
 			node.Services[i].Listen = scratch.nextAddress(machine)

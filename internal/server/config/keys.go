@@ -58,6 +58,8 @@ type Keys struct {
 	Tokens map[string]SecretList `json:"tokens"`
 	// Signing has the keys of "authority" and of each hosted service.
 	Signing map[string]SecretList `json:"signing"`
+	// Trust has the cluster's public keys, if the node has an archive.
+	Trust *certificate.Trust `json:"trust,omitzero"`
 }
 
 func readKeys(path string) (*Keys, error) {
@@ -82,6 +84,9 @@ func (k *Keys) checkFor(n *Node) error {
 		if err != nil {
 			return err
 		}
+	}
+	if n.Archive != nil && (k.Trust == nil || k.Trust.Cluster != n.Map.Proto.ClusterId) {
+		return errors.New("node.json has an archive, and keys.json is not the one that `rootfence archive set` wrote")
 	}
 	identity, _, err := k.TLS()
 	if err != nil {

@@ -119,6 +119,7 @@ func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
 		Listen:          p.nextAddress(m),
 		PeerListen:      p.nextAddress(m),
 		PeerProxy:       d.PeerProxy,
+		Archive:         d.Archive,
 		LedgerMemoryMiB: d.LedgerMemoryMiB,
 	}}
 	if !filepath.IsAbs(node.DataDir) {

@@ -163,7 +163,7 @@ func (p *Plan) Save(dir string) error {
 	}
 	return errors.Join(
 		WriteJSON(filepath.Join(dir, planFile), p),
-		WriteJSON(filepath.Join(dir, trustFile), p.Secrets.trust(p.Map.ClusterId)),
+		WriteJSON(filepath.Join(dir, trustFile), p.Trust()),
 		writeFile(filepath.Join(dir, caFile), []byte(p.Secrets.authorityCertificates())),
 	)
 }

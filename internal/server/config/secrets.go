@@ -25,6 +25,8 @@ type Secrets struct {
 	RetiredSigning []certificate.TrustedKey `json:"retiredSigning,omitempty"`
 	// Authorities has the CAs. The active one issues the nodes' certificates.
 	Authorities KeyList[KeyPair] `json:"authorities"`
+	// Earlier has the public keys of the cluster that this one was restored from.
+	Earlier *certificate.Trust `json:"earlier,omitzero"`
 }
 
 func newSecrets(clusterID string) (*Secrets, error) {
@@ -62,6 +64,9 @@ func (s *Secrets) keysFor(clusterID string, node *Placement) (*Keys, error) {
 		Tokens:      map[string]SecretList{},
 		Signing:     map[string]SecretList{},
 	}
+	if node.Archive != nil {
+		keys.Trust = s.trust(clusterID)
+	}
 	for _, owner := range node.owners() {
 		keys.Tokens[owner], keys.Signing[owner] = s.tokenKeys(owner), s.Signing[owner]
 	}
@@ -89,7 +94,7 @@ func (s *Secrets) authorityCertificates() string {
 
 // trust lists every signing key, active or not, so that old certificates still verify.
 func (s *Secrets) trust(clusterID string) *certificate.Trust {
-	trust := &certificate.Trust{Version: certificate.TrustVersion, Cluster: clusterID}
+	trust := &certificate.Trust{Version: certificate.TrustVersion, Cluster: clusterID, Earlier: s.Earlier}
 	trust.Keys = slices.Clone(s.RetiredSigning)
 	for _, owner := range slices.Sorted(maps.Keys(s.Signing)) {
 		seeds := s.Signing[owner].Keys

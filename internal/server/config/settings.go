@@ -64,6 +64,7 @@ type Settings struct {
 	// Authority says that the node serves Authority calls and may hold shards.
 	Authority bool      `json:"authority,omitzero"`
 	Services  []Service `json:"services,omitempty"`
+	Archive   *Archive  `json:"archive,omitzero"`
 	// LedgerMemoryMiB bounds what each partition's ledger keeps in memory.
 	LedgerMemoryMiB int     `json:"ledgerMemoryMiB"`
 	Runtime         Runtime `json:"runtime"`
@@ -210,6 +211,7 @@ func (s *Settings) check() error {
 	}
 	problems := []error{
 		checkPath("dataDir", s.DataDir),
+		s.Archive.check(),
 		s.checkClientAddress("listen", s.Listen),
 		checkAddress("peerListen", s.PeerListen),
 		checkRange("ledgerMemoryMiB", s.LedgerMemoryMiB, 1, maxMiB),
@@ -280,7 +282,7 @@ func (s *Settings) resolvePaths(dir string) error {
 		return fmt.Errorf("dataDir %s holds the node's keys, which must outlive its data; choose another directory",
 			s.DataDir)
 	}
-	return nil
+	return s.Archive.checkApart(s.DataDir)
 }
 
 func checkServiceNames(names []string) error {

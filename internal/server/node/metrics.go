@@ -110,6 +110,9 @@ func (c collector) collectReplicas(out chan<- prometheus.Metric) (led []*topolog
 
 func collectGauges(out chan<- prometheus.Metric, r *reading) {
 	s := groupSeries(out, r.group)
+	s.seconds("archive_lag_seconds", "For how long history has waited for the archive, or uploads have failed.",
+		max(r.Archive.GetLagMs(), r.Archive.GetFailingMs()))
+	s.gauge("archive_waiting_roots", "Ended roots that have not left for the archive.", r.Archive.GetWaitingRoots())
 	if r.group.Kind == topology.KindAuthority {
 		s.gauge("live_roots", "Roots that are not revoked.", r.LiveRoots)
 		s.gauge("pending_revokes", "Roots that are cut and not yet acknowledged.", r.PendingRevokes)

@@ -29,6 +29,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/front"
+	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
@@ -53,6 +54,8 @@ type node struct {
 	admin  *admin.Server
 	front  *front.Front
 	lock   *guard.Lock
+	keeper *generations.Keeper
+	disk   diskForecast
 
 	certificates *certificates
 	files        fileBudget
@@ -74,6 +77,12 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 		return err
 	}
 	if n.files, err = budgetOpenFiles(c, n.cache.Map()); err != nil {
+		return err
+	}
+	// The store's calls outlast the drain of the clients', which may need them.
+	storeLife, closeStore := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeStore()
+	if n.keeper, err = generations.Keep(storeLife, c, n.cache.Map(), log); err != nil {
 		return err
 	}
 	growFileTable()
@@ -124,10 +133,10 @@ func (n *node) startHost(services Services) (err error) {
 		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: n.files.tables},
 		Open: map[string]replica.Open{
 			topology.KindControl:   control.Open(c.State),
-			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner}),
+			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
 			topology.KindSink: sink.Open(sink.Config{
 				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic,
-				LedgerMemory: int64(c.LedgerMemoryMiB) << 20,
+				LedgerMemory: int64(c.LedgerMemoryMiB) << 20, Archive: n.keeper.Groups(),
 			}),
 		},
 	})
@@ -167,6 +176,7 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
+		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
 	n.lock = n.holderLock(services)
@@ -199,6 +209,8 @@ func (n *node) serve(ctx context.Context, ports *ports, services Services) error
 	case err := <-n.host.Failed():
 		// Calls under way will never be answered, so they are not waited for.
 		return explainFailure(err, n.config.DataDir)
+	case err := <-n.keeper.Stopped():
+		return err
 	case err := <-n.cache.TooOld():
 		return err
 	}
@@ -209,6 +221,8 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 	defer start(
 		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
 		n.admin.Run,
+		func(ctx context.Context) { n.disk.run(ctx, n.config.DataDir) },
+		func(ctx context.Context) { n.keeper.Run(ctx, n.cache.Map) },
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(n.apiServers(ports)...)()
@@ -293,5 +307,9 @@ func Bootstrap(c *config.Node, onlyService string) (names []string, err error) {
 			"the configuration of %s gives it no partition of %q; "+
 				"check the name, and that the node's directory is current", c.Name, onlyService)
 	}
-	return names, host.Bootstrap(c.DataDir, c.ID, c.Map, groups)
+	seed, err := generations.Seeds(context.Background(), c)
+	if err != nil {
+		return nil, err
+	}
+	return names, host.BootstrapFrom(c.DataDir, c.ID, c.Map, groups, seed)
 }

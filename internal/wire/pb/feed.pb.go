@@ -28,7 +28,9 @@ type FeedItem struct {
 	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	Grant *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// A carrier that has had a grant, and that no root holds any more.
-	Ended         []byte `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended []byte `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	// A root that its shard has archived, and whose rows the partition may archive too.
+	Final         []byte `protobuf:"bytes,55,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *FeedItem) GetGrant() *Grant {
 func (x *FeedItem) GetEnded() []byte {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *FeedItem) GetFinal() []byte {
+	if x != nil {
+		return x.Final
 	}
 	return nil
 }
@@ -734,11 +743,12 @@ var File_rootfence_internal_v1_feed_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\"\x88\x01\n" +
+	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\"\x9e\x01\n" +
 	"\bFeedItem\x122\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1c.rootfence.internal.v1.FenceR\x05fence\x122\n" +
 	"\x05grant\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.GrantR\x05grant\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\fR\x05ended\"D\n" +
+	"\x05ended\x18\x03 \x01(\fR\x05ended\x12\x14\n" +
+	"\x05final\x187 \x01(\fR\x05final\"D\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"K\n" +

@@ -7,6 +7,7 @@
 package pb
 
 import (
+	apiv1 "github.com/rootfence/rootfence/api/apiv1"
 	commonv1 "github.com/rootfence/rootfence/api/commonv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -164,7 +165,9 @@ type ListAcceptances struct {
 	// A sequence number.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The most rows to look at. It is never 0.
-	Rows          uint64 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows uint64 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Set for an epoch of an earlier generation.
+	Generation    uint32 `protobuf:"varint,55,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +219,13 @@ func (x *ListAcceptances) GetAfter() uint64 {
 func (x *ListAcceptances) GetRows() uint64 {
 	if x != nil {
 		return x.Rows
+	}
+	return 0
+}
+
+func (x *ListAcceptances) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -497,11 +507,12 @@ type Gauges struct {
 	OldestPermitMs uint64 `protobuf:"varint,5,opt,name=oldest_permit_ms,json=oldestPermitMs,proto3" json:"oldest_permit_ms,omitempty"`
 	LedgerRows     uint64 `protobuf:"varint,6,opt,name=ledger_rows,json=ledgerRows,proto3" json:"ledger_rows,omitempty"`
 	// Of a shard.
-	LiveRoots         uint64   `protobuf:"varint,7,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
-	PendingRevokes    uint64   `protobuf:"varint,8,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
-	OldestPendingMs   uint64   `protobuf:"varint,9,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
-	SigningKeysNeeded []string `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
-	SigningKeysKnown  bool     `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
+	LiveRoots         uint64               `protobuf:"varint,7,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
+	PendingRevokes    uint64               `protobuf:"varint,8,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
+	OldestPendingMs   uint64               `protobuf:"varint,9,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
+	SigningKeysNeeded []string             `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
+	SigningKeysKnown  bool                 `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
+	Archive           *apiv1.ArchiveHealth `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -613,11 +624,18 @@ func (x *Gauges) GetSigningKeysKnown() bool {
 	return false
 }
 
+func (x *Gauges) GetArchive() *apiv1.ArchiveHealth {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 var File_rootfence_internal_v1_partition_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\n" +
-	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\"\x82\x01\n" +
+	"%rootfence/internal/v1/partition.proto\x12\x15rootfence.internal.v1\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\x82\x01\n" +
 	"\x03Ops\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
 	"\bin_parts\x18\x02 \x01(\bR\ainParts\x12'\n" +
@@ -626,11 +644,14 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\aResults\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\x12#\n" +
-	"\rpartial_reply\x18\x03 \x01(\bR\fpartialReply\"O\n" +
+	"\rpartial_reply\x18\x03 \x01(\bR\fpartialReply\"o\n" +
 	"\x0fListAcceptances\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\x04R\x04rows\"B\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12\x1e\n" +
+	"\n" +
+	"generation\x187 \x01(\rR\n" +
+	"generation\"B\n" +
 	"\x0eAcceptancePage\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packedJ\x04\b\x01\x10\x02\"\x9c\x01\n" +
@@ -647,7 +668,7 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\v\n" +
-	"\tGetGauges\"\xb4\x03\n" +
+	"\tGetGauges\"\xeb\x03\n" +
 	"\x06Gauges\x12!\n" +
 	"\fview_current\x18\x01 \x01(\bR\vviewCurrent\x12\x1e\n" +
 	"\vview_age_ms\x18\x02 \x01(\x04R\tviewAgeMs\x12!\n" +
@@ -661,7 +682,8 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\x0fpending_revokes\x18\b \x01(\x04R\x0ependingRevokes\x12*\n" +
 	"\x11oldest_pending_ms\x18\t \x01(\x04R\x0foldestPendingMs\x12.\n" +
 	"\x13signing_keys_needed\x18\x19 \x03(\tR\x11signingKeysNeeded\x12,\n" +
-	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnownB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\x125\n" +
+	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchiveB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_partition_proto_rawDescOnce sync.Once
@@ -677,24 +699,26 @@ func file_rootfence_internal_v1_partition_proto_rawDescGZIP() []byte {
 
 var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rootfence_internal_v1_partition_proto_goTypes = []any{
-	(*Ops)(nil),             // 0: rootfence.internal.v1.Ops
-	(*Results)(nil),         // 1: rootfence.internal.v1.Results
-	(*ListAcceptances)(nil), // 2: rootfence.internal.v1.ListAcceptances
-	(*AcceptancePage)(nil),  // 3: rootfence.internal.v1.AcceptancePage
-	(*ListPermits)(nil),     // 4: rootfence.internal.v1.ListPermits
-	(*AwaitFence)(nil),      // 5: rootfence.internal.v1.AwaitFence
-	(*PermitPage)(nil),      // 6: rootfence.internal.v1.PermitPage
-	(*GetGauges)(nil),       // 7: rootfence.internal.v1.GetGauges
-	(*Gauges)(nil),          // 8: rootfence.internal.v1.Gauges
-	(*commonv1.Permit)(nil), // 9: rootfence.v1.Permit
+	(*Ops)(nil),                 // 0: rootfence.internal.v1.Ops
+	(*Results)(nil),             // 1: rootfence.internal.v1.Results
+	(*ListAcceptances)(nil),     // 2: rootfence.internal.v1.ListAcceptances
+	(*AcceptancePage)(nil),      // 3: rootfence.internal.v1.AcceptancePage
+	(*ListPermits)(nil),         // 4: rootfence.internal.v1.ListPermits
+	(*AwaitFence)(nil),          // 5: rootfence.internal.v1.AwaitFence
+	(*PermitPage)(nil),          // 6: rootfence.internal.v1.PermitPage
+	(*GetGauges)(nil),           // 7: rootfence.internal.v1.GetGauges
+	(*Gauges)(nil),              // 8: rootfence.internal.v1.Gauges
+	(*commonv1.Permit)(nil),     // 9: rootfence.v1.Permit
+	(*apiv1.ArchiveHealth)(nil), // 10: rootfence.v1.ArchiveHealth
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
-	9, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9,  // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
+	10, // 1: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_partition_proto_init() }

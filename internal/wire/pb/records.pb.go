@@ -44,6 +44,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Pin
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
+	//	*ShardEntry_Archive
 	//	*ShardEntry_FileOlderRoots
 	//	*ShardEntry_NameHolders
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
@@ -208,6 +209,15 @@ func (x *ShardEntry) GetBatch() *Batch {
 	return nil
 }
 
+func (x *ShardEntry) GetArchive() *ArchiveEntry {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Archive); ok {
+			return x.Archive
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetFileOlderRoots() *Empty {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_FileOlderRoots); ok {
@@ -274,6 +284,10 @@ type ShardEntry_Batch struct {
 	Batch *Batch `protobuf:"bytes,26,opt,name=batch,proto3,oneof"`
 }
 
+type ShardEntry_Archive struct {
+	Archive *ArchiveEntry `protobuf:"bytes,55,opt,name=archive,proto3,oneof"`
+}
+
 type ShardEntry_FileOlderRoots struct {
 	FileOlderRoots *Empty `protobuf:"bytes,85,opt,name=file_older_roots,json=fileOlderRoots,proto3,oneof"`
 }
@@ -303,6 +317,8 @@ func (*ShardEntry_Pin) isShardEntry_Command() {}
 func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
 func (*ShardEntry_Batch) isShardEntry_Command() {}
+
+func (*ShardEntry_Archive) isShardEntry_Command() {}
 
 func (*ShardEntry_FileOlderRoots) isShardEntry_Command() {}
 
@@ -1011,9 +1027,16 @@ type RootRecord struct {
 	// Some evidence is stored. It is set only for an epoch that began after version 1.
 	HasEvidence bool `protobuf:"varint,18,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	// Each shared carrier has its Holding.named, and the survivors are those.
-	HoldersNamed  bool `protobuf:"varint,85,opt,name=holders_named,json=holdersNamed,proto3" json:"holders_named,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldersNamed bool `protobuf:"varint,85,opt,name=holders_named,json=holdersNamed,proto3" json:"holders_named,omitempty"`
+	// Where its ArchivedEpoch is, and how many revisions of the certificate that has.
+	Archive           *Location `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
+	ArchivedRevisions uint32    `protobuf:"varint,56,opt,name=archived_revisions,json=archivedRevisions,proto3" json:"archived_revisions,omitempty"`
+	Residence         Residence `protobuf:"varint,57,opt,name=residence,proto3,enum=rootfence.internal.v1.Residence" json:"residence,omitempty"`
+	// The manifest, while it is recalled.
+	RecalledManifest []byte `protobuf:"bytes,58,opt,name=recalled_manifest,json=recalledManifest,proto3" json:"recalled_manifest,omitempty"`
+	Loss             *Loss  `protobuf:"bytes,59,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RootRecord) Reset() {
@@ -1177,6 +1200,41 @@ func (x *RootRecord) GetHoldersNamed() bool {
 		return x.HoldersNamed
 	}
 	return false
+}
+
+func (x *RootRecord) GetArchive() *Location {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *RootRecord) GetArchivedRevisions() uint32 {
+	if x != nil {
+		return x.ArchivedRevisions
+	}
+	return 0
+}
+
+func (x *RootRecord) GetResidence() Residence {
+	if x != nil {
+		return x.Residence
+	}
+	return Residence_RESIDENCE_LOCAL
+}
+
+func (x *RootRecord) GetRecalledManifest() []byte {
+	if x != nil {
+		return x.RecalledManifest
+	}
+	return nil
+}
+
+func (x *RootRecord) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
 }
 
 // As in Revocation.
@@ -1555,6 +1613,11 @@ type SinkRoot struct {
 	Grants map[uint32]*Grants `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Since version 1, a permit under this root has ended as unknown or abandoned.
 	Indeterminate bool `protobuf:"varint,5,opt,name=indeterminate,proto3" json:"indeterminate,omitempty"`
+	// Its shard archived it before this partition had started to archive.
+	Final bool `protobuf:"varint,55,opt,name=final,proto3" json:"final,omitempty"`
+	// Its rows have left the ledger for these extents. Of the fields above, only the grants mean anything.
+	Archived      bool      `protobuf:"varint,56,opt,name=archived,proto3" json:"archived,omitempty"`
+	Extents       []*Extent `protobuf:"bytes,57,rep,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1685,27 @@ func (x *SinkRoot) GetIndeterminate() bool {
 		return x.Indeterminate
 	}
 	return false
+}
+
+func (x *SinkRoot) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *SinkRoot) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
+}
+
+func (x *SinkRoot) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
 }
 
 type Grants struct {
@@ -1838,7 +1922,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa3\a\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xe4\a\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1855,7 +1939,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	" \x01(\v2\x1f.rootfence.internal.v1.ProgressH\x00R\bprogress\x12.\n" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
-	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12H\n" +
+	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
+	"\aarchive\x187 \x01(\v2#.rootfence.internal.v1.ArchiveEntryH\x00R\aarchive\x12H\n" +
 	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRoots\x12G\n" +
 	"\fname_holders\x18V \x01(\v2\".rootfence.internal.v1.NameHoldersH\x00R\vnameHoldersB\t\n" +
 	"\acommand\"D\n" +
@@ -1910,7 +1995,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xfb\x06\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x83\t\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -1935,7 +2020,12 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\facknowledged\x18\x10 \x01(\bR\facknowledged\x12\x12\n" +
 	"\x04slow\x18\x11 \x01(\bR\x04slow\x12!\n" +
 	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x12#\n" +
-	"\rholders_named\x18U \x01(\bR\fholdersNamed\x1a9\n" +
+	"\rholders_named\x18U \x01(\bR\fholdersNamed\x129\n" +
+	"\aarchive\x187 \x01(\v2\x1f.rootfence.internal.v1.LocationR\aarchive\x12-\n" +
+	"\x12archived_revisions\x188 \x01(\rR\x11archivedRevisions\x12>\n" +
+	"\tresidence\x189 \x01(\x0e2 .rootfence.internal.v1.ResidenceR\tresidence\x12+\n" +
+	"\x11recalled_manifest\x18: \x01(\fR\x10recalledManifest\x12/\n" +
+	"\x04loss\x18; \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -1969,7 +2059,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xb8\x02\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xa3\x03\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
@@ -1977,7 +2067,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12'\n" +
 	"\x0fmanifest_digest\x18\x03 \x01(\fR\x0emanifestDigest\x12C\n" +
 	"\x06grants\x18\x04 \x03(\v2+.rootfence.internal.v1.SinkRoot.GrantsEntryR\x06grants\x12$\n" +
-	"\rindeterminate\x18\x05 \x01(\bR\rindeterminate\x1aX\n" +
+	"\rindeterminate\x18\x05 \x01(\bR\rindeterminate\x12\x14\n" +
+	"\x05final\x187 \x01(\bR\x05final\x12\x1a\n" +
+	"\barchived\x188 \x01(\bR\barchived\x127\n" +
+	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x1aX\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
@@ -2054,15 +2147,20 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Releases)(nil),          // 34: rootfence.internal.v1.Releases
 	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
 	(*StoreRevisions)(nil),    // 36: rootfence.internal.v1.StoreRevisions
-	(*Empty)(nil),             // 37: rootfence.internal.v1.Empty
-	(*apiv1.CarrierSpec)(nil), // 38: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 39: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 40: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 41: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 42: rootfence.internal.v1.CutRecord
-	(*commonv1.Survivor)(nil), // 43: rootfence.v1.Survivor
-	(*Release)(nil),           // 44: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 45: rootfence.internal.v1.FeedItem
+	(*ArchiveEntry)(nil),      // 37: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 38: rootfence.internal.v1.Empty
+	(*apiv1.CarrierSpec)(nil), // 39: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 40: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 41: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 42: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 43: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 44: rootfence.internal.v1.Location
+	(Residence)(0),            // 45: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 46: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 47: rootfence.v1.Survivor
+	(*Release)(nil),           // 48: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 49: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 50: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2077,39 +2175,44 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
 	36, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
 	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	37, // 12: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	9,  // 13: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	0,  // 14: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 15: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 16: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 17: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	38, // 18: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 19: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	39, // 20: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	40, // 21: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 22: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 23: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 24: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	41, // 25: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 26: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 27: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	42, // 28: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 29: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	43, // 30: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	40, // 31: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	44, // 32: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	45, // 33: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 34: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 35: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	29, // 36: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 37: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 38: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 39: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 12: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	38, // 13: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	9,  // 14: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	0,  // 15: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 16: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 17: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 18: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	39, // 19: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 20: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	40, // 21: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	41, // 22: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 23: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 24: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 25: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	42, // 26: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 27: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 28: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	43, // 29: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 30: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	44, // 31: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	45, // 32: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	46, // 33: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	47, // 34: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	41, // 35: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	48, // 36: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	49, // 37: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 38: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 39: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	50, // 40: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	29, // 41: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 42: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 43: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 44: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2117,6 +2220,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	if File_rootfence_internal_v1_records_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_feed_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
 	file_rootfence_internal_v1_signatures_proto_init()
@@ -2132,6 +2236,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Pin)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
+		(*ShardEntry_Archive)(nil),
 		(*ShardEntry_FileOlderRoots)(nil),
 		(*ShardEntry_NameHolders)(nil),
 	}

@@ -1279,8 +1279,12 @@ type RootDetail struct {
 	Evidence   *Evidence   `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	Shard      string      `protobuf:"bytes,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Set with the evidence: the final certificates whose signatures are stored, oldest first.
-	Revisions     []*Revision       `protobuf:"bytes,15,rep,name=revisions,proto3" json:"revisions,omitempty"`
-	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Revisions []*Revision       `protobuf:"bytes,15,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	Layouts   map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Set in the archive: whose epoch it is, which a restore does not change.
+	Cluster       string `protobuf:"bytes,55,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Generation    uint32 `protobuf:"varint,56,opt,name=generation,proto3" json:"generation,omitempty"`
+	Loss          *Loss  `protobuf:"bytes,57,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1385,27 @@ func (x *RootDetail) GetRevisions() []*Revision {
 func (x *RootDetail) GetLayouts() map[string]uint32 {
 	if x != nil {
 		return x.Layouts
+	}
+	return nil
+}
+
+func (x *RootDetail) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *RootDetail) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RootDetail) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
 	}
 	return nil
 }
@@ -2109,7 +2134,7 @@ var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
+	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
 	"\x05Empty\"\xaf\x03\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
@@ -2196,7 +2221,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x8f\x04\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xfa\x04\n" +
 	"\n" +
 	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
@@ -2210,7 +2235,12 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\bevidence\x18\a \x01(\v2\x1f.rootfence.internal.v1.EvidenceR\bevidence\x12\x14\n" +
 	"\x05shard\x18\b \x01(\tR\x05shard\x12=\n" +
 	"\trevisions\x18\x0f \x03(\v2\x1f.rootfence.internal.v1.RevisionR\trevisions\x12H\n" +
-	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootDetail.LayoutsEntryR\alayouts\x1a:\n" +
+	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootDetail.LayoutsEntryR\alayouts\x12\x18\n" +
+	"\acluster\x187 \x01(\tR\acluster\x12\x1e\n" +
+	"\n" +
+	"generation\x188 \x01(\rR\n" +
+	"generation\x12/\n" +
+	"\x04loss\x189 \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +
@@ -2333,10 +2363,11 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*apiv1.ListRootsRequest)(nil), // 44: rootfence.v1.ListRootsRequest
 	(*apiv1.Root)(nil),             // 45: rootfence.v1.Root
 	(*Revision)(nil),               // 46: rootfence.internal.v1.Revision
-	(*leafv1.SignedLeaf)(nil),      // 47: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 48: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 49: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 50: rootfence.v1.AuditEvent
+	(*Loss)(nil),                   // 47: rootfence.internal.v1.Loss
+	(*leafv1.SignedLeaf)(nil),      // 48: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 49: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 50: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 51: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	34, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
@@ -2364,21 +2395,22 @@ var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	28, // 22: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
 	46, // 23: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
 	38, // 24: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
-	23, // 25: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
-	40, // 26: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	39, // 27: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	30, // 28: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	31, // 29: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	47, // 30: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
-	47, // 31: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	48, // 32: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	49, // 33: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	50, // 34: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	47, // 25: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
+	23, // 26: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	40, // 27: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	39, // 28: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	30, // 29: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	31, // 30: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	48, // 31: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
+	48, // 32: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	49, // 33: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	50, // 34: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	51, // 35: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -2386,6 +2418,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 	if File_rootfence_internal_v1_shard_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_signatures_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -18,6 +18,19 @@ tests:
           - exp_labels: {severity: critical, group: mail.0}
             exp_annotations: {summary: "mail.0 has no current view of the authority, and refuses every effect."}
 
+  - name: an archive that is a minute behind warns; one that catches up does not
+    interval: 15s
+    input_series:
+      - {series: 'rootfence_archive_lag_seconds{group="mail.0", instance="a"}', values: 0+15x6}
+      - {series: 'rootfence_archive_lag_seconds{group="jobs.0", instance="a"}', values: 0 15 30 0 0 0 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RootfenceArchiveBehind}
+      - eval_time: 90s
+        alertname: RootfenceArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, group: mail.0}
+            exp_annotations: {summary: "mail.0 cannot archive, so its disks fill and a restore would lack its history."}
+
   - name: a view that is often old warns; one old sample does not
     interval: 15s
     input_series:

@@ -145,7 +145,7 @@ func (h *History) answered(e *Effect, payload string, a Answer) {
 		if holder := h.permits[permitID{e.Carrier, e.Service, r.Attempt}]; holder == nil || r.Result != holder.Name {
 			Violate(P7, "%s got the answer %+v, which that attempt never kept", e, r)
 		}
-	case e.Receipt != nil && *e.Receipt != *r, a.First && e.made:
+	case e.Receipt != nil && *e.Receipt != *r && !h.answerExpired(*e.Receipt, *r), a.First && e.made:
 		Violate(P7, "%s has two receipts: %+v and %+v", e, e.Receipt, r)
 	default:
 		e.Receipt, e.made = r, e.made || a.First

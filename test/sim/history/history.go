@@ -52,6 +52,9 @@ func Violate(promise Promise, format string, args ...any) {
 
 // History is the record of one run.
 type History struct {
+	// AnswersExpire says that the cluster has an archive, to which no upstream's answer goes.
+	AnswersExpire bool
+
 	// Roots, Carriers and Effects are in the order in which clients came to know them.
 	Roots    []*Root
 	Carriers []*Carrier

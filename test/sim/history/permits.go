@@ -110,7 +110,7 @@ func (h *History) Settle(holder *Holder, outcome ident.Outcome) func(Answer) {
 		case r.Attempt != holder.permit || !holder.claimed[r.Outcome] || a.First && r.Outcome != outcome:
 			Violate(Truthful,
 				"%s: attempt %d got the receipt %+v, which nobody asked for", holder.Effect, holder.permit, r)
-		case holder.settlement != nil && *holder.settlement != *r:
+		case holder.settlement != nil && *holder.settlement != *r && !h.answerExpired(*holder.settlement, *r):
 			Violate(P7, "%s: attempt %d settled as %+v and as %+v", holder.Effect, holder.permit, holder.settlement, r)
 		default:
 			holder.settlement = r

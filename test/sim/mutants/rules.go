@@ -6,7 +6,9 @@ const (
 	restart = "internal/replica/restart.go"
 )
 
-var mutants = []mutant{
+var mutants = append(rules, archiveMutants...)
+
+var rules = []mutant{
 	// The rules of model/grow.pml. The tests of packages token and certificate hold the other two.
 	{"FENCE_BY_MAP", []edit{
 		{shard + "routes.go", "if added := layouts.Of(service); added != 0 {", "if added := 0; added != 0 {"},

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/internal/server/objectstore"
+)
+
+var archiveAfterUsage = fmt.Sprintf(
+	"how long an ended root, and its upstreams' answers, stay on the nodes (default %v)", config.DefaultArchiveAfter)
+
+const restoreFromUsage = "take the place of a lost cluster, whose archive is at this `DIR` or s3:// URL"
+
+func newArchiveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "archive", Short: "Give a cluster an archive, and check one"}
+	command.AddCommand(newArchiveSetCommand(), newArchiveCheckCommand())
+	return command
+}
+
+func newArchiveSetCommand() *cobra.Command {
+	var dir string
+	var after time.Duration
+	command := &cobra.Command{
+		Use:   "set LOCATION --dir DIR",
+		Short: "Give a cluster an archive, or change how long roots stay on its nodes",
+		Long: `Give a cluster an archive: an s3:// URL, or a directory that this machine and every node share.
+It rewrites each node's node.json and keys.json in DIR. Copy those to the nodes, and do a rolling restart.
+
+To move an archive, copy all of it first.`,
+		Example: "  rootfence archive set s3://acme-fence/production --after 24h --dir cluster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			setting, err := config.NewArchive(args[0], after)
+			if err != nil {
+				return err
+			}
+			plan, err := config.ReadPlan(dir)
+			if err != nil {
+				return err
+			}
+			if err := generations.SetArchive(command.Context(), plan, dir, setting); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
+				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
+				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
+			return err
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the `DIR` that rootfence init wrote")
+	command.Flags().DurationVar(&after, "after", 0, archiveAfterUsage)
+	requireFlags(command, "dir")
+	cobra.CheckErr(command.MarkFlagDirname("dir"))
+	return command
+}
+
+func newArchiveCheckCommand() *cobra.Command {
+	var trustFile string
+	command := &cobra.Command{
+		Use:   "check LOCATION --trust FILE",
+		Short: "Check a whole archive offline",
+		Long: `Read a whole archive, and check it with nothing but the cluster's public keys: that no batch is
+missing or changed, that every certificate verifies, and that each archived ledger is the one that its
+certificate signs. It needs no running cluster, and changes nothing.
+
+It exits 0 if all is well, 3 if it lists problems, and 1 if it could not check.`,
+		Example: "  rootfence archive check /mnt/fence --trust trust.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	output := addOutputFlags(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		report, err := checkArchive(command.Context(), args[0], trustFile)
+		if err != nil {
+			return err
+		}
+		err = output.print(command, report, func(w io.Writer) error { return writeArchiveReport(w, report) })
+		if err == nil && report.ProblemCount > 0 {
+			return ExitError{Code: exitNotWell}
+		}
+		return err
+	}
+	command.Flags().StringVar(&trustFile, "trust", "", "the trust.json `FILE` of the newest generation")
+	requireFlags(command, "trust")
+	return command
+}
+
+func checkArchive(ctx context.Context, location, trustFile string) (*generations.Report, error) {
+	trust, trustErr := certificate.ReadTrust(trustFile)
+	store, err := objectstore.Open(ctx, location)
+	if err := errors.Join(trustErr, err); err != nil {
+		return nil, err
+	}
+	return generations.Check(ctx, store, trust)
+}
+
+func writeArchiveReport(w io.Writer, r *generations.Report) error {
+	say(w, "generations:   %d", r.Generations)
+	say(w, "batches:       %d, with %d rows", r.Batches, r.Rows)
+	say(w, "certificates:  %d, of which %d with their whole ledger", r.Certificates, r.Ledgers)
+	say(w, "audit blocks:  %d", r.AuditBlocks)
+	if r.ProblemCount == 0 {
+		say(w, "The archive is sound, and has the cluster's history until %s.", timeText(r.KnownUntilMs))
+		return nil
+	}
+	say(w, "The archive has %d problems:", r.ProblemCount)
+	writeList(w, r.Problems)
+	return nil
+}
+
+// writeRestored says what an operator must know of a cluster that has taken a lost one's place.
+func writeRestored(w io.Writer, from *generations.Origin) {
+	if from == nil {
+		return
+	}
+	say(w, "Restored from the cluster %s, whose history is known until %s.", from.Cluster, timeText(from.KnownUntilMs))
+	say(w, "All its roots have ended, and its tokens and API keys work no more. Those that had no certificate")
+	say(w, "are forced, and get an incomplete one: see `rootfence root list --state forced`.")
+	say(w, "")
+}
+
+// writeStorage says how long the disks would last, and how the archive keeps up.
+func writeStorage(w io.Writer, health *apiv1.Health) {
+	var first *apiv1.NodeStatus
+	archives := false
+	for _, n := range health.Nodes {
+		archives = archives || n.Status.GetArchives()
+		if n.Status != nil && n.Status.DiskDaysLeft != nil &&
+			(first == nil || n.Status.GetDiskDaysLeft() < first.GetDiskDaysLeft()) {
+			first = n.Status
+		}
+	}
+	left := "Days of disk left: no limit in sight, since no disk is filling."
+	if first != nil {
+		left = fmt.Sprintf("At the recent rate, %s has %.1f days of disk left.", first.Name, first.GetDiskDaysLeft())
+	}
+	if !archives {
+		say(w, "There is no archive, so nothing is ever deleted. %s", left)
+		return
+	}
+	var lagMs, waiting uint64
+	for _, g := range health.Groups {
+		lagMs, waiting = max(lagMs, g.Archive.GetLagMs()), max(waiting, g.Archive.GetWaitingRoots())
+	}
+	say(w, "The archive's uploads are %s behind, and up to %d ended roots wait in a group. %s",
+		cmp.Or(ageText(lagMs), "0s"), waiting, left)
+}

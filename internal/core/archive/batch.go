@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// A batch's object is the length of a pb.SignedBatch, that message, the notes and the rows.
+const (
+	maxHeaderBytes = 1 << 10
+	// signedAs keeps a batch's signature from passing for any other.
+	signedAs = "rootfence archive batch v1\x00"
+	// folderBits of a batch's number change within one folder.
+	folderBits = 12
+)
+
+func (f Folder) batchName(number uint64) string {
+	return f.path("stream/%08x/%011x", number>>folderBits, number)
+}
+
+// Batch is a batch in the archive whose header has been read.
+type Batch struct {
+	*pb.BatchHeader
+	signed *pb.SignedBatch
+	store  Store
+	name   string
+	// start is where the notes begin.
+	start int64
+}
+
+// OpenBatch reads a batch's header. It does not check the signature.
+func (f Folder) OpenBatch(number uint64) (*Batch, error) {
+	b := &Batch{BatchHeader: &pb.BatchHeader{}, signed: &pb.SignedBatch{}, store: f.Store, name: f.batchName(number)}
+	data, err := f.Store.Get(b.name, 0, maxHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	in := codec.Reader{Rest: data}
+	if proto.Unmarshal(in.Bytes(), b.signed) != nil || proto.Unmarshal(b.signed.Header, b.BatchHeader) != nil {
+		return nil, damaged(b.name, "its header is malformed")
+	}
+	if b.Info.GetNumber() != number || b.Group != f.Group || b.Generation != f.Generation ||
+		max(b.Info.NotesBytes, b.Info.RowsBytes) > MaxObject {
+		return nil, damaged(b.name, "its header is not this batch's")
+	}
+	b.start = int64(len(data) - len(in.Rest))
+	return b, nil
+}
+
+// Verify checks that the batch is of the trust file's cluster, and signed by one of the signer's keys.
+func (b *Batch) Verify(trust *certificate.Trust, signer string) error {
+	signedIt := func(k certificate.TrustedKey) bool {
+		return k.Signer == signer && k.ID == b.signed.KeyId &&
+			ed25519.Verify(k.PublicKey, append([]byte(signedAs), b.signed.Header...), b.signed.Signature)
+	}
+	if b.Cluster != trust.Cluster || !slices.ContainsFunc(trust.Keys, signedIt) {
+		return damaged(b.name, fmt.Sprintf("no key of %q in the trust file has signed it", signer))
+	}
+	return nil
+}
+
+// Notes reads the batch's notes, for EachNote.
+func (b *Batch) Notes() ([]byte, error) { return b.part(0, b.Info.NotesBytes, b.NotesSha256) }
+
+// Rows reads the batch's rows, for EachRow.
+func (b *Batch) Rows() ([]byte, error) {
+	return b.part(b.Info.NotesBytes, b.Info.RowsBytes, b.RowsSha256)
+}
+
+func (b *Batch) part(offset, length uint64, digest []byte) (data []byte, err error) {
+	if length > 0 {
+		if data, err = b.store.Get(b.name, b.start+int64(offset), int64(length)); err != nil {
+			return nil, err
+		}
+	}
+	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], digest) {
+		return nil, damaged(b.name, "its content has another digest than its header says")
+	}
+	return data, nil
+}
+
+// NewestBatch returns the highest number that a batch has, or 0.
+func (f Folder) NewestBatch() (uint64, error) {
+	folders, err := f.Store.List(f.path("stream"))
+	if err != nil {
+		return 0, err
+	}
+	for _, folder := range slices.Backward(folders) {
+		if _, err := strconv.ParseUint(folder, 16, 64); err != nil {
+			continue // File managers and copying tools leave files of their own.
+		}
+		names, err := f.Store.List(f.path("stream/%s", folder))
+		if err != nil {
+			return 0, err
+		}
+		for _, name := range slices.Backward(names) {
+			if number, err := strconv.ParseUint(name, 16, 64); err == nil {
+				return number, nil
+			}
+		}
+	}
+	return 0, nil
+}
+
+// Newest describes the last batch that the signer has signed. It is nil if there is none, or the last few are damaged.
+func (f Folder) Newest(trust *certificate.Trust, signer string) (*pb.BatchInfo, error) {
+	const tries = 4
+	newest, err := f.NewestBatch()
+	for number := newest; err == nil && number > 0 && number+tries > newest; number-- {
+		var batch *Batch
+		if batch, err = f.OpenSigned(number, trust, signer); err == nil {
+			return batch.Info, nil
+		} else if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
+			err = nil
+		}
+	}
+	return nil, err
+}
+
+// OpenSigned is OpenBatch and Verify.
+func (f Folder) OpenSigned(number uint64, trust *certificate.Trust, signer string) (*Batch, error) {
+	batch, err := f.OpenBatch(number)
+	if err != nil {
+		return nil, err
+	}
+	return batch, batch.Verify(trust, signer)
+}
+
+// sealed is a batch that a group still holds.
+type sealed struct {
+	info        *pb.BatchInfo
+	notes, rows []byte
+}
+
+// RolledBackError says that the archive has history which a group's replicas have lost.
+type RolledBackError struct {
+	Group string
+	Batch uint64
+}
+
+func (e *RolledBackError) Error() string {
+	return fmt.Sprintf("the archive has history of %s that its replicas lack (batch %d), so their disks were rolled "+
+		"back and revoked tokens would work again; put the newest data directories back, or restore the archive "+
+		"as a new generation", e.Group, e.Batch)
+}
+
+// ship uploads a batch, unless the archive has another under its number.
+func (f Folder) ship(s sealed, config *Config, owner string) error {
+	number, signer := s.info.Number, config.Signers[owner]
+	switch there, err := f.OpenBatch(number); {
+	case errors.Is(err, ErrMissing), errors.Is(err, ErrDamaged):
+	case err != nil:
+		return err
+	case there.Info.TimeMs != s.info.TimeMs && there.Verify(config.Trust, owner) == nil:
+		return &RolledBackError{Group: f.Group, Batch: number}
+	}
+	notes, rows := sha256.Sum256(s.notes), sha256.Sum256(s.rows)
+	header := store.Encode(&pb.BatchHeader{
+		Cluster: config.Trust.Cluster, Generation: f.Generation, Group: f.Group, Info: s.info,
+		NotesSha256: notes[:], RowsSha256: rows[:],
+	})
+	signed := store.Encode(&pb.SignedBatch{
+		Header: header, KeyId: signer.KeyID, Signature: ed25519.Sign(signer.Key, append([]byte(signedAs), header...)),
+	})
+	return PutChecked(f.Store, f.batchName(number), slices.Concat(codec.AppendBytes(nil, signed), s.notes, s.rows))
+}

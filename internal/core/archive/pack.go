@@ -1,0 +1,90 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// digestBytes is how much of an item's SHA-256 a tombstone keeps. To pass off other bytes takes a second preimage.
+const digestBytes = 12
+
+// PackBytes is the size at which a pack is full.
+const PackBytes = 16 << 20
+
+func digestOf(item []byte) []byte {
+	sum := sha256.Sum256(item)
+	return sum[:digestBytes]
+}
+
+// Pack gathers the items of one object.
+type Pack struct {
+	data  []byte
+	items []*pb.Location
+}
+
+// Add appends an item. Its location is whole once the pack has been uploaded.
+func (p *Pack) Add(item []byte) *pb.Location {
+	at := &pb.Location{Offset: uint32(len(p.data)), Length: uint32(len(item)), Digest: digestOf(item)}
+	p.data, p.items = append(p.data, item...), append(p.items, at)
+	return at
+}
+
+// Full reports that the pack should take no more.
+func (p *Pack) Full() bool { return len(p.data) >= PackBytes }
+
+// packName spreads packs over folders, since a year has millions.
+func (f Folder) packName(pack uint64) string { return f.path("packs/%03x/%016x", pack>>52, pack) }
+
+// upload names the pack by its content, so a second try, or a deposed leader, can replace it only with the same.
+func (f Folder) upload(p *Pack) error {
+	if len(p.items) == 0 {
+		return nil
+	}
+	sum := sha256.Sum256(p.data)
+	pack := binary.BigEndian.Uint64(sum[:])
+	for _, at := range p.items {
+		at.Generation, at.Pack = f.Generation, pack
+	}
+	return PutChecked(f.Store, f.packName(pack), p.data)
+}
+
+// PutChecked writes an object, and reads it back.
+func PutChecked(store Store, name string, data []byte) error {
+	if err := store.Put(name, data); err != nil {
+		return err
+	}
+	stored, err := store.Get(name, 0, int64(len(data))+1)
+	if err == nil && !bytes.Equal(stored, data) {
+		return damaged(name, "it was read back with other bytes")
+	}
+	return err
+}
+
+// Read returns an item of this group, from whichever generation wrote it.
+func (f Folder) Read(at *pb.Location) ([]byte, error) {
+	f.Generation = at.Generation
+	name := f.packName(at.Pack)
+	item, err := f.Store.Get(name, int64(at.Offset), int64(at.Length))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(digestOf(item), at.Digest) {
+		return nil, damaged(name, fmt.Sprintf("the %d bytes at %d have another digest", at.Length, at.Offset))
+	}
+	return item, nil
+}
+
+// ReadMessage is Read for an item that is a message.
+func (f Folder) ReadMessage(at *pb.Location, into proto.Message) error {
+	item, err := f.Read(at)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(item, into)
+}

@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// Past is what a new generation's group begins from: some batches of the same group in the generation before.
+type Past struct {
+	Folder
+	// First and Last are the batches. Both are 0 for a group that wrote none.
+	First, Last uint64
+	// Loss describes the generation before, and RestoredMs is when this one began.
+	Loss       *pb.Loss
+	RestoredMs int64
+	// Trust has that generation's keys, and Signer is who signs the group's batches.
+	Trust  *certificate.Trust
+	Signer string
+}
+
+// readAhead is how many batches a restore reads at a time.
+const readAhead = 8
+
+// EachNote visits the notes of all the batches, in order.
+func (p *Past) EachNote(visit func(Note) error) error {
+	type fetched struct {
+		notes []byte
+		err   error
+	}
+	fetch := func(number uint64) <-chan fetched {
+		result := make(chan fetched, 1)
+		go func() {
+			var notes []byte
+			batch, err := p.OpenSigned(number, p.Trust, p.Signer)
+			if err == nil {
+				notes, err = batch.Notes()
+			}
+			result <- fetched{notes, err}
+		}()
+		return result
+	}
+	var coming []<-chan fetched
+	for number := max(p.First, 1); number <= p.Last; number++ {
+		for next := number + uint64(len(coming)); next <= p.Last && len(coming) < readAhead; next++ {
+			coming = append(coming, fetch(next))
+		}
+		batch := <-coming[0]
+		coming = coming[1:]
+		if batch.err == nil {
+			batch.err = EachNote(batch.notes, visit)
+		}
+		if batch.err != nil {
+			return fmt.Errorf("batch %d of %s: %w", number, p.Group, batch.err)
+		}
+	}
+	return nil
+}
+
+// seedBytes is how much a Seeder holds before it writes.
+const seedBytes = 32 << 20
+
+// Seeder writes keys into a new store, many at a time. The last write to a key stands.
+type Seeder struct {
+	DB store.DB
+	// waiting has nil for a key to delete.
+	waiting map[string][]byte
+	bytes   int
+}
+
+// Write takes the note of a mirrored table.
+func (s *Seeder) Write(note Note) error {
+	if s.waiting == nil {
+		s.waiting = map[string][]byte{}
+	}
+	var value []byte
+	if note.Kind&Deleted == 0 {
+		value = append([]byte{}, note.Value...)
+	}
+	key := string(append([]byte{note.Kind &^ Deleted}, note.Key...))
+	if _, again := s.waiting[key]; !again {
+		s.bytes += len(key) + len(value)
+	}
+	if s.waiting[key] = value; s.bytes < seedBytes {
+		return nil
+	}
+	return s.Flush()
+}
+
+// Flush stores all that has been written.
+func (s *Seeder) Flush() error {
+	waiting := s.waiting
+	s.waiting, s.bytes = nil, 0
+	return s.DB.Commit(func(w store.Writer) {
+		for _, key := range slices.Sorted(maps.Keys(waiting)) {
+			if value := waiting[key]; value == nil {
+				w.Delete([]byte(key))
+			} else {
+				w.Set([]byte(key), value)
+			}
+		}
+	})
+}
+
+// Save stores a machine's changes at once.
+func Save(db store.DB, changes store.Checkpoint) error {
+	err := db.Commit(changes.Write)
+	if err == nil {
+		changes.Done()
+	}
+	return err
+}

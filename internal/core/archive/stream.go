@@ -1,0 +1,305 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// streamPrefix is the key prefix that a machine with a Stream must leave to it. These bytes follow it.
+const (
+	streamPrefix = 'o'
+
+	stateKey = "s"
+	// The parts of a batch, by its number.
+	infoPart  = 'i'
+	notesPart = 'n'
+	rowsPart  = 'r'
+	// A queue's items, by the queue and their place in it.
+	queuePart = 'q'
+)
+
+// batchBytes is the size at which a batch is sealed without waiting for the leader.
+const batchBytes = 8 << 20
+
+// Stream is the part of a state machine that says what has changed. It keeps each batch until that is in the
+// archive, so an outage of the store takes disk and loses nothing. Until it is started, it ignores all notes.
+type Stream struct {
+	table *store.Table[[]byte]
+	state *pb.StreamState
+	// notes and rows are the open batch. They only grow, so a slice of them is a snapshot.
+	notes, rows []byte
+	sweeping    bool
+	// mirrored has the tables whose writes are noted, by prefix.
+	mirrored map[byte]Table
+}
+
+// Table is a store.Table of any values.
+type Table interface {
+	Prefix() byte
+	Observe(func(key string, value []byte, present bool))
+	Repeat(key string)
+}
+
+// Deleted is set in the kind of a note that says that a mirrored table has lost a key.
+const Deleted = 0x80
+
+func partKey(part byte, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{part}, number))
+}
+
+func storedState(state store.Reader) *pb.StreamState {
+	value, _ := state.Get(append([]byte{streamPrefix}, stateKey...))
+	return decodeStored[pb.StreamState](value)
+}
+
+func decodeStored[M any, V interface {
+	*M
+	proto.Message
+}](value []byte) V {
+	message := V(new(M))
+	if err := proto.Unmarshal(value, message); err != nil {
+		panic(&store.ReadError{Err: fmt.Errorf("the archive's stream: %w", err)})
+	}
+	return message
+}
+
+// OpenStream returns the stream that state holds. It notes each write to a mirrored table as it will be stored,
+// with the table's prefix as the kind.
+func OpenStream(state store.Reader, mirrored ...Table) *Stream {
+	s := &Stream{
+		table: store.NewBytesTable(state, streamPrefix, 0), state: storedState(state), mirrored: map[byte]Table{},
+	}
+	for _, table := range mirrored {
+		s.mirrored[table.Prefix()] = table
+	}
+	if s.Started() {
+		s.mirror()
+		s.notes = slices.Clip(s.table.Get(partKey(notesPart, s.Open())))
+		s.rows = slices.Clip(s.table.Get(partKey(rowsPart, s.Open())))
+	}
+	return s
+}
+
+func (s *Stream) mirror() {
+	for prefix, table := range s.mirrored {
+		table.Observe(func(key string, value []byte, present bool) {
+			if present {
+				s.Note(prefix, key, value)
+			} else {
+				s.Note(prefix|Deleted, key)
+			}
+		})
+	}
+}
+
+// Started reports that the group archives.
+func (s *Stream) Started() bool { return s.state.Generation != 0 }
+
+// Generation returns the cluster's, once the stream has started.
+func (s *Stream) Generation() uint32 { return s.state.Generation }
+
+// Open returns the number of the batch that takes the next note.
+func (s *Stream) Open() uint64 { return s.state.Sealed + 1 }
+
+// Note adds a change. Its kind, key and value mean what the machine likes. The value is its parts, joined.
+func (s *Stream) Note(kind byte, key string, value ...[]byte) {
+	if !s.Started() {
+		return
+	}
+	before, size := len(s.notes), 0
+	for _, part := range value {
+		size += len(part)
+	}
+	s.notes = binary.AppendUvarint(codec.AppendBytes(append(s.notes, kind), key), uint64(size))
+	for _, part := range value {
+		s.notes = append(s.notes, part...)
+	}
+	if added := uint64(len(s.notes) - before); s.sweeping {
+		s.state.SweepingBytes += added
+	} else {
+		s.state.ChangedBytes += added
+	}
+	s.sealIfFull()
+}
+
+// NoteMessage is Note for a value that is a message.
+func (s *Stream) NoteMessage(kind byte, key string, value proto.Message) {
+	if s.Started() {
+		s.Note(kind, key, store.Encode(value))
+	}
+}
+
+// Note is one change in a batch. Key and Value point into the batch.
+type Note struct {
+	Kind       byte
+	Key, Value []byte
+}
+
+// EachNote visits a batch's notes in order, until one gives an error.
+func EachNote(notes []byte, visit func(Note) error) error {
+	for in := (codec.Reader{Rest: notes}); len(in.Rest) > 0; {
+		note := Note{Kind: in.Byte(), Key: in.Bytes(), Value: in.Bytes()}
+		if in.Failed {
+			return errors.New("a note is malformed")
+		}
+		if err := visit(note); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddRow adds a ledger's new row. The stream must have started.
+func (s *Stream) AddRow(root ident.Root, row *ledger.Row) {
+	s.rows = ledger.AppendArchived(codec.AppendBytes(s.rows, root), root, row)
+	s.sealIfFull()
+}
+
+// EachRow visits a batch's rows in order, until visit returns false. A row is valid only during its visit.
+func EachRow(rows []byte, visit func(ident.Root, *ledger.Row) bool) error {
+	var row ledger.Row
+	for in := (codec.Reader{Rest: rows}); len(in.Rest) > 0; {
+		root := ident.Root(codec.View(in.Bytes()))
+		if !ledger.ReadArchived(&in, root, &row) || !IsRoot(root) {
+			return errMalformedRow
+		}
+		if !visit(root, &row) {
+			break
+		}
+	}
+	return nil
+}
+
+// IsRoot reports whether the bytes are a root's key.
+func IsRoot[B ~string | ~[]byte](key B) bool { return len(key) > 0 && ident.RootLen(key) == len(key) }
+
+func (s *Stream) sealIfFull() {
+	if len(s.notes)+len(s.rows) >= batchBytes {
+		s.seal()
+	}
+}
+
+func (s *Stream) seal() {
+	s.saveOpen()
+	s.state.Sealed++
+	s.table.Put(partKey(infoPart, s.state.Sealed), store.Encode(&pb.BatchInfo{
+		Number: s.state.Sealed, TimeMs: s.state.TimeMs, RestoreFrom: s.state.RestoreFrom,
+		NotesBytes: uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
+	}))
+	s.notes, s.rows = make([]byte, 0, len(s.notes)*9/8), make([]byte, 0, len(s.rows)*9/8)
+}
+
+func (s *Stream) saveOpen() {
+	s.table.Put(partKey(notesPart, s.Open()), slices.Clip(s.notes))
+	s.table.Put(partKey(rowsPart, s.Open()), slices.Clip(s.rows))
+}
+
+// info describes a batch that is sealed and not yet shipped.
+func (s *Stream) info(number uint64) *pb.BatchInfo {
+	return decodeStored[pb.BatchInfo](s.table.Get(partKey(infoPart, number)))
+}
+
+func (s *Stream) batch(number uint64) sealed {
+	defer s.table.Trim()
+	return sealed{s.info(number), s.table.Get(partKey(notesPart, number)), s.table.Get(partKey(rowsPart, number))}
+}
+
+// Start begins the stream. A machine that is not empty must be swept before it can be restored.
+func (s *Stream) Start(generation uint32, empty bool) {
+	if s.Started() {
+		return
+	}
+	s.state.Generation, s.state.Taken, s.state.Added = generation, make([]uint64, queues), make([]uint64, queues)
+	s.mirror()
+	if empty {
+		s.state.RestoreFrom = 1
+	}
+}
+
+// Apply does the stream's part of an entry. A swept key of no mirrored table is a root, for the machine to note again.
+func (s *Stream) Apply(e *pb.ArchiveEntry, empty bool, noteAgain func(ident.Root)) {
+	if e.Start != 0 {
+		s.Start(e.Start, empty)
+	}
+	s.state.TimeMs, s.sweeping = e.TimeMs, true
+	for _, key := range e.Sweep {
+		if table := s.mirrored[key[0]]; table != nil {
+			table.Repeat(string(key[1:]))
+		} else {
+			noteAgain(ident.Root(key[1:]))
+		}
+	}
+	s.sweeping = false
+	if e.SweptFrom != 0 {
+		s.state.RestoreFrom = e.SweptFrom
+		s.state.SweptBytes, s.state.SweepingBytes, s.state.ChangedBytes = s.state.SweepingBytes, 0, 0
+	}
+	s.take(Queue(e.Queue), e.Taken)
+	for _, root := range e.Deferred {
+		s.Push(Later, ident.Root(root))
+	}
+	for ; s.state.Shipped < e.Shipped; s.state.Shipped++ {
+		for _, part := range []byte{infoPart, notesPart, rowsPart} {
+			s.table.Delete(partKey(part, s.state.Shipped+1))
+		}
+	}
+	if e.Seal {
+		s.seal()
+	}
+	s.table.Trim()
+}
+
+// Checkpoint freezes the changes since the last one.
+func (s *Stream) Checkpoint() store.Checkpoint {
+	if s.Started() {
+		s.saveOpen()
+		s.table.Put(stateKey, store.Encode(s.state))
+	}
+	return s.table.Checkpoint()
+}
+
+// Queue is a list of roots that wait to be archived, oldest first. A root may be in it several times.
+type Queue uint8
+
+// The queues.
+const (
+	// Soon has roots that are due at once.
+	Soon Queue = iota
+	// Later has roots that are due Config.After after they were added.
+	Later
+	queues = 2
+)
+
+func queueKey(q Queue, place uint64) string { return partKey(queuePart, uint64(q)<<56|place) }
+
+// Push adds a root to a queue, if the stream has started.
+func (s *Stream) Push(q Queue, root ident.Root) {
+	if s.Started() {
+		item := append(binary.AppendUvarint(nil, uint64(s.state.TimeMs)), root...)
+		s.table.Put(queueKey(q, s.state.Added[q]), item)
+		s.state.Added[q]++
+	}
+}
+
+func (s *Stream) peek(q Queue, place uint64) (root ident.Root, addedMs int64) {
+	defer s.table.Trim()
+	in := codec.Reader{Rest: s.table.Get(queueKey(q, place))}
+	addedMs = int64(in.Uvarint())
+	return ident.Root(in.Rest), addedMs
+}
+
+func (s *Stream) take(q Queue, through uint64) {
+	for ; s.state.Taken[q] < through; s.state.Taken[q]++ {
+		s.table.Delete(queueKey(q, s.state.Taken[q]))
+	}
+}

@@ -1,0 +1,290 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// A leader looks this often whether the store has answered a read, or an upload.
+	readPoll   = time.Millisecond
+	uploadPoll = 10 * time.Millisecond
+	// rootsPerEntry keeps an entry to about a millisecond of a group's work.
+	rootsPerEntry = 128
+	// maxFailure bounds the text of a store's error.
+	maxFailure = 400
+)
+
+// Host is what a Worker needs of its group's leader.
+type Host struct {
+	Leader replica.Leader
+	Group  *topology.Group
+	State  store.Reader
+	Stream *Stream
+	// Propose commits an entry, and then calls applied.
+	Propose func(entry *pb.ArchiveEntry, applied func())
+	// RootsPrefix is that of the table of roots, which a sweep lists along with the mirrored ones.
+	RootsPrefix byte
+	// Move archives roots that are due. It calls done with an entry that says what became of the first few of them.
+	// After an error it is given the same roots again.
+	Move func(from Queue, roots []ident.Root, done func(entry *pb.ArchiveEntry, moved int, err error))
+}
+
+// Worker is the part of a leader that talks to the object store. Without a Config it only refuses reads.
+type Worker struct {
+	config *Config
+	host   Host
+	folder Folder
+	jobs   []*job
+	reads  reads
+
+	// uploaded is the last batch that this leader knows to be in the archive.
+	uploaded          uint64
+	sealedAt          replica.Instant
+	seal, ship, sweep task
+	move              task
+	// moveFrom is the queue that goes first next time.
+	moveFrom Queue
+	sweeper  sweeper
+}
+
+// task is a duty that runs again and again, one run at a time.
+type task struct {
+	busy  bool
+	dueAt replica.Instant
+	// failure is the last run's, and failingSince the time of the first failure since a success.
+	failure      error
+	failingSince replica.Instant
+}
+
+// job waits for the store, off the group's goroutine.
+type job struct {
+	finished chan struct{}
+	poll     time.Duration
+	done     func()
+}
+
+// NewWorker returns a new leader's worker. Its error says that the group has lost history, and must not serve.
+func NewWorker(config *Config, host Host) (*Worker, error) {
+	w := &Worker{config: config, host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
+	if config == nil {
+		return w, nil
+	}
+	w.folder = Folder{Store: config.Store, Generation: host.Leader.Map().Proto.Generation, Group: host.Group.Name}
+	// The batch was sealed before this node started, so every later leader has applied that.
+	newest, s := config.Newest[host.Group.ID], host.Stream
+	number := newest.GetNumber()
+	if number > s.state.Sealed || number > s.state.Shipped && newest.TimeMs != s.info(number).TimeMs {
+		err := &RolledBackError{Group: host.Group.Name, Batch: number}
+		config.Stop(err)
+		return nil, err
+	}
+	return w, nil
+}
+
+// Refusal is the replica.Role of a group that must not serve.
+type Refusal struct{ Cause error }
+
+// Request refuses.
+func (r Refusal) Request(_ proto.Message, reply replica.Reply) {
+	reply(nil, reason.Unavailable.Errorf("%v", r.Cause))
+}
+
+// Step does nothing.
+func (Refusal) Step() replica.Instant { return replica.Never }
+
+func (w *Worker) start(poll time.Duration, work, done func()) {
+	j := &job{finished: make(chan struct{}), poll: poll, done: done}
+	w.jobs = append(w.jobs, j)
+	w.config.Go(func() {
+		defer close(j.finished)
+		work()
+	})
+}
+
+func (w *Worker) finishJobs() {
+	var finished []*job
+	w.jobs = slices.DeleteFunc(w.jobs, func(j *job) bool {
+		select {
+		case <-j.finished:
+			finished = append(finished, j)
+			return true
+		default:
+			return false
+		}
+	})
+	for _, j := range finished {
+		j.done()
+	}
+}
+
+// Step does what is due, and returns when it wants to run again. It goes before the rest of its leader's step.
+func (w *Worker) Step(now replica.Instant) replica.Instant {
+	if w.config == nil || w.host.Leader.Version() < topology.ThirdVersion {
+		return replica.Never
+	}
+	w.finishJobs()
+	wake := min(w.run(&w.seal, now, (*Worker).sealBatch), w.expireReads(now))
+	if w.host.Stream.Started() {
+		wake = min(wake, w.run(&w.ship, now, (*Worker).shipBatch), w.run(&w.move, now, (*Worker).moveRoots),
+			w.run(&w.sweep, now, (*Worker).sweepKeys))
+	}
+	for _, j := range w.jobs {
+		wake = min(wake, now+j.poll)
+	}
+	return wake
+}
+
+// run starts a task if it is due. The task calls end, at once or later.
+func (w *Worker) run(t *task, now replica.Instant, begin func(*Worker)) replica.Instant {
+	if !t.busy && now >= t.dueAt {
+		t.busy = true
+		begin(w)
+	}
+	if t.busy {
+		return replica.Never
+	}
+	return t.dueAt
+}
+
+// end has the task run again after the pause, or after a period if it failed.
+func (w *Worker) end(t *task, pause time.Duration, err error) {
+	now := w.host.Leader.Now()
+	if err != nil {
+		pause = w.config.period()
+		if t.failure == nil {
+			t.failingSince = now
+		}
+	}
+	t.busy, t.dueAt, t.failure = false, now+pause, err
+}
+
+// Propose commits an entry, and then calls applied.
+func (w *Worker) Propose(entry *pb.ArchiveEntry, applied func()) {
+	entry.TimeMs, entry.Shipped = w.host.Leader.WallTime().UnixMilli(), w.uploaded
+	w.host.Propose(entry, applied)
+}
+
+// sealBatch seals an empty batch now and then too, which shows a restore how recent its history is.
+func (w *Worker) sealBatch() {
+	s, now, period := w.host.Stream, w.host.Leader.Now(), w.config.period()
+	entry := &pb.ArchiveEntry{Seal: true}
+	switch {
+	case !s.Started():
+		entry.Start = w.folder.Generation
+	case len(s.notes)+len(s.rows) == 0 && now < w.sealedAt+idlePeriod && !w.sweeper.unsealed:
+		w.end(&w.seal, period, nil)
+		return
+	}
+	w.sealedAt, w.sweeper.unsealed = now, false
+	w.Propose(entry, func() {
+		w.end(&w.seal, period, nil)
+		if w.ship.failure == nil {
+			w.ship.dueAt = 0
+		}
+	})
+}
+
+func (w *Worker) shipBatch() {
+	if w.uploaded == w.host.Stream.state.Sealed {
+		w.end(&w.ship, w.config.period(), nil)
+		return
+	}
+	batch, folder, config, owner := w.host.Stream.batch(w.uploaded+1), w.folder, w.config, SignerOf(w.host.Group)
+	var err error
+	w.start(uploadPoll, func() { err = folder.ship(batch, config, owner) }, func() {
+		if _, rolledBack := errors.AsType[*RolledBackError](err); rolledBack {
+			w.config.Stop(err)
+		} else if err == nil {
+			w.uploaded++
+		}
+		w.end(&w.ship, 0, err)
+	})
+}
+
+// Due reports whether what happened at that time may leave the nodes. A wrong clock changes only when it does.
+func (w *Worker) Due(timeMs int64) bool {
+	return w.host.Leader.WallTime().Sub(time.UnixMilli(timeMs)).Abs() >= w.config.After
+}
+
+// dueRoots returns the first roots of a queue, as far as they are due.
+func (w *Worker) dueRoots(q Queue) (roots []ident.Root) {
+	s := w.host.Stream
+	for place := s.state.Taken[q]; place < s.state.Added[q] && len(roots) < rootsPerEntry; place++ {
+		root, addedMs := s.peek(q, place)
+		if q == Later && !w.Due(addedMs) {
+			break
+		}
+		roots = append(roots, root)
+	}
+	return roots
+}
+
+// moveRoots lets the queues take turns. It also calls Move without roots, for what else the group archives.
+func (w *Worker) moveRoots() {
+	q := w.moveFrom
+	roots := w.dueRoots(q)
+	if len(roots) == 0 {
+		q = (q + 1) % queues
+		roots = w.dueRoots(q)
+	}
+	w.moveFrom = (q + 1) % queues
+	w.host.Move(q, roots, func(entry *pb.ArchiveEntry, moved int, err error) {
+		if err != nil || entry == nil {
+			w.end(&w.move, w.config.period()/2, err)
+			return
+		}
+		entry.Queue, entry.Taken = uint32(q), w.host.Stream.state.Taken[q]+uint64(moved)
+		pause := w.config.period() / 4
+		if moved < len(roots) || moved == rootsPerEntry || entry.AuditBlock != nil {
+			pause = 0
+		}
+		w.Propose(entry, func() { w.end(&w.move, pause, nil) })
+	})
+}
+
+// Upload has fill make a pack off the group's goroutine. It calls done once that is in the archive, or has failed.
+func (w *Worker) Upload(pack *Pack, fill func(), done func(error)) {
+	var err error
+	folder := w.folder
+	w.start(uploadPoll, func() {
+		fill()
+		err = folder.upload(pack)
+	}, func() { done(err) })
+}
+
+// Measure adds the archive's gauges.
+func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
+	s := w.host.Stream
+	if !s.Started() {
+		return g
+	}
+	a := &apiv1.ArchiveHealth{Restorable: s.state.RestoreFrom != 0}
+	for q := range queues {
+		a.WaitingRoots += s.state.Added[q] - s.state.Taken[q]
+	}
+	if w.uploaded < s.state.Sealed {
+		a.LagMs = uint64(max(w.host.Leader.WallTime().UnixMilli()-s.info(w.uploaded+1).TimeMs, 0))
+	}
+	for _, t := range []*task{&w.move, &w.ship} {
+		if t.failure != nil {
+			a.Failure, a.FailingMs = failureText(t.failure), uint64((w.host.Leader.Now() - t.failingSince).Milliseconds())
+		}
+	}
+	if w.config == nil {
+		a.Failure, a.FailingMs = errNoArchive.Error(), uint64(time.Hour.Milliseconds())
+	}
+	g.Archive = a
+	return g
+}

@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"cmp"
+	"encoding/binary"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// More keys under countPrefix: how many blocks have left for the archive, and where each is.
+const (
+	archivedKey = "archived"
+	blockKey    = "block"
+)
+
+// Tables returns those that a group's stream must mirror, for a restore to have the log.
+func (l *Log) Tables() []archive.Table { return []archive.Table{l.events, agreedCounts{l.counts}} }
+
+// agreedCounts leaves out the index by actor and action, whose records depend on when a replica checkpoints.
+type agreedCounts struct{ *store.Table[[]byte] }
+
+func (c agreedCounts) Observe(observer func(key string, value []byte, present bool)) {
+	c.Table.Observe(func(key string, value []byte, present bool) {
+		if key != indexedKey && !strings.HasPrefix(key, placesKey) {
+			observer(key, value, present)
+		}
+	})
+}
+
+func (l *Log) archivedBlocks() uint64 {
+	if stored := l.counts.Get(archivedKey); stored != nil {
+		return binary.BigEndian.Uint64(stored)
+	}
+	return 0
+}
+
+// NextBlock returns the oldest block that is still here, if it is full and its events are due. Otherwise it is nil.
+func (l *Log) NextBlock(due func(timeMs int64) bool) (number uint64, block *pb.AuditPage) {
+	number = l.archivedBlocks()
+	if (number+1)*pageSize > l.count || !due(l.newest[number]) {
+		return 0, nil
+	}
+	return number, l.List(&pb.ListAudit{After: number * pageSize, SinceMs: l.newest[number]})
+}
+
+// DropBlock deletes the events of the oldest block, which is in the archive.
+func (l *Log) DropBlock(number uint64, at *pb.Location) {
+	if number != l.archivedBlocks() {
+		return
+	}
+	l.counts.Put(archivedKey, encode(number+1))
+	l.counts.Put(blockKey+string(encode(number)), store.Encode(at))
+	for before := number * pageSize; before < (number+1)*pageSize; before++ {
+		l.events.Delete(string(encode(before + 1)))
+	}
+	l.events.Trim()
+	l.counts.Trim()
+}
+
+// BlockOf returns where a note of a mirrored table says that a block is, or nil if it is another note.
+func BlockOf(note archive.Note) (*pb.Location, error) {
+	if note.Kind != countPrefix || len(note.Key) != len(blockKey)+8 || string(note.Key[:len(blockKey)]) != blockKey {
+		return nil, nil
+	}
+	at := &pb.Location{}
+	return at, proto.Unmarshal(note.Value, at)
+}
+
+// Read is List for a log whose blocks may be in the archive.
+func (l *Log) Read(from *archive.Worker, request *pb.ListAudit, reply replica.Answer[*pb.AuditPage]) {
+	after := l.start(request)
+	if after/pageSize >= l.archivedBlocks() {
+		reply(l.List(request), nil)
+		return
+	}
+	at, block, count := &pb.Location{}, &pb.AuditPage{}, l.count
+	if err := proto.Unmarshal(l.counts.Get(blockKey+string(encode(after/pageSize))), at); err != nil {
+		panic(&store.ReadError{Err: err})
+	}
+	l.counts.Trim()
+	from.Run(func(f archive.Folder) error { return f.ReadMessage(at, block) }, func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		events := block.Events[after%pageSize:]
+		reply(matchesOf(&pb.AuditPage{After: after, Events: events, More: after+uint64(len(events)) < count}, request), nil)
+	})
+}
+
+// matchesOf returns a page of consecutive events as listMatches would have it.
+func matchesOf(page *pb.AuditPage, request *pb.ListAudit) *pb.AuditPage {
+	if request.Actor == "" && request.Action == "" {
+		return page
+	}
+	matches := &pb.AuditPage{After: page.After, More: page.More}
+	for i, event := range page.Events {
+		if cmp.Or(request.Actor, event.Actor) == event.Actor && cmp.Or(request.Action, event.Action) == event.Action {
+			matches.Events, matches.Numbers = append(matches.Events, event), append(matches.Numbers, page.After+uint64(i)+1)
+		}
+	}
+	if len(matches.Events) == 0 {
+		matches.After += uint64(len(page.Events))
+	}
+	return matches
+}

@@ -1,0 +1,284 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+const (
+	// The leader reads copiesPerStep epochs from its store, and then leaves copyPause to all else.
+	copiesPerStep = 4
+	copyPause     = 500 * time.Microsecond
+	// archiveDelay is how long the archive's commands wait for an entry that is made anyway.
+	archiveDelay = 20 * time.Millisecond
+)
+
+// archivist copies final epochs to the archive, and answers from there.
+type archivist struct {
+	*leadership
+	*archive.Worker
+	reporter reporter
+	// recalls has what waits for each epoch that is being recalled.
+	recalls map[ident.Root][]func()
+}
+
+func newArchivist(l *leadership, r reporter) (a *archivist, err error) {
+	a = &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
+	a.Worker, err = archive.NewWorker(l.config.Archive, archive.Host{
+		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, RootsPrefix: rootsPrefix, Move: a.move,
+		Propose: func(e *pb.ArchiveEntry, applied func()) {
+			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Archive{Archive: e}}
+			l.submit(entry, len(e.Roots)+len(e.Sweep), archiveDelay, func(result) { applied() })
+		},
+	})
+	return a, err
+}
+
+func (a *archivist) step(now replica.Instant) replica.Instant {
+	for _, root := range a.wanted {
+		a.recall(root, func() {})
+	}
+	a.wanted = nil
+	return a.Step(now)
+}
+
+// copying is one pack that is being gathered.
+type copying struct {
+	entry *pb.ArchiveEntry
+	// items has the content of each of the entry's roots, or nil for one that is in the archive already.
+	items []*pb.ArchivedEpoch
+	bytes int
+}
+
+func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.ArchiveEntry, int, error)) {
+	c, moved := &copying{entry: &pb.ArchiveEntry{}}, 0
+	var gather func()
+	gather = func() {
+		for range copiesPerStep {
+			if moved == len(roots) || c.bytes >= archive.PackBytes {
+				a.upload(c, moved, done)
+				return
+			}
+			a.consider(c, roots[moved], from == archive.Later)
+			moved++
+		}
+		a.after(copyPause, gather)
+	}
+	gather()
+}
+
+// consider decides whether an epoch is copied, dropped, looked at again later, or left until its next revision.
+func (a *archivist) consider(c *copying, root ident.Root, waited bool) {
+	record := a.root(root)
+	if hasLeft(record) {
+		if waited && !isTombstone(record) {
+			c.entry.Roots, c.items = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true}), append(c.items, nil)
+		}
+		return
+	}
+	revisions := uint32(len(a.revisions.Get(string(root)).GetRevisions()))
+	held := slices.ContainsFunc(record.Holdings, func(h *pb.Holding) bool { return len(h.Holders) > 0 })
+	copied := record.ArchivedRevisions == revisions
+	if revisions == 0 {
+		return
+	}
+	if held && copied {
+		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
+		return
+	}
+	detail := a.reporter.rootDetail(root, &pb.Inspect{Manifest: true, Evidence: true})
+	amendable := len(AmendmentRequests(detail)) > 0
+	drop := !held && !amendable && (waited || a.Due(record.Cut.TimeMs))
+	if !drop && !amendable {
+		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
+	}
+	if copied && !drop {
+		return
+	}
+	m := a.leader.Map().Proto
+	item := &pb.ArchivedEpoch{
+		Root: []byte(root), Record: proto.CloneOf(record), Manifest: detail.Manifest,
+		Children: a.childrenOf(root, record), Detail: detail,
+	}
+	detail.Manifest, detail.Cluster, detail.Generation = nil, m.ClusterId, m.Generation
+	c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: item.Root, Revisions: revisions, Drop: drop})
+	c.items, c.bytes = append(c.items, item), c.bytes+proto.Size(item)
+}
+
+func (a *archivist) upload(c *copying, moved int, done func(*pb.ArchiveEntry, int, error)) {
+	number, block := a.audit.NextBlock(a.Due)
+	if moved == 0 && block == nil {
+		done(nil, 0, nil)
+		return
+	}
+	pack := &archive.Pack{}
+	a.Upload(pack, func() {
+		for i, item := range c.items {
+			if item != nil {
+				c.entry.Roots[i].Epoch = pack.Add(store.Encode(item))
+			}
+		}
+		if block != nil {
+			c.entry.AuditBlock, c.entry.AuditBlockNumber = pack.Add(store.Encode(block)), number
+		}
+	}, func(err error) { done(c.entry, moved, err) })
+}
+
+// ReadEpoch reads what a shard has archived of an epoch.
+func ReadEpoch(f archive.Folder, at *pb.Location) (*pb.ArchivedEpoch, error) {
+	epoch := &pb.ArchivedEpoch{}
+	if err := f.ReadMessage(at, epoch); err != nil {
+		return nil, err
+	}
+	if epoch.Record == nil || epoch.Detail.GetRoot() == nil || !archive.IsRoot(epoch.Root) {
+		return nil, archive.ErrDamaged
+	}
+	epoch.Detail.Manifest = epoch.Manifest
+	return epoch, nil
+}
+
+// read calls done with an epoch that has left the shard.
+func (a *archivist) read(record *pb.RootRecord, done func(*pb.ArchivedEpoch, error)) {
+	var epoch *pb.ArchivedEpoch
+	at := record.Archive
+	a.Run(func(f archive.Folder) (err error) {
+		epoch, err = ReadEpoch(f, at)
+		return err
+	}, func(err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(epoch, nil)
+		}
+	})
+}
+
+func (a *archivist) inspect(record *pb.RootRecord, request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
+		d := epoch.GetDetail()
+		if d != nil && !request.Manifest {
+			d.Manifest, d.Shared, d.Adopted = nil, nil, nil
+		}
+		if d != nil && !request.Evidence {
+			d.Evidence, d.Revisions = nil, nil
+		}
+		reply(d, err)
+	})
+}
+
+// completePage reads the epochs that a page has only in brief, and leaves out those that do not match after all.
+func (a *archivist) completePage(page *pb.RootPage, filter *apiv1.ListRootsRequest, reply replica.Reply) {
+	finish := archive.Gather(len(page.Roots), func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		page.Roots = slices.DeleteFunc(page.Roots, func(root *apiv1.Root) bool { return root == nil })
+		reply(page, nil)
+	})
+	for i, listed := range page.Roots {
+		if !listed.Revocation.Brief {
+			finish(nil)
+			continue
+		}
+		root := ident.NewRoot(listed.Root, listed.Epoch)
+		a.read(a.root(root), func(epoch *pb.ArchivedEpoch, err error) {
+			if page.Roots[i] = nil; err == nil && hasLabelsAndIssuer(epoch.Record, filter) {
+				page.Roots[i] = epoch.Detail.Root
+			}
+			finish(err)
+		})
+	}
+}
+
+// recall calls then once the epoch is back, or that has failed.
+func (a *archivist) recall(root ident.Root, then func()) {
+	record := a.root(root)
+	if !isTombstone(record) || len(a.recalls) >= maxWanted || len(a.recalls[root]) >= maxWanted {
+		then()
+		return
+	}
+	if a.recalls[root] = append(a.recalls[root], then); len(a.recalls[root]) > 1 {
+		return
+	}
+	finish := func() {
+		waiting := a.recalls[root]
+		delete(a.recalls, root)
+		for _, then := range waiting {
+			then()
+		}
+	}
+	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
+		if err != nil || a.leader.LowOnDisk() {
+			finish()
+			return
+		}
+		// Only an earlier generation's copy has holders, and those ended with it.
+		for _, h := range epoch.Record.Holdings {
+			h.ReboundTo, h.Holders = append(h.ReboundTo, h.Holders...), nil
+		}
+		epoch.Detail = nil
+		a.Propose(&pb.ArchiveEntry{Recalled: [][]byte{store.Encode(epoch)}}, finish)
+	})
+}
+
+// recallFor reports whether the request meets tombstones. The role then serves it once they are recalled, or that
+// has failed. A request with several callers' calls never waits: the live ones must not wait for the archive.
+func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *role) bool {
+	if !a.stream.Started() {
+		return false
+	}
+	roots := slices.DeleteFunc(rootsNeededBy(request), func(root ident.Root) bool { return !isTombstone(a.root(root)) })
+	if len(roots) == 0 {
+		return false
+	}
+	recalled := archive.Gather(len(roots), func(error) { r.serve(request, reply) })
+	for _, root := range roots {
+		a.recall(root, func() { recalled(nil) })
+	}
+	return true
+}
+
+func rootsNeededBy(request proto.Message) (roots []ident.Root) {
+	switch r := request.(type) {
+	case *pb.Authorize:
+		// An epoch's issuer may use it without the first epoch, which only checkHere asks for.
+		return []ident.Root{ident.NewRoot(r.Root, r.AfterEpoch), ident.NewRoot(r.Root, r.AfterEpoch+1)}
+	case *pb.Enroll:
+		return []ident.Root{ident.Root(r.Root)}
+	case *pb.Spawns:
+		if len(r.Spawns) == 1 {
+			return []ident.Root{ident.CarrierFromKey(r.Spawns[0].Parent).Birth}
+		}
+	case *pb.Adopts:
+		if len(r.Adopts) == 1 {
+			return []ident.Root{ident.Root(r.Adopts[0].Root)}
+		}
+	case *pb.Rebinds:
+		if len(r.Rebinds) == 1 {
+			for _, key := range r.Rebinds[0].Carriers {
+				roots = append(roots, ident.CarrierFromKey(key).Birth)
+			}
+		}
+	}
+	return slices.Compact(roots)
+}
+
+// RowsOf returns the cluster whose partitions recorded an epoch's rows and, if that is not this one, its generation.
+func RowsOf(d *pb.RootDetail, thisCluster string) (cluster string, generation uint32) {
+	cluster = cmp.Or(d.Loss.GetCluster(), d.Cluster, thisCluster)
+	if cluster == thisCluster {
+		return cluster, 0
+	}
+	return cluster, cmp.Or(d.Loss.GetGeneration(), d.Generation)
+}

@@ -1,0 +1,207 @@
+package authority
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// lostPerCheckpoint bounds the manifests that a restore has in memory twice.
+const lostPerCheckpoint = 4096
+
+// unfinished is what the notes say of an epoch whose certificate is not in the archive.
+type unfinished struct {
+	record   *pb.RootRecord
+	manifest []byte
+	carriers uint64
+}
+
+// past gathers a shard's notes.
+type past struct {
+	archive.Seeder
+	unfinished map[ident.Root]*unfinished
+	// newest has the root ids with more than one epoch, and forced the tombstones whose revoke was forced.
+	newest map[string]uint32
+	forced map[ident.Root]bool
+}
+
+// Restore fills the empty store of a new generation's shard. Every epoch has ended in it. One whose certificate
+// is in the archive is a tombstone. Any other is forced, and the key will sign its incomplete certificate.
+func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *archive.Past, keyID string) error {
+	p := &past{
+		Seeder: archive.Seeder{DB: db}, unfinished: map[ident.Root]*unfinished{},
+		newest: map[string]uint32{}, forced: map[ident.Root]bool{},
+	}
+	if err := from.EachNote(p.take); err != nil {
+		return err
+	}
+	if err := p.Flush(); err != nil {
+		return err
+	}
+	m := openMachine(Config{SigningKeyID: keyID}, group, db)
+	m.version = topology.ThirdVersion
+	for _, service := range layout.Proto.Services {
+		m.routes.Put(service.Name, routeOf(layout, service.Name))
+	}
+	for name, epoch := range p.newest {
+		m.counters.Put(string(ident.NewRoot(name, 0)), &pb.Counter{Value: uint64(epoch)})
+	}
+	for root := range p.forced {
+		m.unacknowledged.add(root)
+	}
+	for i, root := range slices.Sorted(maps.Keys(p.unfinished)) {
+		m.lose(root, p.unfinished[root], from)
+		delete(p.unfinished, root)
+		if (i+1)%lostPerCheckpoint == 0 {
+			if err := archive.Save(db, m.Checkpoint()); err != nil {
+				return err
+			}
+			m.trim()
+		}
+	}
+	m.note(from.RestoredMs, restoreActor, "restore", group.Name, fmt.Sprintf("from cluster %s, known until %s",
+		from.Loss.Cluster, formatTime(from.Loss.KnownUntilMs)))
+	m.stream.Start(layout.Proto.Generation, false)
+	return archive.Save(db, m.Checkpoint())
+}
+
+const restoreActor = "restore"
+
+var errMalformedNote = errors.New("a note of a root is malformed")
+
+func (p *past) take(note archive.Note) error {
+	if note.Kind < 'A' || note.Kind > 'Z' {
+		return p.Write(note)
+	}
+	if !archive.IsRoot(note.Key) {
+		return errMalformedNote
+	}
+	root := ident.Root(note.Key)
+	if root.Epoch() > 1 {
+		p.newest[root.Name()] = max(p.newest[root.Name()], root.Epoch())
+	}
+	u, record := p.unfinished[root], &pb.RootRecord{}
+	switch note.Kind {
+	case noteCopied:
+		delete(p.unfinished, root)
+		if err := proto.Unmarshal(note.Value, record); err != nil {
+			return err
+		}
+		if record.Forced {
+			p.forced[root] = true
+		}
+		return p.Write(archive.Note{Kind: rootsPrefix, Key: note.Key, Value: note.Value})
+	case noteUnfinished:
+		u = cmp.Or(u, &unfinished{})
+		err := proto.Unmarshal(note.Value, record)
+		record.Adopted, u.record, p.unfinished[root] = u.record.GetAdopted(), record, u
+		return err
+	case noteBorn:
+		return u.addBorn(note.Value)
+	case noteAdopted:
+		return u.addAdopted(note.Value)
+	}
+	return fmt.Errorf("a note has the kind %q, which is newer than this program", note.Kind)
+}
+
+// addBorn passes over entries that follow some which it lacks, as it does those of a root that it
+// does not know. They are from before the sweep that notes the whole manifest.
+func (u *unfinished) addBorn(value []byte) error {
+	ordinal, size := binary.Uvarint(value)
+	if size <= 0 {
+		return errMalformedNote
+	}
+	for data := value[size:]; u != nil && ordinal <= u.carriers && len(data) > 0; ordinal++ {
+		var e entry
+		e, data = nextEntry(data)
+		if ordinal == u.carriers {
+			u.manifest, u.carriers = append(u.manifest, e.encoded...), u.carriers+1
+		}
+	}
+	return nil
+}
+
+func (u *unfinished) addAdopted(value []byte) error {
+	adoption := &pb.Adoption{}
+	if err := proto.Unmarshal(value, adoption); err != nil || u == nil {
+		return err
+	}
+	if at, listed := findAdoption(u.record, adoption.Carrier); !listed {
+		u.record.Adopted = slices.Insert(u.record.Adopted, at, adoption)
+	}
+	return nil
+}
+
+// lose ends an epoch without evidence.
+func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past) {
+	record, cut := u.record, u.record.Cut
+	m.manifests.create(root)
+	f := m.manifests.get(root, record)
+	for data := u.manifest; len(data) > 0; {
+		var e entry
+		e, data = nextEntry(data)
+		m.manifests.add(root, f, e)
+	}
+	record.Cut = nil
+	record.Carriers = uint32(f.len() + len(record.Adopted))
+	// The archive's map may lack a service that was added in the last moments.
+	if all(record.Services, func(service string) bool { return m.routes.Get(service) != nil }) {
+		_, record.Partitions = m.extent(root, record)
+	}
+	record.Cut = cmp.Or(cut, &pb.CutRecord{Actor: restoreActor, Reason: "its cluster was lost", TimeMs: from.RestoredMs})
+	record.Cut.Packed, record.Loss = true, cmp.Or(record.Loss, from.Loss)
+	record.Final, record.Forced, record.HasEvidence, record.Version = true, true, true, uint32(m.version)
+	record.Survivors = &pb.Survivors{Indeterminate: record.Carriers}
+	for e := range entries(root, record.Services, u.manifest, nil, record.Adopted) {
+		if len(record.Survivors.First) == namedSurvivors {
+			break
+		}
+		record.Survivors.First = append(record.Survivors.First, &apiv1.Survivor{
+			Carrier: e.Carrier.String(), Name: string(codec.BytesOf(e.Name)),
+			Bucket: string(certificate.Indeterminate), Why: certificate.WhyIncomplete,
+		})
+	}
+	m.save(root, record)
+	m.evidence.Put(string(root), &pb.Evidence{
+		Final: true, Forced: true, TimeMs: from.RestoredMs, KeyId: m.config.SigningKeyID,
+		CertificateFormat: certificateFormat,
+	})
+	m.addUnsigned(root, m.config.SigningKeyID)
+	m.unacknowledged.add(root)
+	m.file(root, record)
+	m.manifests.retire(root)
+}
+
+// incomplete is what the certificate of a lost epoch says of the loss. It is nil for any other.
+func incomplete(loss *pb.Loss) *certificate.Incomplete {
+	if loss == nil {
+		return nil
+	}
+	return &certificate.Incomplete{Cluster: loss.Cluster, KnownUntil: formatTime(loss.KnownUntilMs)}
+}
+
+// CopyOf returns where a note says that an epoch is in the archive, or nil if it is another note.
+func CopyOf(note archive.Note) (*pb.Location, error) {
+	if note.Kind != noteCopied {
+		return nil, nil
+	}
+	record := &pb.RootRecord{}
+	if proto.Unmarshal(note.Value, record) != nil || record.Archive == nil || !archive.IsRoot(note.Key) {
+		return nil, errMalformedNote
+	}
+	return record.Archive, nil
+}

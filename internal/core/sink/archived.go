@@ -1,0 +1,231 @@
+package sink
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// This file is the machine's side of the archive. Archivist.go is the leader's.
+//
+// Every new row goes into the stream. A root's rows leave the ledger once its shard has archived it, and every
+// carrier that was born under it or has a row under it has ended. No row can follow then. So only an ended
+// carrier's key is ever in the archive, and nothing that is found there can make an effect.
+
+const (
+	rootsPrefix = 'r'
+	// placesPrefix is that of the table that says where a root's rows are in a generation's stream or packs.
+	// A root that has been packed in this generation has that in its tombstone instead.
+	placesPrefix = 'a'
+	// noteDrained says that no row of an export can follow. Its key is a place's, and its value the open batch.
+	noteDrained = 'D'
+)
+
+func placeKey(generation uint32, root ident.Root) string {
+	return string(append(binary.BigEndian.AppendUint32(nil, generation), root...))
+}
+
+func (m *machine) openStream(state store.Reader) {
+	m.stored, m.places = state, store.NewTable[pb.ArchivedRows](state, placesPrefix, 0).Immutable()
+	m.stream = archive.OpenStream(state, append(m.audit.Tables(), m.places, m.state)...)
+	m.followLedger()
+}
+
+func (m *machine) followLedger() {
+	if m.stream.Started() {
+		m.ledger.Appended = m.noteRow
+	}
+}
+
+// noteRow also says where a root's first row is, so that nobody has to search all of the stream for it.
+func (m *machine) noteRow(root ident.Root, row *ledger.Row, maybeFirst bool) {
+	if maybeFirst {
+		if key := placeKey(m.stream.Generation(), root); !m.places.Has(key) {
+			m.places.Put(key, &pb.ArchivedRows{FirstBatch: m.stream.Open()})
+			m.places.Trim()
+		}
+	}
+	m.stream.AddRow(root, row)
+}
+
+// noteIfDrained takes a fenced root.
+func (m *machine) noteIfDrained(root ident.Root) {
+	if m.stream.Started() && len(m.permits.byRoot[root]) == 0 {
+		m.stream.Note(noteDrained, placeKey(m.stream.Generation(), root), binary.AppendUvarint(nil, m.stream.Open()))
+	}
+}
+
+func (m *machine) notePacked(root ident.Root, extents []*pb.Extent) {
+	rows := &pb.ArchivedRows{Packed: true, Extents: extents}
+	m.stream.NoteMessage(placesPrefix, placeKey(m.stream.Generation(), root), rows)
+}
+
+// noteAgain is a root's part of a sweep.
+func (m *machine) noteAgain(root ident.Root) {
+	switch record := m.roots.Get(string(root)); {
+	case record.Archived:
+		m.notePacked(root, record.Extents)
+	case record.FenceIndex != 0:
+		m.noteIfDrained(root)
+		if record.Final {
+			m.stream.Push(archive.Soon, root)
+		}
+	}
+}
+
+// takeFinal takes a shard's word that it has archived a root. Before the stream starts, its first sweep finds the root.
+func (m *machine) takeFinal(root ident.Root) {
+	if m.stream.Started() {
+		m.stream.Push(archive.Soon, root)
+	} else {
+		m.editRoot(root).Final = true
+	}
+}
+
+func (m *machine) applyArchive(e *pb.ArchiveEntry) {
+	m.stream.Apply(e, m.ledger.Rows() == 0 && len(m.record.Applied) == 0, m.noteAgain)
+	m.followLedger()
+	for _, a := range e.Roots {
+		root := ident.Root(a.Root)
+		// A root without a record counts as live, so the tombstone is a fence.
+		tombstone := &pb.SinkRoot{FenceIndex: 1, Archived: true, Extents: a.Extents}
+		if a.HasGrants {
+			tombstone.Grants = m.roots.Get(string(root)).Grants
+		}
+		m.roots.Put(string(root), tombstone)
+		m.ledger.Erase(root)
+		m.places.Delete(placeKey(m.stream.Generation(), root))
+		m.notePacked(root, a.Extents)
+	}
+	m.places.Trim()
+}
+
+func (m *machine) isArchived(root ident.Root) bool {
+	return m.stream.Started() && m.roots.Get(string(root)).GetArchived()
+}
+
+// archivedRoots returns those of a carrier's roots that may have rows of it in the archive.
+func (m *machine) archivedRoots(s carrierRoots) (roots []ident.Root) {
+	if !s.ended || !m.stream.Started() {
+		return nil
+	}
+	for _, root := range append([][]byte{[]byte(s.carrier.Birth)}, s.granted...) {
+		if root := viewRoot(root); m.isArchived(root) && !slices.Contains(roots, root) {
+			roots = append(roots, root)
+		}
+	}
+	return roots
+}
+
+// findUnder is RootLedger.Find for a root that may be archived. Such a root has the rows that m.fetched has.
+func (m *machine) findUnder(s carrierRoots, root ident.Root, key []byte, visit func(*ledger.Row) bool) {
+	if root == s.carrier.Birth && !s.birthFenced || !m.isArchived(root) {
+		m.ledger.Root(root).Find(s.carrier, key, visit)
+		return
+	}
+	for _, row := range m.fetched[root] {
+		if string(row.Key) == string(key) && !visit(&row) {
+			return
+		}
+	}
+}
+
+// needsArchive reports whether only the archive can answer an operation. It never has an outcome that is left to
+// amend, so an amendment of one that is here goes on.
+func (m *machine) needsArchive(op *Op, s carrierRoots) bool {
+	if len(m.archivedRoots(s)) == 0 {
+		return false
+	}
+	amendable := op.Kind == Amend && m.search(s, op.Key, 0, nil) && m.result.Row.Outcome == ident.Unknown
+	m.result = Result{}
+	return !amendable
+}
+
+// answerEnded is run for a carrier that has ended, once m.fetched has its key's archived rows. It changes nothing.
+func (m *machine) answerEnded(op *Op, s carrierRoots) Status {
+	switch op.Kind {
+	case Settle:
+		if m.recallAttempt(op, s) {
+			return Replayed
+		}
+		return noSuchPermit
+	case Amend:
+		if m.search(s, amendmentKey(op.Key), anyRow, nil) {
+			return Replayed
+		}
+		return notUnknown
+	}
+	if status := m.known(op, s); status != 0 {
+		return status
+	}
+	return revoked
+}
+
+var errMalformedNote = errors.New("a note of a root's rows is malformed")
+
+// RowsOf returns where a note says that a root's rows are. The rows are nil if it is another note.
+func RowsOf(note archive.Note) (generation uint32, root ident.Root, rows *pb.ArchivedRows, err error) {
+	const generationBytes = 4
+	if note.Kind != placesPrefix {
+		return 0, "", nil, nil
+	}
+	rows = &pb.ArchivedRows{}
+	if len(note.Key) < generationBytes || !archive.IsRoot(note.Key[generationBytes:]) ||
+		proto.Unmarshal(note.Value, rows) != nil {
+		return 0, "", nil, errMalformedNote
+	}
+	return binary.BigEndian.Uint32(note.Key), ident.Root(note.Key[generationBytes:]), rows, nil
+}
+
+// Restore fills the empty store of a new generation's partition with the service's state, the audit log, and where
+// the earlier generations' rows are. It gets no fences and no keys, since no earlier token reaches it.
+func Restore(db store.DB, from *archive.Past, generation uint32) error {
+	seeder := archive.Seeder{DB: db}
+	// inStream has the roots whose rows are in the lost generation's stream alone.
+	inStream := map[string]*pb.ArchivedRows{}
+	err := from.EachNote(func(note archive.Note) error {
+		_, _, rows, err := RowsOf(note)
+		known := inStream[string(note.Key)]
+		switch {
+		case err != nil:
+			return err
+		case note.Kind == noteDrained:
+			if known != nil && known.LastBatch == 0 {
+				known.LastBatch, _ = binary.Uvarint(note.Value)
+			}
+			return nil
+		case note.Kind == placesPrefix|archive.Deleted:
+			return nil // The note that follows says where the rows have gone, and a batch may end between the two.
+		case rows != nil && !rows.Packed && rows.LastBatch == 0:
+			if known == nil {
+				inStream[string(note.Key)] = rows
+			}
+			return nil
+		case rows != nil:
+			delete(inStream, string(note.Key))
+		}
+		return seeder.Write(note)
+	})
+	for key, rows := range inStream {
+		if rows.LastBatch == 0 || rows.LastBatch > from.Last {
+			rows.LastBatch = from.Last
+		}
+		if err == nil {
+			err = seeder.Write(archive.Note{Kind: placesPrefix, Key: []byte(key), Value: store.Encode(rows)})
+		}
+	}
+	if err := errors.Join(err, seeder.Flush()); err != nil {
+		return err
+	}
+	stream := archive.OpenStream(db)
+	stream.Start(generation, false)
+	return archive.Save(db, stream.Checkpoint())
+}

@@ -1,0 +1,333 @@
+package sink
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// archivist packs the rows of ended roots, and answers from the archive.
+type archivist struct {
+	*role
+	*archive.Worker
+	// begun has the extents so far of the roots that take more than one pack.
+	begun map[ident.Root][]*pb.Extent
+}
+
+func newArchivist(r *role) (a *archivist, err error) {
+	a = &archivist{role: r, begun: map[ident.Root][]*pb.Extent{}}
+	a.Worker, err = archive.NewWorker(r.archiveConfig, archive.Host{
+		Leader: r.leader, Group: r.names.Group, State: r.stored, Stream: r.stream, RootsPrefix: rootsPrefix, Move: a.move,
+		Propose: func(e *pb.ArchiveEntry, applied func()) {
+			r.leader.Propose(store.AppendEncoded([]byte{entryArchive}, e), func(any) { applied() })
+		},
+	})
+	return a, err
+}
+
+func decodeArchiveEntry(entry replica.Entry) *pb.ArchiveEntry {
+	e := &pb.ArchiveEntry{}
+	if err := store.Decode(entry.Data[1:], e); err != nil {
+		panic(fmt.Sprintf("sink: entry %d: %v", entry.Index, err))
+	}
+	return e
+}
+
+// packing is one root's part of a pack.
+type packing struct {
+	archived *pb.ArchivedRoot
+	// place is the root's among those that are due.
+	place int
+	rows  *ledger.Rows
+	// The rest is set by scan. Each part becomes an extent, and others are the carriers that were born elsewhere.
+	parts  []part
+	others map[ident.Carrier]bool
+	whole  bool
+}
+
+type part struct {
+	rows []byte
+	last uint64
+}
+
+// scan reads the rows that follow the root's extents so far, and returns the room that it has left.
+func (p *packing) scan(room int) int {
+	root, after := ident.Root(p.archived.Root), uint64(0)
+	if n := len(p.archived.Extents); n > 0 {
+		after = p.archived.Extents[n-1].LastSequence
+	}
+	p.others, p.whole = map[ident.Carrier]bool{}, true
+	p.rows.Scan(after, func(row *ledger.Row) bool {
+		if n := len(p.parts); n == 0 || len(p.parts[n-1].rows) >= archive.ExtentBytes {
+			if p.whole = room > 0; !p.whole {
+				return false
+			}
+			p.parts = append(p.parts, part{})
+		}
+		last := &p.parts[len(p.parts)-1]
+		room += len(last.rows)
+		last.rows, last.last = ledger.AppendArchived(last.rows, root, row), row.Sequence
+		room -= len(last.rows)
+		if row.Carrier.Birth != root {
+			p.others[row.Carrier] = true
+		}
+		return true
+	})
+	return room
+}
+
+func (a *archivist) move(_ archive.Queue, roots []ident.Root, done func(*pb.ArchiveEntry, int, error)) {
+	if len(roots) == 0 {
+		done(nil, 0, nil)
+		return
+	}
+	var packings []*packing
+	var waiting []int
+	for place, root := range roots {
+		record := a.roots.Get(string(root))
+		switch {
+		case record.GetFenceIndex() == 0 || record.Archived || slices.Contains(roots[:place], root):
+		// Until it has ended, a carrier that gives up a permit gets a row under its birth root.
+		case slices.ContainsFunc(slices.Collect(maps.Values(record.Grants)), func(g *pb.Grants) bool { return !g.Ended }):
+			waiting = append(waiting, place)
+		default:
+			archived := &pb.ArchivedRoot{
+				Root: []byte(root), Extents: slices.Clip(a.begun[root]), HasGrants: len(record.Grants) > 0,
+			}
+			packings = append(packings, &packing{archived: archived, place: place, rows: a.ledger.Root(root).Rows()})
+		}
+	}
+	moved := len(roots)
+	a.leader.Offload(replica.Background, func() {
+		room := archive.PackBytes
+		for i, p := range packings {
+			if room = p.scan(room); !p.whole {
+				moved, packings = p.place, packings[:i+1]
+				return
+			}
+		}
+	}, func() {
+		entry := &pb.ArchiveEntry{}
+		packings = slices.DeleteFunc(packings, func(p *packing) bool {
+			if a.allEnded(p.others) {
+				return false
+			}
+			delete(a.begun, roots[p.place])
+			waiting, moved = append(waiting, p.place), max(moved, p.place+1)
+			return true
+		})
+		for _, place := range waiting {
+			if place < moved {
+				entry.Deferred = append(entry.Deferred, []byte(roots[place]))
+			}
+		}
+		a.upload(entry, packings, func(err error) { done(entry, moved, err) })
+	})
+}
+
+// allEnded reports that none of the carriers still needs this partition to decide its keys.
+func (a *archivist) allEnded(carriers map[ident.Carrier]bool) bool {
+	for carrier := range carriers {
+		if !a.rootsOf(carrier).ended {
+			return false
+		}
+	}
+	return true
+}
+
+// upload adds to the entry the roots that are then whole in the archive.
+func (a *archivist) upload(entry *pb.ArchiveEntry, packings []*packing, done func(error)) {
+	pack := &archive.Pack{}
+	a.Upload(pack, func() {
+		for _, p := range packings {
+			for _, part := range p.parts {
+				index := pack.AddExtent(ident.Root(p.archived.Root), part.rows)
+				p.archived.Extents = append(p.archived.Extents, &pb.Extent{Index: index, LastSequence: part.last})
+			}
+		}
+	}, func(err error) {
+		for _, p := range packings {
+			root, extents := ident.Root(p.archived.Root), p.archived.Extents
+			switch {
+			case err != nil:
+			case !p.whole:
+				a.begun[root] = extents
+			default:
+				if len(extents) > 0 {
+					extents[len(extents)-1].LastSequence = 0
+				}
+				delete(a.begun, root)
+				entry.Roots = append(entry.Roots, p.archived)
+			}
+		}
+		done(err)
+	})
+}
+
+// answer takes an operation that needs the archive. It is answered at once if what it needs is cached.
+func (a *archivist) answer(w waitingOp) {
+	var op Op
+	w.decode(&op)
+	fetched, waited, answered := map[ident.Root][]ledger.Row{}, false, false
+	var fetch func()
+	finish := func(status Status) {
+		a.answerNow(&w, status)
+		if answered = true; waited {
+			w.request.flush()
+		}
+	}
+	// Another of the carrier's roots may be archived while one is read, so this goes on until none is missing.
+	fetch = func() {
+		s := a.rootsOf(op.Carrier)
+		roots := a.archivedRoots(s)
+		next := slices.IndexFunc(roots, func(root ident.Root) bool { _, have := fetched[root]; return !have })
+		if next < 0 {
+			a.result, a.fetched = Result{}, fetched
+			status := a.answerEnded(&op, s)
+			a.fetched = nil
+			finish(status)
+			return
+		}
+		root := roots[next]
+		extents := a.roots.Get(string(root)).Extents
+		fetched[root] = nil
+		found := archive.Gather(len(extents), func(err error) {
+			if err != nil {
+				finish(inArchive)
+			} else {
+				fetch()
+			}
+		})
+		for _, extent := range extents {
+			a.FindRows(root, extent, op.Carrier, op.Key, func(rows []ledger.Row, err error) {
+				fetched[root] = append(fetched[root], rows...)
+				found(err)
+			})
+		}
+	}
+	fetch()
+	waited = !answered
+	w.request.parked = w.request.parked || waited
+}
+
+// list answers for a root whose rows are in the archive, and reports whether they are.
+func (a *archivist) list(request *pb.ListAcceptances, reply replica.Answer[*pb.AcceptancePage]) bool {
+	var rows *pb.ArchivedRows
+	switch root := ident.Root(request.Root); {
+	case request.Generation != 0:
+		rows = a.places.Get(placeKey(request.Generation, root))
+		a.places.Trim()
+	case a.isArchived(root):
+		rows = &pb.ArchivedRows{Packed: true, Extents: a.roots.Get(string(root)).Extents}
+	default:
+		return false
+	}
+	names := a.names
+	if rows.GetFirstBatch() == 0 && len(rows.GetExtents()) == 0 {
+		reply(names.packRows(request, rowList(nil)), nil)
+		return true
+	}
+	var page *pb.AcceptancePage
+	a.Run(func(f archive.Folder) (err error) {
+		if rows.Packed {
+			page, err = names.pageOfPacks(f, request, rows.Extents)
+		} else {
+			f.Generation = request.Generation
+			page, err = names.pageOfStream(f, request, rows)
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			reply(nil, err)
+		} else {
+			reply(page, nil)
+		}
+	})
+	return true
+}
+
+// amendments answers for an archived root, all of whose amendments its shard has had, and reports whether it is one.
+func (a *archivist) amendments(request *pb.GetAmendments, reply replica.Answer[*pb.PartitionAmendments]) bool {
+	archived := a.isArchived(ident.Root(request.Root))
+	if archived {
+		reply(&pb.PartitionAmendments{Partition: uint32(a.names.Group.ID), Through: request.After}, nil)
+	}
+	return archived
+}
+
+// rowList is rows that follow a request's place, in order.
+type rowList []ledger.Row
+
+func (l rowList) Scan(_ uint64, visit func(*ledger.Row) bool) {
+	for i := 0; i < len(l) && visit(&l[i]); i++ {
+	}
+}
+
+func (n Names) pageOfPacks(f archive.Folder, request *pb.ListAcceptances, extents []*pb.Extent) (*pb.AcceptancePage, error) {
+	extent := extents[slices.IndexFunc(extents, func(e *pb.Extent) bool {
+		return e.LastSequence == 0 || e.LastSequence > request.After
+	})]
+	rows, err := f.ReadExtent(ident.Root(request.Root), extent, request.After)
+	if err != nil {
+		return nil, err
+	}
+	page := n.packRows(request, rowList(rows))
+	if page.Next == 0 {
+		page.Next = extent.LastSequence
+	}
+	return page, nil
+}
+
+// A place in a stream is a batch's number, and below it how many of the root's rows in that batch have been listed.
+const (
+	listedBits = 24
+	// A page reads up to this many batches, or bytes of them.
+	batchesPerPage     = 8
+	streamBytesPerPage = 8 << 20
+)
+
+// pageOfStream lists the rows of a root that was lost before they were packed.
+func (n Names) pageOfStream(f archive.Folder, request *pb.ListAcceptances, at *pb.ArchivedRows) (*pb.AcceptancePage, error) {
+	number, listed := max(request.After>>listedBits, at.FirstBatch), int(request.After&(1<<listedBits-1))
+	var rows rowList
+	for first, bytes := number, 0; len(rows) == 0 && number <= at.LastBatch; number++ {
+		if number == first+batchesPerPage || bytes >= streamBytesPerPage {
+			break
+		}
+		batch, err := f.OpenBatch(number)
+		var data []byte
+		if err == nil {
+			data, err = batch.Rows()
+		}
+		if err == nil {
+			err = archive.EachRow(data, func(root ident.Root, row *ledger.Row) bool {
+				if root == ident.Root(request.Root) {
+					rows = append(rows, *row)
+				}
+				return true
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if bytes += len(data); number > first {
+			listed = 0
+		}
+		rows = rows[min(listed, len(rows)):]
+	}
+	page := n.packRows(request, rows)
+	if page.Next != 0 {
+		listed += 1 + slices.IndexFunc(rows, func(row ledger.Row) bool { return row.Sequence == page.Next })
+		page.Next = (number-1)<<listedBits | uint64(listed)
+	} else if number <= at.LastBatch {
+		page.Next = number << listedBits
+	}
+	return page, nil
+}

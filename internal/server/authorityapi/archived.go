@@ -1,0 +1,49 @@
+package authorityapi
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+const (
+	// detailsWait is how long a revoke that has nothing left to do waits for the archive.
+	detailsWait = 250 * time.Millisecond
+	// detailReads is how many archived epochs one call reads at a time.
+	detailReads = 16
+	// maxRestoredReads bounds the work for one page of a lost epoch, whose rows are scattered over a stream.
+	maxRestoredReads = 64
+)
+
+// completeStates replaces each brief state with the whole one, from the archive.
+func (a *Server) completeStates(ctx context.Context, states []*apiv1.Revocation) error {
+	reads, failed := errgroup.WithContext(ctx)
+	reads.SetLimit(detailReads)
+	for i, state := range states {
+		if state.Brief && failed.Err() == nil {
+			reads.Go(func() error {
+				detail, err := a.read(failed, &pb.Inspect{Root: &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch}})
+				if err == nil {
+					states[i] = detail.Root.Revocation
+				}
+				return err
+			})
+		}
+	}
+	return reads.Wait()
+}
+
+// completeIfIdle completes the states of a revoke whose epochs are all archived, as far as the archive answers in
+// time. Any other revoke never waits for it.
+func (a *Server) completeIfIdle(ctx context.Context, states []*apiv1.Revocation) {
+	if !slices.ContainsFunc(states, func(state *apiv1.Revocation) bool { return !state.GetBrief() }) {
+		ctx, cancel := context.WithTimeout(ctx, detailsWait)
+		defer cancel()
+		_ = a.completeStates(ctx, states) // A state that stays brief is still true, and says that it is brief.
+	}
+}

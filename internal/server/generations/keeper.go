@@ -1,0 +1,172 @@
+package generations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// startPatience is how long a node's start waits for the store. After that it serves, since a revoke
+	// must not depend on the store, and its groups compare their history once the store is back.
+	startPatience = 2 * time.Second
+	watchInterval = time.Second
+)
+
+// Keeper is a node's link to its archive. A nil one is that of a node without an archive.
+type Keeper struct {
+	node    *config.Node
+	folder  folder
+	groups  *archive.Config
+	stopped chan error
+	// mapVersion and trustSaved say what this node has uploaded.
+	mapVersion uint64
+	trustSaved bool
+}
+
+// Keep opens a node's archive, and asks it what the node's groups must have. It fails if the archive is
+// another cluster's, or has a newer generation. The store's calls end with ctx.
+func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger) (*Keeper, error) {
+	if c.Archive == nil {
+		return nil, nil
+	}
+	store, err := objectstore.Open(ctx, c.Archive.Location)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
+	k.groups = &archive.Config{
+		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust, Signers: map[string]certificate.Signer{},
+		Go: func(job func()) { go job() }, Stop: k.stop,
+	}
+	for owner := range c.Keys.Signing {
+		signers, active := c.Keys.Signers(owner)
+		k.groups.Signers[owner] = signers[active]
+	}
+	if k.groups.Newest, err = k.survey(m); err != nil {
+		log.Warn("starting without the archive's word that the disks are current", "error", err)
+	}
+	select {
+	case err := <-k.stopped:
+		return nil, err
+	default:
+		return k, nil
+	}
+}
+
+// survey returns what it has found in time.
+func (k *Keeper) survey(m *topology.Map) (map[topology.GroupID]*pb.BatchInfo, error) {
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	var failure error
+	newest := map[topology.GroupID]*pb.BatchInfo{}
+	asking.Go(k.checkSuccessor)
+	asking.Go(func() {
+		if r, err := k.folder.record(); err == nil && r.Cluster != m.Proto.ClusterId {
+			k.stop(errTaken(r))
+		}
+	})
+	for _, g := range k.node.Groups(m) {
+		asking.Go(func() {
+			info, err := k.folder.group(g.Name).Newest(k.node.Keys.Trust, archive.SignerOf(g))
+			mu.Lock()
+			defer mu.Unlock()
+			if newest[g.ID] = info; err != nil {
+				failure = err
+			}
+		})
+	}
+	answered, late := make(chan struct{}), error(nil)
+	go func() {
+		asking.Wait()
+		close(answered)
+	}()
+	select {
+	case <-answered:
+	case <-time.After(startPatience):
+		late = errors.New("the store has not answered in time")
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	return maps.Clone(newest), errors.Join(failure, late)
+}
+
+func (k *Keeper) checkSuccessor() {
+	next := folder{k.folder.store, k.folder.generation + 1}
+	if r, err := next.record(); err == nil && r.From != nil && k.node.Keys.Trust.Of(r.From.Cluster) != nil {
+		k.stop(fmt.Errorf("the archive has been restored as the cluster %s, which has taken this one's place; "+
+			"use that cluster, and never start this node again", r.Cluster))
+	}
+}
+
+func (k *Keeper) stop(cause error) {
+	select {
+	case k.stopped <- cause:
+	default:
+	}
+}
+
+// Groups returns what the node's shards and partitions need.
+func (k *Keeper) Groups() *archive.Config {
+	if k == nil {
+		return nil
+	}
+	return k.groups
+}
+
+// Stopped gets an error when the node must not go on.
+func (k *Keeper) Stopped() <-chan error {
+	if k == nil {
+		return nil
+	}
+	return k.stopped
+}
+
+// Run watches for a newer generation until ctx ends. An authority node also uploads each new map, and the public keys.
+func (k *Keeper) Run(ctx context.Context, current func() *topology.Map) {
+	if k == nil {
+		return
+	}
+	own := folder{k.groups.Store, k.folder.generation}
+	pause.Every(ctx, watchInterval, func() {
+		k.checkSuccessor()
+		if !k.node.Authority {
+			return
+		}
+		// A failure here is the groups' too, which report it.
+		if m := current().Proto; m.Version != k.mapVersion && own.writeMap(m) == nil {
+			k.mapVersion = m.Version
+		}
+		k.trustSaved = k.trustSaved || own.writeJSON(numbered(trustFolder, k.node.Keys.Revision), k.node.Keys.Trust) == nil
+	})
+}
+
+// claimed writes only where the archive says that the folder is this cluster's.
+type claimed struct {
+	archive.Store
+	keeper *Keeper
+}
+
+func (c claimed) Put(name string, data []byte) error {
+	switch r, err := c.keeper.folder.record(); {
+	case errors.Is(err, archive.ErrMissing):
+		return fmt.Errorf("%w; check the archive's location, and that its directory is mounted", err)
+	case err != nil:
+		return err
+	case r.Cluster != c.keeper.node.Map.Proto.ClusterId:
+		return errTaken(r)
+	}
+	return c.Store.Put(name, data)
+}

@@ -1,0 +1,82 @@
+package objectstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/rootfence/rootfence/internal/base/atomicfile"
+	"github.com/rootfence/rootfence/internal/core/archive"
+)
+
+// directory keeps each object in a file.
+type directory string
+
+func (d directory) path(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+func (d directory) Put(name string, data []byte) error {
+	path := d.path(name)
+	if err := makeDurable(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return atomicfile.Write(path, data, 0o600)
+}
+
+// makeDurable makes a folder that outlives a loss of power. It syncs the parent even if the
+// folder exists, since whoever made it may not have got that far.
+func makeDurable(folder string) error {
+	err := os.Mkdir(folder, 0o700)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = makeDurable(filepath.Dir(folder)); err == nil {
+			err = os.Mkdir(folder, 0o700)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(folder))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(parent.Sync(), parent.Close())
+}
+
+func (d directory) Get(name string, offset, length int64) ([]byte, error) {
+	file, err := os.Open(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", name, archive.ErrMissing)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, max(0, min(length, info.Size()-offset)))
+	n, err := file.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return data[:n], nil
+}
+
+func (d directory) List(folder string) (names []string, err error) {
+	entries, err := os.ReadDir(d.path(folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), ".") { // A file has such a name until it is whole.
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}

@@ -1,0 +1,116 @@
+//go:build integration
+
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/archivestory"
+	"github.com/rootfence/rootfence/test/guides"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestTheGuide(t *testing.T) { guides.Run(t, "docs/archive.md") }
+
+func TestTheWholeStory(t *testing.T) { archivestory.Tell(t, startServer(t).location) }
+
+func TestABucketBehavesLikeADirectory(t *testing.T) {
+	for _, location := range []string{startServer(t).location, t.TempDir()} {
+		store := must.Get(objectstore.Open(t.Context(), location))
+		must.Do(t, errors.Join(store.Put("a/b/c", []byte("0123456789")), store.Put("a/d", []byte("x"))))
+		got := fmt.Sprintf("%s %s %q %v %v %v", must.Get(store.Get("a/b/c", 2, 3)), must.Get(store.Get("a/b/c", 8, 100)),
+			must.Get(store.Get("a/b/c", 50, 1)), must.Get(store.List("")), must.Get(store.List("a")), must.Get(store.List("z")))
+		if want := `234 89 "" [a] [b d] []`; got != want {
+			t.Errorf("%s: got %s, want %s", location, got, want)
+		}
+		if _, err := store.Get("a/e", 0, 1); !errors.Is(err, archive.ErrMissing) {
+			t.Errorf("%s: a missing object gives %v", location, err)
+		}
+	}
+}
+
+func TestWrongCredentialsAreNamedAndNeverTakenForAnEmptyStore(t *testing.T) {
+	location := startServer(t).location
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "another key")
+	_, err := must.Get(objectstore.Open(t.Context(), location)).Get("a", 0, 1)
+	if err == nil || errors.Is(err, archive.ErrMissing) || !strings.Contains(err.Error(), "signature") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStoreThatHangsDelaysNoRevokeAndNoRestart(t *testing.T) {
+	store := startServer(t)
+	s := archivestory.Begin(t, store.location)
+	s.Acknowledge("small")
+	replay := archivestory.Deposit(s.Small, "one")
+	envelope, first := s.Envelope("small"), s.Commit("payments", replay).Receipt
+	s.Restart()
+	s.AwaitArchived(1)
+
+	s.Must(store.Process.Signal(syscall.SIGSTOP))
+	s.Must(local.AwaitStopped(store.Process.Pid))
+	s.Restart()
+	_, err := s.CommitAt(s.Nodes("payments")[0], "payments", replay)
+	s.Want(err, reason.Unavailable)
+	s.Commit("payments", archivestory.Deposit(s.Live, "two"))
+	s.Acknowledge("small", "live")
+	s.RefusedEverywhere("payments", archivestory.Deposit(s.Live, "three"))
+	s.Certificate("live")
+
+	s.Must(store.Process.Signal(syscall.SIGCONT))
+	s.AwaitArchived(2)
+	s.ReplayedEverywhere("payments", replay, first)
+	if s.Envelope("small") != envelope {
+		t.Error("the certificate has changed its bytes")
+	}
+}
+
+// It reads each root once, so that no cache answers, and logs how long that took.
+func TestReadsOfManyArchivedRoots(t *testing.T) {
+	const roots, carriers, rows = 300, 100, 400
+	s := archivestory.Begin(t, startServer(t).location)
+	var replays []*apiv1.CommitRequest
+	for i := range roots {
+		spawned := s.Root(fmt.Sprint("r", i), carriers, "payments")
+		s.Concurrently(rows, func(row int) error {
+			_, err := s.Client.Commit(s.Ctx, "payments", archivestory.Deposit(spawned[row%carriers], fmt.Sprint(row)))
+			return err
+		})
+		replays = append(replays, archivestory.Deposit(spawned[0], "0"))
+		s.Acknowledge(fmt.Sprint("r", i))
+		s.Envelope(fmt.Sprint("r", i))
+	}
+	s.Restart()
+	s.AwaitArchived(roots)
+	measure := func(what string, read func(i int)) {
+		var took []time.Duration
+		for i := range roots {
+			began := time.Now()
+			read(i)
+			took = append(took, time.Since(began))
+		}
+		slices.Sort(took)
+		t.Logf("%s: median %v, p99 %v", what, took[roots/2], took[roots*99/100])
+	}
+	measure("a replay", func(i int) {
+		if !s.Commit("payments", replays[i]).Replayed {
+			t.Errorf("the key of root %d was not replayed", i)
+		}
+	})
+	measure("a certificate", func(i int) {
+		if effects := s.Certificate(fmt.Sprint("r", i)).Counts.Effects; effects != rows {
+			t.Errorf("the certificate of root %d has %d effects", i, effects)
+		}
+	})
+}

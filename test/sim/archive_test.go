@@ -1,0 +1,159 @@
+//go:build !race
+
+package sim
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+func TestSeedsWithAnArchive(t *testing.T) {
+	runSeeds(t, FirstArchivingSeed, 100, map[string]int{
+		"certificate from the archive": 1000, "payments: UNAVAILABLE": 100, "amended": 10,
+		"rebind: ok": 100, "spawned under another root": 10, "revoke: forced": 10, "log: installed a snapshot": 10,
+		"store: slow": 100, "store: down": 100, "store: full": 100, "store: lost reply": 100, "store: lost write": 100,
+		"store: damaged write": 100, "store: missing": 100, "store: damaged": 100,
+		"restored: a certificate": 1000, "restored: a lost root": 100, "restored from a sweep": 100,
+	})
+}
+
+func TestArchiveScripts(t *testing.T) {
+	t.Parallel()
+	for _, s := range []script{
+		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
+		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
+		{"a revoke meets an archived root while the store is down", three, revokeMeetsAnArchivedRoot},
+		{"a carrier outlives the root that has its rows", three, carrierOutlivesARoot},
+		{"a deposed shard asks for an archived root's leaf", three, leafOfAnArchivedRoot},
+	} {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			p := s.plan()
+			p.archive.after = 100 * ms
+			for timing := range uint64(timings) {
+				if failure := play(p, rand.New(rand.NewPCG(timing, 0)), nil, s.story).Failure; failure != nil {
+					t.Fatal(failure)
+				}
+			}
+		})
+	}
+}
+
+func (w *world) storeIsDown(down bool) {
+	w.stormy, w.objects.fault, w.objects.chance, w.objects.faultyUntil = down, "down", 1, forever
+}
+
+// archive revokes a root, and gives it the time to leave.
+func (w *world) archive(root *history.Root) {
+	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() && w.certify(root) })
+	w.sleep(time.Second)
+}
+
+// The nodes must stop, and a client that still reaches them must get nothing. The newest disks then come back,
+// with the archive as it was, so that the audit has one history to judge.
+func everyDiskIsRolledBack(storeIsDown bool) func(*world) {
+	return func(w *world) {
+		root, carrier := w.agent()
+		w.sleep(time.Second)
+		swap := func(disks []media) (before []media) {
+			for i, n := range w.nodes {
+				n.crash(false)
+				if before = append(before, n.clone()); disks != nil {
+					n.media = disks[i]
+				}
+			}
+			for _, n := range w.nodes {
+				n.start()
+			}
+			return before
+		}
+		old := swap(nil)
+		w.archive(root)
+
+		// The simulator's own record of the logs goes back too.
+		facts, objects := w.groups, maps.Clone(w.objects.data)
+		w.groups, w.expectsRefusal = map[topology.GroupID]*groupFacts{}, true
+		for id, f := range facts {
+			w.groups[id] = &groupFacts{renewedAt: maps.Clone(f.renewedAt)}
+		}
+		w.storeIsDown(storeIsDown)
+		newest := swap(old)
+		if storeIsDown {
+			w.sleep(3 * time.Second)
+			w.storeIsDown(false)
+			w.sleep(6 * time.Second)
+			swap(nil)
+		}
+		for range 40 {
+			w.attempt(w.history.Effect(carrier, payments, w.name("key")), "pay", habits{})
+			w.sleep(100 * ms)
+		}
+		if !w.refusals[6] {
+			history.Violate(history.P1, "the shard of %s serves from a disk that lacks its revoke", root)
+		}
+		for _, n := range w.nodes {
+			n.crash(false)
+		}
+		w.sleep(time.Second)
+		w.groups, w.objects.data = facts, objects
+		swap(newest)
+		w.expectsRefusal = false
+	}
+}
+
+// The second root has only listed the carrier, and must still release it.
+func revokeMeetsAnArchivedRoot(w *world) {
+	first, carrier := w.agent()
+	second := w.rootIn(1)
+	w.archive(first)
+	late := &pb.Adoption{
+		Carrier: carrier.ID.Key(), Parent: first.Self.ID.Key(),
+		Spec: &apiv1.CarrierSpec{Name: "agent", Kind: "task", Services: carrier.Services},
+	}
+	adopt := &pb.Adopt{Root: []byte(second.ID), Actor: "issuer", Carriers: []*pb.Adoption{late}}
+	insist(w, w.shard(second.ID), &pb.Adopts{Adopts: []*pb.Adopt{adopt}})
+	w.storeIsDown(true)
+	for range 3 {
+		w.cut(first, 0)
+		w.cut(second, 500)
+	}
+	if !second.Ended() {
+		history.Violate(history.Progress, "the revoke of %s waits for the archive", second)
+	}
+	w.storeIsDown(false)
+}
+
+// Its key under the middle root must stay known, with the store down too.
+func carrierOutlivesARoot(w *world) {
+	first, carrier := w.agent()
+	middle, last := w.rootIn(1), w.rootIn(0)
+	w.rebind(middle, carrier)
+	w.sleep(200 * ms)
+	w.useEveryService(carrier)
+	w.rebind(last, carrier)
+	w.archive(first)
+	w.archive(middle)
+	w.storeIsDown(true)
+	for _, e := range w.history.Effects {
+		if answers := e.Answers; !w.attempt(e, "pay", habits{}) || e.Answers == answers {
+			history.Violate(history.P6, "%s of a live carrier waits for the archive", e)
+		}
+	}
+	w.storeIsDown(false)
+}
+
+func leafOfAnArchivedRoot(w *world) {
+	root, _ := w.agent()
+	w.archive(root)
+	request := &pb.Deliver{Shard: uint32(w.shard(root.ID)), Wanted: [][]byte{[]byte(root.ID)}}
+	if leaves := insist(w, w.paymentService().ID, request).Leaves; len(leaves) > 0 {
+		history.Violate(history.P4, "the partition has signed a leaf of %s without its rows", root)
+	}
+}

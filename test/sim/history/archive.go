@@ -1,0 +1,22 @@
+package history
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rootfence/rootfence/certificate"
+)
+
+// Children returns the names of the children whose tokens a client has.
+func (c *Carrier) Children() []string { return slices.Sorted(maps.Keys(c.children)) }
+
+// FinalCarriers returns the manifest in the root's final certificate.
+func (r *Root) FinalCarriers() []certificate.Carrier { return r.final.Carriers }
+
+// answerExpired reports that two receipts differ only in an upstream's answer which the archive may have taken away.
+// An answer that was on its way then can arrive later than one without it.
+func (h *History) answerExpired(a, b Receipt) bool {
+	expired := h.AnswersExpire && a.Attempt != 0 && h.roots[a.Root].asked.seen && (a.Result == "" || b.Result == "")
+	a.Result = b.Result
+	return expired && a == b
+}

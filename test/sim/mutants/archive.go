@@ -1,0 +1,45 @@
+package main
+
+const archive = "internal/core/archive/"
+
+// archiveMutants has the rules of model/archive.pml, and the others of the archive and of a restore.
+var archiveMutants = []mutant{
+	{"NO_READ_BACK", []edit{
+		{archive + "pack.go", "return PutChecked(f.Store, f.packName(pack), p.data)",
+			"return f.Store.Put(f.packName(pack), p.data)"},
+	}},
+	{"NO_DIGEST", []edit{
+		{archive + "pack.go", "if !bytes.Equal(digestOf(item), at.Digest) {", "if false {"},
+	}},
+	{"GUESS_ON_FAILURE", []edit{{sink + "archivist.go", "finish(inArchive)", "finish(revoked)"}}},
+	{"NO_TOMBSTONE", []edit{{sink + "archived.go", "FenceIndex: 1, Archived: true", "Archived: true"}}},
+	{"DROP_HELD", []edit{{sink + "archivist.go", "if a.allEnded(p.others) {", "if true {"}}},
+	{"SHARD_DROPS_HELD", []edit{{shard + "archivist.go", "return len(h.Holders) > 0 })", "return false })"}}},
+	{"DROP_AMENDABLE", []edit{
+		{shard + "archivist.go", "amendable := len(AmendmentRequests(detail)) > 0", "amendable := false"},
+	}},
+	{"TOMBSTONE_FORGETS_GRANTS", []edit{{sink + "archived.go", "if a.HasGrants {", "if false {"}}},
+	{"LEAF_WITHOUT_ROWS", []edit{{sink + "deliver.go", "if r.isArchived(root) {", "if false {"}}},
+	{"SPAWN_BY_TOMBSTONE", []edit{
+		{shard + "archived.go", "record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest",
+			"record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, nil"},
+	}},
+	{"RELEASE_NEEDS_ARCHIVE", []edit{
+		{shard + "release.go", "cmp.Or(recorded, r.releaseOfEnded(carrier))", "recorded"},
+	}},
+	{"ANSWERS_ARE_ARCHIVED", []edit{
+		{"internal/core/ledger/archived.go", "public.Result = row.ExportedResult()", ""},
+	}},
+	{"NO_START_CHECK", []edit{{archive + "worker.go", "number := newest.GetNumber()", "number := uint64(0)"}}},
+	{"SHIP_OVER_OTHER_HISTORY", []edit{
+		{archive + "batch.go", "case there.Info.TimeMs != s.info.TimeMs &&", "case false &&"},
+	}},
+	{"DAMAGE_STOPS_A_NODE", []edit{{archive + "batch.go", " && there.Verify(config.Trust, owner) == nil:", ":"}}},
+	{"SWEEP_SKIPS_UNSAVED", []edit{
+		{archive + "sweep.go", "entry.SweptFrom = next.from", "entry.SweptFrom = w.host.Stream.Open()"},
+	}},
+	{"RESTORE_REVIVES", []edit{
+		{shard + "restore.go", "record.Cut.Packed, record.Loss = true, cmp.Or(record.Loss, from.Loss)",
+			"record.Loss, record.Cut = from.Loss, nil"},
+	}},
+}
