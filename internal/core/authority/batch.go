@@ -25,6 +25,9 @@ type command struct {
 const (
 	// cutMemory is how long after a cut more are expected.
 	cutMemory = 500 * time.Millisecond
+	// Each root that is asked to be cut adds cutDebt to a debt that time pays off, up to maxCutDebt. Above half of
+	// that, cuts pile up. A sweep of under 500 roots a second to one shard never gets there.
+	cutDebt, maxCutDebt = 2 * time.Millisecond, time.Second
 	// maxEvidenceBytes bounds the evidence that a cut can find ahead of it, but for the last command's.
 	maxEvidenceBytes = 512 << 10
 )
@@ -40,6 +43,7 @@ type batcher struct {
 	hurried bool
 	// cutsExpectedUntil is a short while after the last cut. Until then, more entries and fences are likely soon.
 	cutsExpectedUntil replica.Instant
+	cutsPaidAt        replica.Instant
 }
 
 func newBatcher(leader replica.Leader, begin func(ident.Root)) *batcher {
@@ -47,6 +51,14 @@ func newBatcher(leader replica.Leader, begin func(ident.Root)) *batcher {
 	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
 	return r
 }
+
+func (r *batcher) expectCuts(roots int) {
+	now := r.proposer.Now()
+	r.cutsPaidAt = min(max(r.cutsPaidAt, now)+time.Duration(roots)*cutDebt, now+maxCutDebt)
+}
+
+// cutsPileUp reports that work which can wait should give way to revokes.
+func (r *batcher) cutsPileUp(now replica.Instant) bool { return r.cutsPaidAt > now+maxCutDebt/2 }
 
 var errTooManySpawns = reason.Overloaded.Errorf(
 	"too many spawns and new roots are waiting, for this root or in all; slow down and try again")

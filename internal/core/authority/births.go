@@ -26,9 +26,21 @@ type born struct {
 func (m *machine) births(command *pb.Births) []born {
 	out := make([]born, len(command.Births))
 	for i, b := range command.Births {
+		if i%warmBatch == 0 {
+			m.warmBirths(command.Births[i:min(i+warmBatch, len(out))])
+		}
 		out[i] = m.birth(b)
 	}
 	return out
+}
+
+func (m *machine) warmBirths(births []*pb.Birth) {
+	keys := make([]warmKey, 0, warmBatch)
+	for _, b := range births {
+		first, _ := nextEntry(b.Entries)
+		keys = append(keys, warmKeyOf(b.Root, first.identity))
+	}
+	m.manifests.open.warm(keys)
 }
 
 // birth enters all of one parent's new children in a manifest, or none.
@@ -37,8 +49,8 @@ func (m *machine) birth(b *pb.Birth) born {
 	if !writes {
 		return out
 	}
-	root := ident.Root(b.Root)
-	record := m.root(root)
+	root := viewRoot(b.Root)
+	record := m.peek(root)
 	f := m.manifests.get(root, record)
 	before, carriers, size := bornBytes(root, record, f), f.len(), len(f.data)
 	for i, data := 0, b.Entries; len(data) > 0; i++ {
@@ -56,8 +68,8 @@ func (m *machine) birth(b *pb.Birth) born {
 // planBirth finds the children that exist, and reports whether the others are to be entered.
 // The parent is either at home under that root, or has been rebound to it.
 func (m *machine) planBirth(b *pb.Birth) (out born, writes bool) {
-	root := ident.Root(b.Root)
-	record := m.root(root)
+	root := viewRoot(b.Root)
+	record := m.peek(root)
 	if err := m.checkHere(root, record); err != nil {
 		return born{err: err}, false
 	}

@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"slices"
+	"strings"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -41,4 +44,18 @@ func weighRoot(record *pb.RootRecord) int {
 func (f *manifest) size() int {
 	const manifestBytes = 256
 	return manifestBytes + cap(f.data) + 4*(cap(f.offsets)+len(f.index))
+}
+
+// shareServices returns the same list in memory that other roots use too, and that a spawn so finds in the
+// processor's cache.
+func (m *machine) shareServices(services []string) []string {
+	const maxLists = 1024
+	key := strings.Join(services, "\x00")
+	if m.serviceLists[key] == nil {
+		if len(m.serviceLists)%maxLists == 0 {
+			m.serviceLists = map[string][]string{}
+		}
+		m.serviceLists[key] = slices.Clip(services)
+	}
+	return m.serviceLists[key]
 }

@@ -184,6 +184,9 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 			e.TimeMs, e.KeyId, e.CertificateFormat = timeMs, p.KeyId, p.CertificateFormat
 			m.finish(root, record, e)
 		}
+		if m.version >= topology.ThirdVersion && !e.Final && len(e.Leaves)+len(e.Releases) == 0 {
+			continue
+		}
 		m.evidence.Put(string(root), e.Evidence)
 		if record.Version != 0 && !record.HasEvidence {
 			record.HasEvidence = true

@@ -69,7 +69,7 @@ func (m *machine) replyToSpawn(parent ident.Carrier, children []*apiv1.CarrierSp
 	if len(b.carriers) == 0 {
 		return b.reply(nil)
 	}
-	home := m.root(parent.Birth)
+	home := m.peek(parent.Birth)
 	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil && !isTombstone(home)
 	for i, key := range b.carriers {
 		if birth := key[:len(key)-4]; string(birth) != string(parent.Birth) {

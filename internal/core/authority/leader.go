@@ -123,7 +123,7 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 // in the log would stop every replica.
 func (r *role) owns(request proto.Message) bool {
 	root := func(key []byte) bool {
-		return len(key) > 0 && ident.RootLen(key) == len(key) && r.group.Owns(ident.Root(key).Slot())
+		return len(key) > 0 && ident.RootLen(key) == len(key) && r.group.Owns(viewRoot(key).Slot())
 	}
 	carrier := func(key []byte) bool { return len(key) > 4 && root(key[:len(key)-4]) }
 	switch request := request.(type) {
@@ -169,7 +169,7 @@ func (r *role) Step() replica.Instant {
 	wake := r.archivist.step(now)
 	wake = min(wake, r.revoker.step(now))
 	r.sendQuestions()
-	r.rebinder.step(now)
+	wake = min(wake, r.rebinder.step(now))
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())
 }
 

@@ -31,6 +31,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -75,6 +76,8 @@ type machine struct {
 	stream *archive.Stream
 	// wanted has tombstones that requests have met. It is a hint for the leader, and decides nothing.
 	wanted []ident.Root
+	// serviceLists has the lists of services that records share.
+	serviceLists map[string][]string
 
 	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
 	version       topology.Version
@@ -218,7 +221,32 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 
 func (m *machine) root(root ident.Root) *pb.RootRecord { return m.roots.Get(string(root)) }
 
-func (m *machine) save(root ident.Root, record *pb.RootRecord) { m.roots.Put(string(root), record) }
+// peek returns a record that must not be changed. That of a live root is kept with its manifest, and never read twice.
+func (m *machine) peek(root ident.Root) *pb.RootRecord {
+	f := m.manifests.open.get(root)
+	if f != nil && f.live != nil {
+		return f.live
+	}
+	record := m.root(root)
+	if f != nil && isLive(record) {
+		f.live = record
+	}
+	return record
+}
+
+func (m *machine) save(root ident.Root, record *pb.RootRecord) {
+	m.roots.Put(string(root), record)
+	if f := m.manifests.open.get(root); f != nil {
+		if f.live = record; !isLive(record) {
+			f.live = nil
+		}
+	}
+}
+
+func isLive(record *pb.RootRecord) bool { return record != nil && record.Cut == nil && !record.Final }
+
+// viewRoot returns a root that shares the key's memory. No request or entry changes.
+func viewRoot(key []byte) ident.Root { return ident.Root(codec.View(key)) }
 
 func (m *machine) note(timeMs int64, actor, action, target, detail string) {
 	m.audit.Append(&apiv1.AuditEvent{TimeMs: timeMs, Actor: actor, Action: action, Target: target, Detail: detail})

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
 // scope is a set of services, by their positions in a root's sorted list.
@@ -19,6 +20,9 @@ type scope uint64
 
 // scopeOf returns the scope of the services, or the first one that the root lacks.
 func scopeOf(services, ofRoot []string) (s scope, lacking string) {
+	if slices.Equal(services, ofRoot) {
+		return 1<<len(ofRoot) - 1, ""
+	}
 	for _, service := range services {
 		at, found := slices.BinarySearch(ofRoot, service)
 		if !found {
@@ -81,13 +85,17 @@ func (e entry) spec(ofRoot []string) *apiv1.CarrierSpec {
 // manifest holds the carriers that were born under one root, in order. Millions
 // of them live in memory, so it has no pointer for any of them.
 type manifest struct {
+	// root is set for an open manifest, and live is then its record until the cut, once that has been read.
+	root ident.Root
+	live *pb.RootRecord
 	// data only grows, so a slice of it is a snapshot.
 	data    []byte
 	offsets []uint32
-	// index is an open-addressed table of ordinals, by identity.
+	// index is an open-addressed table of ordinals, by identity. Above each are some bits of the hash,
+	// which spare a search the reading of other entries.
 	index []uint32
-	// reach is the union of the entries' scopes.
-	reach scope
+	// reach is the union of the entries' scopes, and lacked that of what they lack.
+	reach, lacked scope
 	// tallies counts the services of every entry.
 	tallies int
 	// weight is that of the entries, and of the carriers that the root has adopted.
@@ -99,6 +107,9 @@ type manifest struct {
 // identitySeed keeps callers from choosing names that collide. No answer depends on it.
 var identitySeed = maphash.MakeSeed()
 
+// ordinalMask has room for more carriers than limits.Evidence lets a manifest have.
+const ordinalMask = 1<<20 - 1
+
 func (f *manifest) len() int { return len(f.offsets) }
 
 func (f *manifest) at(ordinal uint32) entry {
@@ -106,12 +117,22 @@ func (f *manifest) at(ordinal uint32) entry {
 	return e
 }
 
-// bucket returns the place in the index that holds the identity, or where it belongs.
-func (f *manifest) bucket(identity []byte) *uint32 {
-	mask := uint64(len(f.index) - 1)
-	for i := maphash.Bytes(identitySeed, identity); ; i++ {
-		if b := &f.index[i&mask]; *b == 0 || bytes.HasPrefix(f.data[f.offsets[*b-1]:], identity) {
-			return b
+// scopeAt need not read the entry if all have the same services, as most often they do.
+func (f *manifest) scopeAt(ordinal uint32) scope {
+	if f.reach == ^f.lacked {
+		return f.reach
+	}
+	return f.at(ordinal).scope
+}
+
+// bucket returns the place in the index that holds the identity, or where it belongs, and the bits for its ordinal.
+func (f *manifest) bucket(identity []byte) (b *uint32, tag uint32) {
+	mask, hash := uint64(len(f.index)-1), maphash.Bytes(identitySeed, identity)
+	tag = uint32(hash>>32) &^ ordinalMask
+	for i := hash; ; i++ {
+		b = &f.index[i&mask]
+		if *b == 0 || *b&^ordinalMask == tag && bytes.HasPrefix(f.data[f.offsets[*b&ordinalMask-1]:], identity) {
+			return b, tag
 		}
 	}
 }
@@ -121,7 +142,8 @@ func (f *manifest) find(identity []byte) uint32 {
 	if f.len() == 0 {
 		return 0
 	}
-	return *f.bucket(identity)
+	b, _ := f.bucket(identity)
+	return *b & ordinalMask
 }
 
 // add appends an entry whose identity is new, and returns its ordinal.
@@ -129,17 +151,18 @@ func (f *manifest) add(root ident.Root, e entry) uint32 {
 	if 4*f.len() >= 3*len(f.index) {
 		f.index = make([]uint32, max(8, 2*len(f.index)))
 		for ordinal := uint32(1); int(ordinal) <= f.len(); ordinal++ {
-			*f.bucket(f.at(ordinal).identity) = ordinal
+			b, tag := f.bucket(f.at(ordinal).identity)
+			*b = tag | ordinal
 		}
 	}
-	bucket := f.bucket(e.identity)
+	bucket, tag := f.bucket(e.identity)
 	f.offsets = append(f.offsets, uint32(len(f.data)))
 	f.data = append(f.data, e.encoded...)
-	f.reach |= e.scope
+	f.reach, f.lacked = f.reach|e.scope, f.lacked|^e.scope
 	f.tallies += bits.OnesCount64(uint64(e.scope))
 	f.weight += e.weight(root)
-	*bucket = uint32(f.len())
-	return *bucket
+	*bucket = tag | uint32(f.len())
+	return uint32(f.len())
 }
 
 func (f *manifest) addAll(root ident.Root, entries []byte) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -18,7 +19,7 @@ import (
 type manifests struct {
 	state  store.Reader
 	prefix byte
-	open   map[ident.Root]*manifest
+	open   openManifests
 	// final has those of final roots that were read back, which take finalBytes.
 	final      map[ident.Root]*manifest
 	finalBytes int
@@ -30,17 +31,19 @@ type manifests struct {
 }
 
 func newManifests(state store.Reader, prefix byte) *manifests {
-	return &manifests{state: state, prefix: prefix, open: map[ident.Root]*manifest{}, final: map[ident.Root]*manifest{}}
+	return &manifests{state: state, prefix: prefix, final: map[ident.Root]*manifest{}}
 }
 
 func (ms *manifests) key(root ident.Root, offset uint32) []byte {
 	return binary.BigEndian.AppendUint32(append([]byte{ms.prefix}, root...), offset)
 }
 
-func (ms *manifests) create(root ident.Root) { ms.open[root] = &manifest{} }
+func (ms *manifests) create(root ident.Root, record *pb.RootRecord) {
+	ms.open.add(root, &manifest{live: record})
+}
 
 func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
-	if f := ms.open[root]; f != nil {
+	if f := ms.open.get(root); f != nil {
 		return f
 	}
 	if f := ms.final[root]; f != nil {
@@ -56,7 +59,7 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 		f.weight += adoptionWeight(a)
 	}
 	if !record.Final {
-		ms.open[root] = f
+		ms.open.add(root, f)
 		return f
 	}
 	ms.keepFinal(root, f)
@@ -67,12 +70,12 @@ func (ms *manifests) keepFinal(root ident.Root, f *manifest) {
 	if ms.finalBytes+f.size() > cachedManifestBytes {
 		ms.final, ms.finalBytes = map[ident.Root]*manifest{}, 0
 	}
-	ms.final[root], ms.finalBytes = f, ms.finalBytes+f.size()
+	ms.final[ident.Root(strings.Clone(string(root)))], ms.finalBytes = f, ms.finalBytes+f.size()
 }
 
 // fetchFinal appends a fetch of a final root's manifest, unless it is in memory.
 func (ms *manifests) fetchFinal(fetches []store.Fetch, root ident.Root, record *pb.RootRecord) []store.Fetch {
-	if ms.open[root] != nil || ms.final[root] != nil {
+	if ms.open.get(root) != nil || ms.final[root] != nil {
 		return fetches
 	}
 	f, born := &manifest{}, int(record.Carriers)-len(record.Adopted)
@@ -92,7 +95,7 @@ func (ms *manifests) fetchFinal(fetches []store.Fetch, root ident.Root, record *
 
 // data returns a manifest's entries, which must not be changed. It builds no index for those of a final root.
 func (ms *manifests) data(root ident.Root, record *pb.RootRecord) (data []byte) {
-	if !record.Final || ms.open[root] != nil || ms.final[root] != nil {
+	if !record.Final || ms.open.get(root) != nil || ms.final[root] != nil {
 		return slices.Clip(ms.get(root, record).data)
 	}
 	return ms.read(root, record)
@@ -111,7 +114,7 @@ func (ms *manifests) read(root ident.Root, record *pb.RootRecord) (data []byte) 
 
 func (ms *manifests) add(root ident.Root, f *manifest, e entry) uint32 {
 	if f.frozen == len(f.data) {
-		ms.grown = append(ms.grown, piece{root: root, of: f, offset: f.frozen})
+		ms.grown = append(ms.grown, piece{root: f.root, of: f, offset: f.frozen})
 	}
 	return f.add(root, e)
 }
@@ -169,6 +172,6 @@ func (c *manifestCheckpoint) Write(w store.Writer) {
 
 func (c *manifestCheckpoint) Done() {
 	for _, root := range c.retired {
-		delete(c.of.open, root)
+		c.of.open.remove(root)
 	}
 }

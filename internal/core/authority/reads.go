@@ -136,6 +136,7 @@ func (r reporter) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 
 // checkRoots confirms the leadership only before it denies an epoch, since one that exists always will.
 func (r reporter) checkRoots(request *pb.CheckRoots, reply replica.Answer[*pb.Empty]) {
+	r.expectCuts(len(request.Roots)) // A revoke of many roots checks them all first.
 	check := func() error { return r.unknownAmong(request.Roots) }
 	if check() == nil {
 		reply(&pb.Empty{}, nil)

@@ -19,6 +19,9 @@ const (
 	// maxAdopting bounds the carriers that one shard is asked to adopt at a time. Others wait up to maxAdoptionWait.
 	maxAdopting     = 512
 	maxAdoptionWait = time.Second
+	// A step starts rebinds of about carriersPerStep to each shard. While cuts pile up, it then pauses.
+	carriersPerStep = 64
+	yieldingPause   = 50 * time.Millisecond
 
 	// In a storm of revokes, each step of a rebind waits for an entry or a fence that is made anyway. An adoption
 	// waits little, since a cut may overtake it. The later steps stay ahead of every cut that comes after them.
@@ -40,14 +43,31 @@ type rebinder struct {
 
 // adoptionQueue has the rebinds that wait for their adoptions to be sent, and counts the carriers of those that are.
 type adoptionQueue struct {
-	rebinds  []*rebind
-	adopting int
+	rebinds   []*rebind
+	adopting  int
+	startedAt replica.Instant
 }
 
-func (r *rebinder) step(now replica.Instant) {
+// step starts a few rebinds, and returns when it can start more.
+func (r *rebinder) step(now replica.Instant) replica.Instant {
+	wake := replica.Never
 	for _, n := range r.adoptions {
-		r.sendAdoptions(n.shard, &n.queue, now)
+		q := &n.queue
+		if r.cutsPileUp(now) && now < q.startedAt+yieldingPause {
+			if len(q.rebinds) > 0 {
+				wake = min(wake, q.startedAt+yieldingPause)
+			}
+			continue
+		}
+		if len(q.rebinds) > 0 && q.adopting < maxAdopting {
+			q.startedAt = now
+			r.sendAdoptions(n.shard, q, now)
+		}
+		if len(q.rebinds) > 0 && q.adopting < maxAdopting {
+			wake = now
+		}
 	}
+	return wake
 }
 
 // rebind is one request, for carriers whose home is here, on its way through the three steps.
@@ -55,6 +75,8 @@ type rebind struct {
 	*pb.Rebind
 	shard    uint32
 	queuedAt replica.Instant
+	// confirmed says that the leadership has been confirmed since it came.
+	confirmed bool
 	// errs has each carrier's refusal so far.
 	errs []error
 	// reply is nil once it has been called.
@@ -111,12 +133,7 @@ func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
 	r.rebinding += len(request.Carriers)
 	shard := r.leader.Map().Shard(ident.Root(request.To).Slot())
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
-	// Every refusal rests on a fact that never changes, except that a carrier is unknown: a newer leader may have it.
-	if all(request.Carriers, func(key []byte) bool { return r.knows(ident.CarrierFromKey(key)) }) {
-		r.queueAdoption(b)
-	} else {
-		r.leader.Read(func() { r.queueAdoption(b) })
-	}
+	r.queueAdoption(b)
 }
 
 func (m *machine) knows(carrier ident.Carrier) bool {
@@ -135,9 +152,16 @@ func (r *rebinder) queueAdoption(b *rebind) {
 func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now replica.Instant) {
 	var sent []*rebind
 	request, carriers := &pb.Adopts{}, 0
-	for len(n.rebinds) > 0 && n.adopting+carriers < maxAdopting {
+	for seen := 0; len(n.rebinds) > 0 && seen < carriersPerStep; {
 		b := n.rebinds[0]
 		n.rebinds[0], n.rebinds = nil, n.rebinds[1:]
+		seen += max(len(b.Carriers), 1)
+		// Every refusal rests on a fact that never changes, except that a carrier is unknown: a newer leader may have it.
+		if !b.confirmed && !all(b.Carriers, func(key []byte) bool { return r.knows(ident.CarrierFromKey(key)) }) {
+			b.confirmed = true
+			r.leader.Read(func() { r.queueAdoption(b) })
+			continue
+		}
 		adopt := r.planAdoption(b, now)
 		if len(adopt.Carriers) == 0 {
 			r.finishRebind(b)

@@ -1,14 +1,19 @@
 package authority_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/coretest"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -58,4 +63,29 @@ func TestAGrantThatWaitsForAFenceLeavesWithoutOne(t *testing.T) {
 	w.Check(w.Now-began < 100*time.Millisecond, "the grant waited %v of simulated time", w.Now-began)
 	w.Check(w.Expect(coretest.Commit(c, "k"), sink.Recorded).Root == q, "not accepted under the new root")
 	w.Check(w.Expect(w.Permit(c, "k", ident.Committed), sink.Recorded).Root == q, "not admitted under the new root")
+}
+
+func TestRebindsGiveWayToManyCutsAndStillEnd(t *testing.T) {
+	w, _, q, c := rebindWorld(t)
+	cut := &pb.Cut{Actor: "operator"}
+	for i := range 500 {
+		cut.Roots = append(cut.Roots, []byte(w.Root(fmt.Sprint("r", i, "-"), 0, "pay")))
+	}
+	request := &pb.Rebind{Carriers: [][]byte{c.Key()}, To: []byte(q), Actor: "issuer"}
+	calls := 0
+	w.Hold = func(_, _ *topology.Group, request proto.Message) bool {
+		if _, adopts := request.(*pb.Adopts); adopts {
+			calls++
+		}
+		return false
+	}
+	w.Ask(w.Layout.Shards[0], cut)
+	rebinds := w.Send(w.Layout.Shards[0], &pb.Rebinds{Rebinds: slices.Repeat([]*pb.Rebind{request}, 2000)})
+	w.Run(100 * time.Millisecond)
+	w.Check(calls > 0 && calls <= 3, "%d calls to adopt, just after 500 cuts", calls)
+	reply, err := rebinds.Wait()
+	w.Must(err)
+	for _, results := range reply.(*pb.CarrierResultsList).Results {
+		w.Must(reason.FromProto(results.Errors[0]))
+	}
 }

@@ -87,6 +87,7 @@ func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
 // takeCut calls done once the roots are cut, or with the refusal.
 func (r *revoker) takeCut(c *pb.Cut, done func(result)) {
 	decide(r.leadership, func() (result, bool) { return r.planCut(c) }, done, func() {
+		r.expectCuts(len(c.Roots))
 		r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots), done)
 	})
 }
@@ -116,7 +117,8 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 	for _, partition := range v.partitions {
 		r.links.to(partition).want(v)
 	}
-	if len(v.shared) > len(v.Releases) {
+	// Among many revokes, an answer would be too old by the time that the root has drained.
+	if len(v.shared) > len(v.Releases) && len(r.revokes) <= maxNaming {
 		r.refreshLiveHolders(v, func() {
 			if !inherited {
 				r.nameHoldersOf(v)

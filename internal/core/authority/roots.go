@@ -119,10 +119,11 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	if m.version > topology.FirstVersion {
 		record.Version = uint32(m.version)
 	}
+	record.Services = m.shareServices(record.Services)
 	m.save(root, record)
 	m.startHistory()
 	m.noteRecord(root, record)
-	m.manifests.create(root)
+	m.manifests.create(root, record)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.add(root)
@@ -136,12 +137,12 @@ func (m *machine) planCut(c *pb.Cut) (_ result, writes bool) {
 	if err := m.unknownAmong(c.Roots); err != nil {
 		return result{refusal: err}, false
 	}
-	return result{}, slices.ContainsFunc(c.Roots, func(key []byte) bool { return m.root(ident.Root(key)).Cut == nil })
+	return result{}, slices.ContainsFunc(c.Roots, func(key []byte) bool { return m.peek(viewRoot(key)).Cut == nil })
 }
 
 func (m *machine) unknownAmong(roots [][]byte) error {
 	for _, key := range roots {
-		if m.root(ident.Root(key)) == nil {
+		if m.peek(viewRoot(key)) == nil {
 			return m.unknown(ident.Root(key))
 		}
 	}
@@ -156,6 +157,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 	var fresh []ident.Root
 	for _, key := range c.Roots {
 		root := ident.Root(key)
+		m.roots.Offer(string(root), m.peek(root))
 		record := m.root(root)
 		if record.Cut != nil {
 			continue

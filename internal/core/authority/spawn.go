@@ -5,9 +5,12 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -21,19 +24,35 @@ func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRe
 	if left == 0 {
 		reply(out, nil)
 	}
-	for i, s := range request.Spawns {
-		parent := ident.CarrierFromKey(s.Parent)
-		done := func(b born) {
-			out.Replies[i] = r.replyToSpawn(parent, s.Children, b)
-			left--
-			if left == 0 {
-				reply(out, nil)
-			}
+	finish := func(i int, parent ident.Carrier, b born) {
+		out.Replies[i] = r.replyToSpawn(parent, request.Spawns[i].Children, b)
+		if left--; left == 0 {
+			reply(out, nil)
 		}
-		r.spawn(parent, s.Children, false, func(spawned born) {
-			r.checkParent(parent, spawned, func(checked born) { done(checked.qualified(spawned.enrolled)) })
+	}
+	for i, s := range request.Spawns {
+		if i%warmBatch == 0 {
+			r.warmSpawns(request.Spawns[i:min(i+warmBatch, len(request.Spawns))])
+		}
+		parent := ident.CarrierFromKey(codec.View(s.Parent))
+		r.spawn(parent, s.Children, false, func(b born) {
+			if b.err != nil || r.peek(parent.Birth).Cut == nil {
+				finish(i, parent, b.qualified(b.enrolled))
+			} else {
+				r.checkParent(parent, b, func(checked born) { finish(i, parent, checked.qualified(b.enrolled)) })
+			}
 		})
 	}
+}
+
+func (m *machine) warmSpawns(spawns []*pb.Spawn) {
+	keys, room := make([]warmKey, 0, warmBatch), make([]byte, 0, 256)
+	for _, s := range spawns {
+		parent := ident.CarrierFromKey(codec.View(s.Parent))
+		first, _ := nextEntry(certificate.AppendBorn(room, parent.Birth, parent, s.Children[0].Name, limits.Kinds[0], 1))
+		keys = append(keys, warmKeyOf(codec.BytesOf(string(parent.Birth)), first.identity))
+	}
+	m.manifests.open.warm(keys)
 }
 
 // qualified keeps a refusal from saying that nothing was done, when children were entered in a manifest.
@@ -44,15 +63,12 @@ func (b born) qualified(enrolled bool) born {
 	return b
 }
 
-// checkParent passes on a spawn's children, for which the Authority API mints tokens, unless that would give
-// a revoked parent authority: a child that it names again may have been rebound, and run on.
+// checkParent is for a parent whose birth root is cut. It passes on a spawn's children, for which the Authority
+// API mints tokens, unless that would give a revoked parent authority:
+// a child that it names again may have been rebound, and run on.
 // Children that have all ended are passed on, so that a late retry still learns what happened.
 func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 	birth := r.root(parent.Birth)
-	if b.err != nil || birth.Cut == nil {
-		done(b)
-		return
-	}
 	asked := asCarriers(holdingOf(birth, parent.Ordinal).GetHolders())
 	holders := len(asked)
 	for _, key := range b.carriers {
@@ -169,7 +185,7 @@ func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carri
 func (r spawner) enter(
 	root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born),
 ) {
-	birth := &pb.Birth{Root: []byte(root), LastResort: lastResort}
+	birth := &pb.Birth{Root: codec.BytesOf(string(root)), LastResort: lastResort}
 	var err error
 	if birth.Entries, err = r.encodeChildren(root, parent, children); err != nil {
 		done(born{err: err})
@@ -184,7 +200,7 @@ func (r spawner) queueBirth(birth *pb.Birth, children int, done func(born)) {
 		done(born{err: errLowOnDisk})
 		return
 	}
-	r.submitLive(ident.Root(birth.Root), birthCost(children, len(birth.Entries)), command{birth: birth, born: done})
+	r.submitLive(viewRoot(birth.Root), birthCost(children, len(birth.Entries)), command{birth: birth, born: done})
 }
 
 // birthCost counts a spawn as one operation, and each child as a further quarter of one.
@@ -193,7 +209,7 @@ func birthCost(children, bytes int) int {
 }
 
 func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
-	record := r.root(root)
+	record := r.peek(root)
 	if err := r.checkHere(root, record); err != nil {
 		return nil, err
 	}
@@ -204,9 +220,9 @@ func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children 
 	}
 	allowed := ^scope(0)
 	if parent.Birth == root && parent.Ordinal > 0 {
-		allowed = r.manifests.get(root, record).at(parent.Ordinal).scope
+		allowed = r.manifests.get(root, record).scopeAt(parent.Ordinal)
 	}
-	var encoded []byte
+	encoded := make([]byte, 0, 24*len(children))
 	for _, child := range children {
 		s, lacking := scopeOf(child.Services, record.Services)
 		if wider := s &^ allowed; wider != 0 {

@@ -37,3 +37,12 @@ func (t *Table[V]) Fetch(fetches []Fetch, keys ...string) []Fetch {
 		},
 	})
 }
+
+// Offer caches a value that the caller knows to be the key's, unless the key is in memory. It spares a read.
+func (t *Table[V]) Offer(key string, value V) {
+	if t.cached(key) == nil {
+		c := &cell[V]{key: strings.Clone(key), value: value, present: true}
+		c.weight = t.weightOf(c)
+		t.remember(c)
+	}
+}

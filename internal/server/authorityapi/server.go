@@ -50,21 +50,27 @@ type Server struct {
 	unstored unstoredSignatures
 	// renders bounds the certificates that are made at once. Go has no priorities, and
 	// a shard's goroutine would queue for a processor behind all of a mass revoke's.
-	renders chan struct{}
-	amended amendedRoots
-	spawned prometheus.Counter
+	renders     chan struct{}
+	amended     amendedRoots
+	spawnQueues map[topology.GroupID]*spawnQueue
+	spawned     prometheus.Counter
 }
 
 // New returns a server that is ready for calls.
 func New(config Config) *Server {
-	return &Server{
+	a := &Server{
 		config:  config,
 		renders: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)),
 		cluster: config.Caller.Map().Proto.ClusterId,
 		spawned: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rootfence_tokens_minted_total", Help: "Carriers' tokens that Spawn has returned.",
 		}),
+		spawnQueues: map[topology.GroupID]*spawnQueue{},
 	}
+	for _, shard := range config.Caller.Map().Shards {
+		a.spawnQueues[shard.ID] = newSpawnQueue(shard.ID, a.sendSpawns)
+	}
+	return a
 }
 
 // Metrics returns the API's own metrics.

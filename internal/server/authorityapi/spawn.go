@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -18,45 +20,36 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-// childrenPerRequest is the number at which a request to a shard is full, so that no revoke waits long behind one.
-const childrenPerRequest = 1024
+// spawnsPerTurn is how many of a batch's spawns are taken in one turn of a worker: under a millisecond of work.
+const spawnsPerTurn = 512
 
-// spawnsPerCheck is how many of a batch's spawns one goroutine checks: about a millisecond of work.
-const spawnsPerCheck = 256
+var errCallerGone = reason.Unavailable.Errorf("the call ended before its turn came; try again")
 
-var errSpawnAbandoned = reason.OutcomeUnknown.Errorf(
-	"the call ended before its tokens were made; send the same request again")
-
-// shardSpawns is checked spawns, on their way to one shard.
-type shardSpawns struct {
-	shard    *topology.Group
-	ids      []uint64
-	spawns   []*pb.Spawn
-	children int
+// spawn is one call whose token is known to be its parent's, from when it is queued until it is answered.
+type spawn struct {
+	caller   *spawnCaller
+	parent   token.Token
+	children []*apiv1.CarrierSpec
+	answer   apiv1.SpawnAnswer
 }
 
-func (b *shardSpawns) add(id uint64, parent ident.Carrier, children []*apiv1.CarrierSpec) {
-	b.ids, b.spawns = append(b.ids, id), append(b.spawns, &pb.Spawn{Parent: parent.Key(), Children: children})
-	b.children += len(children)
+// spawnCaller is a stream, or a single call.
+type spawnCaller struct {
+	ctx context.Context
+	out *relay.Outbox[*apiv1.SpawnAnswer]
 }
+
+func (s *spawn) weight() int { return 1 + len(s.children) }
 
 // Spawn implements apiv1.AuthorityServer.
 func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
 	if !a.config.Authority {
 		return nil, errNoAuthority
 	}
-	m := a.config.Caller.Map()
-	if err := a.config.Workers.Enter(ctx); err != nil {
-		return nil, err
-	}
-	parent, err := a.checkSpawn(m, r)
-	a.config.Workers.Leave()
-	if err != nil {
-		return nil, err
-	}
-	b := &shardSpawns{shard: m.Shard(parent.Home())}
-	b.add(0, parent, r.Carriers)
-	answer := a.spawn(ctx, b)[0]
+	var answer *apiv1.SpawnAnswer
+	relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
+		a.takeSpawns(&spawnCaller{ctx, out}, []*apiv1.SpawnCall{{Request: r}})
+	}, func(answers []*apiv1.SpawnAnswer) { answer = answers[0] })
 	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
 }
 
@@ -65,13 +58,12 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 	if !a.config.Authority {
 		return errNoAuthority
 	}
-	var budget relay.WaitBudget
 	return relay.Stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
 		Conn:    connlimit.FromContext(s.Context()),
 		Receive: s.Recv,
 		Calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
 		Take: func(batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-			a.takeSpawns(s.Context(), &budget, batch, out)
+			a.takeSpawns(&spawnCaller{s.Context(), out}, batch.Calls)
 		},
 		Size: func(answer *apiv1.SpawnAnswer) int {
 			size := 16 + len(answer.Error.GetMessage())
@@ -86,109 +78,155 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 	}.Serve(a.config.Life, a.config.Caller, a.config.Self)
 }
 
-// takeSpawns spreads a batch over the node's workers, since checking a parent's token for a dozen services
-// costs more than all else that a stream does. While they are busy, the stream is not read.
-func (a *Server) takeSpawns(
-	ctx context.Context, budget *relay.WaitBudget, batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer],
-) {
-	for rest := batch.Calls; len(rest) > 0; {
-		if err := budget.Enter(ctx, a.config.Workers); err != nil {
-			out.Give(refuseSpawns(rest, err))
-			return
+// takeSpawns checks one MAC of each token, so that nobody can use up another root's share of the queue.
+func (a *Server) takeSpawns(caller *spawnCaller, batch []*apiv1.SpawnCall) {
+	arrived, m := time.Now(), a.config.Caller.Map()
+	for calls := range slices.Chunk(batch, spawnsPerTurn) {
+		spawns, weight := slab[spawn](len(calls)), 0
+		for i, s := range spawns {
+			s.caller, s.children, s.answer.Id = caller, calls[i].Request.GetCarriers(), calls[i].Id
+			weight += s.weight()
 		}
-		calls := rest[:min(len(rest), spawnsPerCheck)]
-		rest = rest[len(calls):]
-		weight := 0
-		for _, call := range calls {
-			weight += 1 + len(call.Request.GetCarriers())
-		}
-		out.Owe(weight)
-		go func() {
-			a.startSpawns(ctx, calls, out)
-			a.config.Workers.Leave()
-			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return all }
-			out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: weight, Unpack: unpack})
-		}()
-	}
-}
-
-func refuseSpawns(calls []*apiv1.SpawnCall, err error) []*apiv1.SpawnAnswer {
-	answers, detail := slab[apiv1.SpawnAnswer](len(calls)), rpc.Detail(err)
-	for i, call := range calls {
-		answers[i].Id, answers[i].Error = call.Id, detail
-	}
-	return answers
-}
-
-func (a *Server) startSpawns(ctx context.Context, calls []*apiv1.SpawnCall, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-	launch := func(b *shardSpawns) {
-		out.Owe(b.children)
-		go func() {
-			answers := a.spawn(ctx, b)
-			unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer { return append(all, answers...) }
-			out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: b.children, Via: b.shard.ID, Unpack: unpack})
-		}()
-	}
-	m, filling := a.config.Caller.Map(), map[*topology.Group]*shardSpawns{}
-	var refused []*apiv1.SpawnAnswer
-	for _, call := range calls {
-		parent, err := a.checkSpawn(m, call.Request)
-		if err != nil {
-			refused = append(refused, &apiv1.SpawnAnswer{Id: call.Id, Error: rpc.Detail(err)})
+		caller.out.Owe(weight)
+		if err := a.config.Workers.Enter(caller.ctx); err != nil {
+			refuse(spawns, err)
 			continue
 		}
-		shard := m.Shard(parent.Home())
-		b := filling[shard]
-		if b == nil {
-			b = &shardSpawns{shard: shard}
-			filling[shard] = b
+		var refused []*spawn
+		byShard := map[topology.GroupID][]*spawn{}
+		for i, s := range spawns {
+			if err := a.identify(s, calls[i].Request.GetToken()); err != nil {
+				s.answer.Error, refused = rpc.Detail(err), append(refused, s)
+			} else {
+				shard := m.Shard(s.parent.Carrier.Home()).ID
+				byShard[shard] = append(byShard[shard], s)
+			}
 		}
-		b.add(call.Id, parent, call.Request.Carriers)
-		if b.children >= childrenPerRequest {
-			launch(b)
-			delete(filling, shard)
+		a.config.Workers.Leave()
+		answer(refused, 0)
+		for shard, spawns := range byShard {
+			a.spawnQueues[shard].add(spawns, arrived)
 		}
 	}
-	for _, b := range filling {
-		launch(b)
-	}
-	out.Give(refused)
 }
 
-// checkSpawn returns the parent, and leaves each child's services sorted and distinct.
-func (a *Server) checkSpawn(m *topology.Map, r *apiv1.SpawnRequest) (ident.Carrier, error) {
-	parent, err := token.Parse(r.GetToken())
+func (a *Server) identify(s *spawn, text string) (err error) {
+	if s.parent, err = token.Parse(text); err != nil {
+		return err
+	}
+	return cmp.Or(a.config.Keyring.Verify(s.parent, token.Authority),
+		limits.Count("carriers", len(s.children), limits.CarriersPerSpawn))
+}
+
+func refuse(spawns []*spawn, err error) {
+	if len(spawns) == 0 {
+		return
+	}
+	detail := rpc.Detail(err)
+	for _, s := range spawns {
+		s.answer.Error = detail
+	}
+	answer(spawns, 0)
+}
+
+// answer passes the spawns' answers to their callers. Via is the shard that was asked, or 0.
+func answer(spawns []*spawn, via topology.GroupID) {
+	for len(spawns) > 0 {
+		n, weight := 0, 0
+		for ; n < len(spawns) && spawns[n].caller.out == spawns[0].caller.out; n++ {
+			weight += spawns[n].weight()
+		}
+		run := spawns[:n]
+		unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer {
+			for _, s := range run {
+				all = append(all, &s.answer)
+			}
+			return all
+		}
+		run[0].caller.out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: weight, Via: via, Unpack: unpack})
+		spawns = spawns[n:]
+	}
+}
+
+// sendSpawns takes spawns whose turn has come. It mints tokens only for the carriers that the shard has durably entered.
+func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn) {
+	defer answer(spawns, shard)
+	m := a.config.Caller.Map()
+	var sent []*spawn
+	var request *pb.Spawns
+	a.config.Workers.Do(func() { sent, request = a.checkSpawns(m, spawns) })
+	if len(sent) == 0 {
+		return
+	}
+	call := &relay.Call{To: m.Group(shard), Writes: true}
+	reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
+	if err == nil {
+		err = checkAnswers(call.To, len(reply.Replies), len(sent))
+	}
 	if err != nil {
-		return ident.Carrier{}, err
+		detail := rpc.Detail(err)
+		for _, s := range sent {
+			s.answer.Error = detail
+		}
+		return
 	}
-	if err := cmp.Or(a.config.Keyring.Verify(parent, token.Authority), checkChildren(m, r.Carriers)); err != nil {
-		return ident.Carrier{}, err
+	a.config.Workers.Do(func() { a.mint(sent, reply.Replies, call) })
+}
+
+// checkSpawns returns the spawns that it does not refuse, and their request.
+func (a *Server) checkSpawns(m *topology.Map, spawns []*spawn) (sent []*spawn, request *pb.Spawns) {
+	sent, request = make([]*spawn, 0, len(spawns)), &pb.Spawns{Spawns: slab[pb.Spawn](len(spawns))}
+	check := spawnCheck{Map: m, keyring: a.config.Keyring}
+	for _, s := range spawns {
+		if err := check.of(s); err != nil {
+			s.answer.Error = rpc.Detail(err)
+			continue
+		}
+		out := request.Spawns[len(sent)]
+		out.Parent, out.Children, sent = s.parent.Carrier.Key(), s.children, append(sent, s)
 	}
-	if parent.Carrier.Ordinal == 0 {
-		return parent.Carrier, nil
+	request.Spawns = request.Spawns[:len(sent)]
+	return sent, request
+}
+
+// spawnCheck checks one request's spawns, which mostly ask for the same services.
+type spawnCheck struct {
+	*topology.Map
+	keyring *token.Keyring
+	// asked is the last list of services as it came, and checked is that list sorted and distinct.
+	asked, checked []string
+}
+
+// of leaves each child's services sorted and distinct.
+func (c *spawnCheck) of(s *spawn) error {
+	if s.caller.ctx.Err() != nil {
+		return errCallerGone
+	}
+	if err := c.children(s.children); err != nil || s.parent.Carrier.Ordinal == 0 {
+		return err
 	}
 	// The shard knows the parent's services, but not that this token was narrowed to fewer.
-	wanted := slices.Clip(r.Carriers[0].Services)
-	for _, child := range r.Carriers[1:] {
+	wanted := slices.Clip(s.children[0].Services)
+	for _, child := range s.children[1:] {
 		for _, service := range child.Services {
 			if !slices.Contains(wanted, service) {
 				wanted = append(wanted, service)
 			}
 		}
 	}
-	return parent.Carrier, a.config.Keyring.Verify(parent, wanted...)
+	return c.keyring.Verify(s.parent, wanted...)
 }
 
-func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
+func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
 	if len(children) == 0 {
 		return reason.Invalid.Errorf("carriers is empty; describe at least one")
 	}
-	if err := limits.Count("carriers", len(children), limits.CarriersPerSpawn); err != nil {
-		return err
+	var names map[string]bool
+	if len(children) > 1 {
+		names = make(map[string]bool, len(children))
 	}
-	names := make(map[string]bool, len(children))
 	for _, child := range children {
-		services, err := scope(m, child.Services)
+		services, err := c.services(child.Services)
 		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err)
 		if err != nil {
 			return err
@@ -199,51 +237,48 @@ func checkChildren(m *topology.Map, children []*apiv1.CarrierSpec) error {
 		}
 		// Fields that this version does not know must not reach the log unchecked.
 		child.ProtoReflect().SetUnknown(nil)
-		names[child.Name], child.Services = true, services
+		if child.Services = services; names != nil {
+			names[child.Name] = true
+		}
 	}
 	return nil
 }
 
-// spawn asks the shard, and mints tokens only for the carriers that it has durably entered.
-func (a *Server) spawn(ctx context.Context, b *shardSpawns) []*apiv1.SpawnAnswer {
-	call := &relay.Call{To: b.shard, Writes: true}
-	reply, err := relay.Ask(ctx, a.config.Caller, &pb.Spawns{Spawns: b.spawns}, call)
-	if err == nil {
-		err = checkAnswers(b.shard, len(reply.Replies), len(b.spawns))
-	}
-	if err == nil && a.config.Workers.EnterToFinish(ctx) != nil {
-		err = errSpawnAbandoned
-	}
-	answers := slab[apiv1.SpawnAnswer](len(b.spawns))
-	if err != nil {
-		detail := rpc.Detail(err)
-		for i, answer := range answers {
-			answer.Id, answer.Error = b.ids[i], detail
+func (c *spawnCheck) services(asked []string) ([]string, error) {
+	if c.checked == nil || !slices.Equal(asked, c.asked) {
+		checked, err := scope(c.Map, slices.Clone(asked))
+		if err != nil {
+			return nil, err
 		}
-		return answers
+		c.asked, c.checked = asked, checked
 	}
-	defer a.config.Workers.Leave()
-	carriers, spawned := slab[apiv1.SpawnedCarrier](b.children), 0
-	for i, answer := range answers {
-		answer.Id = b.ids[i]
-		keys, children := reply.Replies[i].Carriers, b.spawns[i].Children
-		refusal := reason.FromProto(reply.Replies[i].Error)
+	return c.checked, nil
+}
+
+func (a *Server) mint(spawns []*spawn, replies []*pb.SpawnReply, call *relay.Call) {
+	children := 0
+	for _, s := range spawns {
+		children += len(s.children)
+	}
+	carriers, spawned := slab[apiv1.SpawnedCarrier](children), 0
+	for i, s := range spawns {
+		keys := replies[i].Carriers
+		refusal := reason.FromProto(replies[i].Error)
 		if refusal == nil {
-			refusal = checkAnswers(b.shard, len(keys), len(children))
+			refusal = checkAnswers(call.To, len(keys), len(s.children))
 		}
 		if refusal != nil {
-			answer.Error = rpc.Detail(call.Qualify(refusal))
+			s.answer.Error = rpc.Detail(call.Qualify(refusal))
 			continue
 		}
-		answer.Carriers, spawned = carriers[spawned:spawned+len(keys)], spawned+len(keys)
-		for j, out := range answer.Carriers {
-			carrier := ident.CarrierFromKey(keys[j])
-			layouts := authority.LayoutsOf(reply.Replies[i].Layouts, carrier.Birth)
-			out.Id, out.Token = carrier.String(), a.config.Keyring.MintIn(layouts, carrier, children[j].Services)
+		s.answer.Carriers, spawned = carriers[spawned:spawned+len(keys)], spawned+len(keys)
+		for j, out := range s.answer.Carriers {
+			carrier := ident.CarrierFromKey(codec.View(keys[j]))
+			layouts := authority.LayoutsOf(replies[i].Layouts, carrier.Birth)
+			out.Id, out.Token = carrier.String(), a.config.Keyring.MintIn(layouts, carrier, s.children[j].Services)
 		}
 	}
 	a.spawned.Add(float64(spawned))
-	return answers
 }
 
 // slab returns n new values for the price of two allocations.

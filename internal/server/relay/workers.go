@@ -46,8 +46,12 @@ func (w *Workers) enterWithin(ctx context.Context, limit time.Duration) error {
 	return w.wait(ctx, timer.C)
 }
 
-// EnterToFinish waits for a turn at work that a group has already committed. It fails only if the caller has gone.
-func (w *Workers) EnterToFinish(ctx context.Context) error { return w.wait(ctx, nil) }
+// Do takes a turn for work that has been let in already, and that waits for nothing.
+func (w *Workers) Do(work func()) {
+	w.places <- struct{}{}
+	defer w.Leave()
+	work()
+}
 
 func (w *Workers) wait(ctx context.Context, tooLate <-chan time.Time) error {
 	select {

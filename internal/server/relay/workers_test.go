@@ -63,8 +63,9 @@ func TestWorkersLeaveHalfTheProcessorsAndRefuseLateWork(t *testing.T) {
 			t.Errorf("a third got %v after %v", err, time.Since(began))
 		}
 		time.AfterFunc(time.Minute, w.Leave)
-		if err := w.EnterToFinish(ctx); err != nil {
-			t.Errorf("committed work got %v", err)
+		w.Do(func() { began = time.Time{} })
+		if !began.IsZero() {
+			t.Error("work that was let in was not done")
 		}
 	})
 }
@@ -78,8 +79,5 @@ func TestWorkersDropWorkWhoseCallerHasGone(t *testing.T) {
 	}
 	if err := w.Enter(t.Context()); err != nil {
 		t.Fatal(err)
-	}
-	if w.EnterToFinish(gone) == nil {
-		t.Error("committed work was waited for")
 	}
 }

@@ -204,11 +204,19 @@ func (c grpcCodec) Marshal(from any) (mem.BufferSlice, error) {
 }
 
 func (c grpcCodec) marshalReply(reply any) (mem.BufferSlice, error) {
-	if answers, ok := reply.(*apiv1.SinkAnswers); ok {
+	if answers, ok := reply.(interface{ MarshalVT() ([]byte, error) }); ok && isAnswers(reply) {
 		encoded, err := answers.MarshalVT()
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
 	return c.CodecV2.Marshal(reply)
+}
+
+func isAnswers(reply any) bool {
+	switch reply.(type) {
+	case *apiv1.SinkAnswers, *apiv1.SpawnAnswers:
+		return true
+	}
+	return false
 }
 
 func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {

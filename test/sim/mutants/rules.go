@@ -284,7 +284,7 @@ var rules = []mutant{
 		{shard + "holdings.go", "&& !wasRebound(holdingOf(", "&& !holds(holdingOf("},
 	}},
 	{"respawn", []edit{
-		{shard + "spawn.go", "if b.err != nil || birth.Cut == nil {", "if b.err != nil || birth != nil {"},
+		{shard + "spawn.go", "if b.err != nil || r.peek(parent.Birth).Cut == nil {", "if true {"},
 	}},
 	{"twins", []edit{
 		{shard + "births.go", "if !parentIsShared {", "if true {"},

@@ -1,0 +1,85 @@
+package authorityapi
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// offer queues spawns under the named roots, and returns how many were refused.
+func offer(q *spawnQueue, n int, root func(i int) string) (refused int) {
+	relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
+		spawns := slab[spawn](n)
+		for i, s := range spawns {
+			s.caller, s.parent.Carrier.Birth = &spawnCaller{out: out}, ident.NewRoot(root(i), 1)
+			out.Owe(s.weight())
+		}
+		q.add(spawns, time.Now())
+	}, func(answers []*apiv1.SpawnAnswer) {
+		for _, a := range answers {
+			if a.Error != nil {
+				refused++
+			}
+		}
+	})
+	return refused
+}
+
+// queueFor returns the queue of a shard that takes that long for each request.
+func queueFor(roundTrip time.Duration) *spawnQueue {
+	return newSpawnQueue(1, func(shard topology.GroupID, spawns []*spawn) {
+		time.Sleep(roundTrip)
+		answer(spawns, shard)
+	})
+}
+
+func manyRoots(i int) string { return fmt.Sprint("root", i) }
+
+func TestABurstOfSpawnsWaitsAndAnOverloadIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueFor(20 * time.Millisecond)
+		if refused := offer(q, 20_000, manyRoots); refused > 0 {
+			t.Errorf("%d of a burst that fits in 200 ms were refused", refused)
+		}
+		if refused := offer(q, 60_000, manyRoots); refused < 20_000 || refused > 40_000 {
+			t.Errorf("%d of 60,000 were refused, where about 27,000 fit", refused)
+		}
+	})
+}
+
+func TestOneRootsSpawnsDoNotCrowdOutAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueFor(20 * time.Millisecond)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		flood.Go(func() { offer(q, 200_000, func(int) string { return "flood" }) })
+		synctest.Wait()
+		began := time.Now()
+		if refused := offer(q, 100, manyRoots); refused > 0 || time.Since(began) > 50*time.Millisecond {
+			t.Errorf("%d were refused, after %v of simulated time", refused, time.Since(began))
+		}
+	})
+}
+
+func TestSpawnsOutlastAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueFor(2 * time.Second)
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() {
+				if refused := offer(q, 250, manyRoots); refused > 0 {
+					t.Errorf("%d were refused", refused)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
+	})
+}
