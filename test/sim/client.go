@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,7 +24,9 @@ type clients struct {
 	// names makes each root, key and holder distinct.
 	names int
 	// entrance, if set, is the node that every call goes through.
-	entrance  *node
+	entrance *node
+	// patience, if set, is the timeout of the calls that begin meanwhile.
+	patience  time.Duration
 	resolving bool
 	// gathering has the request to each partition that has not yet left.
 	gathering map[topology.GroupID]*batch
@@ -46,6 +49,7 @@ func call[R proto.Message](w *world, to topology.GroupID, request replica.Reques
 	if through == nil {
 		through = oneOf(w.random, w.nodes...)
 	}
+	callTimeout := cmp.Or(w.patience, callTimeout)
 	var answer R
 	var err error = reason.OutcomeUnknown.Errorf("the node did not answer")
 	if p := through.process; p == nil {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
@@ -23,6 +25,10 @@ func TestDeposedLeaderScripts(t *testing.T) {
 		{"deposed leader is asked about a revoke that it thinks pending", sinks, deposedLeaderHasAPendingRevoke},
 		{"deposed leader is asked to stream the certificate of a root that it thinks live", sinks, deposedLeaderStreams},
 		{"deposed leader is asked for a certificate that has been amended", sinks, deposedLeaderLacksAnAmendment},
+		{"deposed leader is confirmed late", sinks, func(w *world) { deposedLeaderIsConfirmedLate(w, 70*ms, 190*ms) }},
+		{"permit closes too late for a confirmation", sinks, func(w *world) {
+			deposedLeaderIsConfirmedLate(w, 270*ms, 350*ms)
+		}},
 	})
 }
 
@@ -76,4 +82,35 @@ func deposedLeaderLacksAnAmendment(w *world) {
 	w.aroundAmendment = func(root *history.Root, amend func()) {
 		w.behindItsBack(amend, func() { w.checkRevisions(root) })
 	}
+}
+
+// The old leader wakes, and is the first to reach the partition, where a permit is open. Its successor gets through
+// some time after that. The permit then closes, while the partition still takes the old one for the leader.
+func deposedLeaderIsConfirmedLate(w *world, successorAfter, closesAfter time.Duration) {
+	const pause = 950 * ms
+	root := w.rootIn(0)
+	carrier := w.child(root.Self, "child0") // It has only the first service, mail.
+	facts := w.groups[w.layout.Shards[0].ID]
+	old, wakes := facts.leader, w.now+pause
+	w.send(7, carrier, mail, habits{dawdle: pause + closesAfter})
+	w.sleep(50 * ms)
+	w.network.cut(wakes+successorAfter-w.now, false, func(from, to topology.NodeID) bool {
+		return min(from, to) <= 3 && max(from, to) == 7
+	})
+	w.entrance, w.patience = old.node, 2*pause
+	w.launch(func() { w.cut(root, uint32(2*pause/ms)) })
+	w.sleep(50 * ms)
+	w.entrance, w.patience = w.node(7), 0
+	old.pause(wakes - w.now)
+	w.network.cut(2*pause, false, func(from, to topology.NodeID) bool { return from == old.node.id || to == old.node.id })
+	w.network.cut(wakes-w.now, false, func(from, to topology.NodeID) bool {
+		return min(from, to) == old.node.id && max(from, to) == 7
+	})
+	w.sleep(wakes - w.now + closesAfter + 20*ms)
+	w.entrance = facts.leader.node
+	answered := w.history.Status(root)
+	if reply, err := call(w, w.shard(root.ID), &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}}); err == nil {
+		answered(reply.Revocations[0])
+	}
+	w.entrance = nil
 }

@@ -50,6 +50,7 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 		}
 		r.releaseHeld()
 		r.view.catchUp()
+		r.expectLateConfirmations(applied.unconfirmed)
 		r.queueDelivery(d, applied, reply)
 	})
 	r.scheduler.Hurry()

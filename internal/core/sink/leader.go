@@ -39,7 +39,9 @@ type role struct {
 	// deliveries has those that wait for their leaves.
 	deliveries     []*delivery
 	leavesUnderWay map[ident.Root]int
-	rowReads       rowReads
+	// unconfirmed has the fences that this leader may yet confirm, and until when their leaves say so.
+	unconfirmed map[ident.Root]replica.Instant
+	rowReads    rowReads
 	// drained has the fenced roots whose last permit has closed since the last step.
 	drained []ident.Root
 }
@@ -49,6 +51,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		machine: m, leader: leader, view: newView(leader, m.names.Group, m.record), since: leader.Now(),
 		reserved: reservations{byRoot: map[ident.Root]int{}}, keysUnderWay: map[uint64]int{},
 		fencesUnderWay: map[ident.Root]int{}, leavesUnderWay: map[ident.Root]int{},
+		unconfirmed: map[ident.Root]replica.Instant{},
 	}
 	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
 	var err error

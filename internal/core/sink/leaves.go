@@ -19,15 +19,17 @@ const (
 // makeLeaves gives done the signed leaves of the first of the roots, which must be fenced.
 func (r *role) makeLeaves(roots []ident.Root, priority replica.Priority, done func([]*pb.PartitionLeaf)) {
 	roots = roots[:min(len(roots), leavesPerJob)]
-	sources := make([]leafSource, len(roots))
+	sources, mayConfirm := make([]leafSource, len(roots)), make([]bool, len(roots))
 	for i, root := range roots {
 		sources[i] = r.leafSource(root)
+		mayConfirm[i] = len(sources[i].open) > 0 && r.mayConfirm(root)
 		r.leavesUnderWay[root]++
 	}
 	var leaves []*pb.PartitionLeaf
 	r.leader.Offload(priority, func() {
 		for size := 0; len(leaves) < len(sources) && size < maxLeafBytes; {
 			leaf := r.leaf(&sources[len(leaves)])
+			leaf.MayConfirm = mayConfirm[len(leaves)]
 			leaves, size = append(leaves, leaf), size+len(leaf.Signed.Body)
 		}
 		r.sign(leaves)
@@ -53,6 +55,9 @@ func (r *role) reportDrained() {
 		})
 		r.makeLeaves(roots, replica.Urgent, func(leaves []*pb.PartitionLeaf) {
 			r.drained = append(r.drained, roots[len(leaves):]...)
+			for i, leaf := range leaves {
+				leaf.Confirms = r.confirmLate(roots[i])
+			}
 			r.report(leaves)
 		})
 	}

@@ -52,6 +52,15 @@ var rules = []mutant{
 		{sink + "deliver.go", "r.queueDelivery(d, newFences{}, reply)",
 			"r.queueDelivery(d, newFences{confirmed: []uint32{0}}, reply)"},
 	}},
+	{"CONFIRM_AFTER_GIVING_UP", []edit{
+		{sink + "lateconfirm.go", "		delete(r.unconfirmed, root)\n		return false", "		return false"},
+	}},
+	{"OPEN_LEAF_ENDS_DOUBT", []edit{
+		{shard + "revoke.go", " && !leaf.MayConfirm", ""},
+	}},
+	{"late-confirmation-of-unknown", []edit{
+		{sink + "lateconfirm.go", " && !r.roots.Get(string(root)).Indeterminate", ""},
+	}},
 	{"NO_DOUBT", []edit{
 		{shard + "revoke.go", "case inherited && ", "case false && "},
 	}},
