@@ -38,9 +38,7 @@ func (ms *manifests) key(root ident.Root, offset uint32) []byte {
 	return binary.BigEndian.AppendUint32(append([]byte{ms.prefix}, root...), offset)
 }
 
-func (ms *manifests) create(root ident.Root, record *pb.RootRecord) {
-	ms.open.add(root, &manifest{live: record})
-}
+func (ms *manifests) create(root ident.Root) { ms.open.add(root, &manifest{}) }
 
 func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 	if f := ms.open.get(root); f != nil {

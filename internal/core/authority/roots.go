@@ -120,10 +120,10 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		record.Version = uint32(m.version)
 	}
 	record.Services = m.shareServices(record.Services)
+	m.manifests.create(root)
 	m.save(root, record)
 	m.startHistory()
 	m.noteRecord(root, record)
-	m.manifests.create(root, record)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.add(root)
