@@ -69,7 +69,9 @@ func LoadOf(stretches []Stretch) (load Load) {
 	for _, s := range stretches {
 		length, busy = length+Value(s.Length), busy+Value(s.Busy)
 		reads, reading = reads+Value(s.Reads), reading+Value(s.Reading)
-		load.Node, load.BusyWindowShare = s.Node, max(load.BusyWindowShare, ratio(Value(s.Busy), Value(s.Length)))
+		// A round counts when it ends, so a long one may bring in time from the stretch before.
+		share := min(ratio(Value(s.Busy), Value(s.Length)), 1)
+		load.Node, load.BusyWindowShare = s.Node, max(load.BusyWindowShare, share)
 	}
 	load.BusyShare, load.ReadsPerSecond, load.ReadShare = ratio(busy, length), ratio(reads, length),
 		ratio(reading, length)
