@@ -23,6 +23,7 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "one outlasts its gateway", allSetups, taskOutlastsGateway)
 	forEach(t, cluster, "one is its root's at every gateway", allSetups, taskAtOtherGateways)
 	forEach(t, cluster, "another run has one of the same id", stdioSetups, taskOfAnotherRun)
+	forEach(t, cluster, "another run has one with no date", []setup{stdioStateless}, undatedTask)
 	forEach(t, cluster, "a list has only the root's own", []setup{httpSessions, httpWithoutIDs}, listedTasks)
 }
 
@@ -176,6 +177,14 @@ func taskOfAnotherRun(t *testing.T, r *rig) {
 	a.RevokeAndBeHeldUp()
 	r.awaitPolls(t)
 	a.Force()
+}
+
+func undatedTask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	a.call("", `{"result":{"resultType":"task","taskId":"t1"}}`, "")
+	r.restart(t)
+	r.setTask(t, `"status":"completed","createdAt":null,"result":{}`)
+	a.expectOutcomes("committed")
 }
 
 func listedTasks(t *testing.T, r *rig) {

@@ -55,7 +55,7 @@ func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, re
 		return Reply{}, ErrNotSent
 	case found.SessionLost:
 		return found, nil
-	case task.CreatedAt == "" || found.Result().Text("createdAt") != task.CreatedAt:
+	case found.Result() == nil || found.Result().Text("createdAt") != task.CreatedAt:
 		return Reply{}, ErrTaskLost
 	}
 	reply, _, err := s.Call(ctx, client, request)
