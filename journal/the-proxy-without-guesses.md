@@ -26,6 +26,10 @@ a root's id first acted, which nothing records. We took the one break, with an u
 `Content-Range` was not in the digest, so a second chunk with the same bytes got the first one's 200. Digesting every header would refuse ordinary retries, whose
 trace ids differ. The digest now has ranges, conditions and all that the owner allows. A request with none of those keeps its old digest.
 
+We assumed that an allowed header stays the same between retries. The independent check numbers its tries in one, and its retries got `KEY_REUSED`.
+Leaving allowed headers out would skip a request for another account in silence, and a header's name does not tell the two kinds apart.
+So the loud failure stays the default, and the owner lists the other kind in `varyingHeaders`.
+
 On `KEY_REUSED` the proxy asks again with the digest that an older program would have made. Alone, that brings the fault back: a request with
 `Stripe-Account` would match an earlier one without it. So a kept answer now shows its version, by a leading zero in its status that the older program reads past.
 

@@ -32,7 +32,7 @@ type Service struct {
 	Proxy *ProxySettings
 }
 
-// ProxySettings has AllowHeaders, AllowParameters and PublicURL, which mean what they do in httpguard.Config.
+// ProxySettings has lists of headers and parameters, and PublicURL. They mean what they do in httpguard.Config.
 type ProxySettings = config.Proxy
 
 // Implementation is the code of a service. An external one may leave all of it

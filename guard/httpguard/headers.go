@@ -72,11 +72,13 @@ func (n names) has(name string) bool {
 
 // headerRules decide which of an agent's headers reach the upstream.
 type headerRules struct {
-	allowedByOwner names
-	credential     *outbound.Credential
+	// allowedByOwner includes varying.
+	allowedByOwner, varying names
+	credential              *outbound.Credential
 }
 
-func newHeaderRules(allowed []string, credential *outbound.Credential) (*headerRules, error) {
+func newHeaderRules(allowed, varying []string, credential *outbound.Credential) (*headerRules, error) {
+	allowed = slices.Concat(allowed, varying)
 	for _, entry := range allowed {
 		name := strings.TrimSuffix(entry, "*")
 		if !httpguts.ValidHeaderFieldName(name) || strings.Contains(name, "*") {
@@ -86,7 +88,7 @@ func newHeaderRules(allowed []string, credential *outbound.Credential) (*headerR
 			return nil, fmt.Errorf("%s cannot be allowed, since the proxy sets or removes it; leave it out", entry)
 		}
 	}
-	return &headerRules{newNames(strings.Join(allowed, " ")), credential}, nil
+	return &headerRules{newNames(strings.Join(allowed, " ")), newNames(strings.Join(varying, " ")), credential}, nil
 }
 
 // isProxys also takes Rootfence_Attempt, which many servers read as Rootfence-Attempt.
@@ -144,9 +146,10 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 	return passed, nil
 }
 
-// changesMeaning is true of all that the owner has allowed, since nothing else is known about those.
+// changesMeaning is true of a header that the owner has allowed, unless the owner says that it may vary.
 func (h *headerRules) changesMeaning(name string) bool {
-	return changeMeaning.has(name) || h.allowedByOwner.has(name) && !incidental.has(name) && !isProxys(name)
+	return (changeMeaning.has(name) || h.allowedByOwner.has(name) && !incidental.has(name) && !isProxys(name)) &&
+		!h.varying.has(name)
 }
 
 // meaningful returns the headers that belong in the request's digest, or nil.

@@ -73,8 +73,8 @@ func (m mirrored) digestsHeadersThatChangeTheMeaning(t *testing.T) {
 		with := func(key string, headers ...string) request {
 			return request{line: "PUT /", token: token, key: name + key, body: "zeros", headers: headers}
 		}
-		with("", name+": 1", "X-Request-Id: first").send(t, m.proxies[0], "")
-		with("", name+": 1", "X-Request-Id: second").send(t, m.proxies[1], "")
+		with("", name+": 1", "X-Request-Id: first", "X-Try: 1").send(t, m.proxies[0], "")
+		with("", name+": 1", "X-Request-Id: second", "X-Try: 2").send(t, m.proxies[1], "")
 		with("", name+": 2").send(t, m.proxies[1], reason.KeyReused)
 		with("").send(t, m.proxies[1], reason.KeyReused)
 		with("bare").send(t, m.proxies[0], "")

@@ -43,7 +43,10 @@ type Config struct {
 	// Resolver is the URL that finds or voids an attempt.
 	Resolver string
 	// AllowHeaders are the headers that agents may send, beyond the usual ones. A name that ends in "*" is a prefix.
+	// They are part of what a key stands for.
 	AllowHeaders []string
+	// VaryingHeaders are allowed too, and may differ between the retries of one key.
+	VaryingHeaders []string
 	// AllowParameters are the overrides, such as "_method" and "sudo", that agents may send.
 	AllowParameters []string
 	// Timeout is DefaultTimeout if it is zero.
@@ -88,7 +91,7 @@ func New(config Config) (*Proxy, error) {
 	}
 	p.room = spool.NewRoom(p.log)
 	p.buffers.New = func() any { return new(make([]byte, bufferSize+p.margin)) }
-	if p.headers, err = newHeaderRules(config.AllowHeaders, upstream.Credential); err != nil {
+	if p.headers, err = newHeaderRules(config.AllowHeaders, config.VaryingHeaders, upstream.Credential); err != nil {
 		return nil, err
 	}
 	if p.parameters, err = newParameterRules(config.AllowParameters); err != nil {

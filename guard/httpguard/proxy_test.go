@@ -78,7 +78,7 @@ func TestTheProxy(t *testing.T) {
 	m.rig = newRig(t, m.mirror, false, func(s *local.Service) {
 		s.Proxy = &config.Proxy{
 			AllowHeaders: []string{"x-shop-*"}, AllowParameters: []string{"_httpMethod"},
-			PublicURL: "https://api.example/v1",
+			VaryingHeaders: []string{"X-Try"}, PublicURL: "https://api.example/v1",
 		}
 	})
 	t.Run("replays the first answer on any node, also after the revoke", m.replays)

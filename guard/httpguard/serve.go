@@ -20,7 +20,7 @@ const (
 
 var errKeyReused = reason.KeyReused.Errorf("this key was used for a request with another method, path, query, " +
 	"body or header such as Content-Range, which may have taken effect; to retry that request, send it unchanged. " +
-	"Take a new key only for a new effect")
+	"Take a new key only for a new effect. A header that changes with each try belongs in the proxy's varyingHeaders")
 
 // handler is a proxy on one guard.
 type handler struct {

@@ -33,7 +33,8 @@ func newProxy(upstream, credentialFile, resolver string, settings *config.Proxy)
 	settings = cmp.Or(settings, &config.Proxy{})
 	return httpguard.New(httpguard.Config{
 		Upstream: upstream, CredentialFile: credentialFile, Resolver: resolver,
-		AllowHeaders: settings.AllowHeaders, AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,
+		AllowHeaders: settings.AllowHeaders, VaryingHeaders: settings.VaryingHeaders,
+		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,
 	})
 }
 
@@ -41,6 +42,8 @@ func newProxy(upstream, credentialFile, resolver string, settings *config.Proxy)
 func registerProxyFlags(command *cobra.Command, settings *config.Proxy) {
 	flags := command.Flags()
 	flags.StringSliceVar(&settings.AllowHeaders, "allow-headers", nil, "more `HEADERS` that agents may send to a proxy")
+	flags.StringSliceVar(&settings.VaryingHeaders, "varying-headers", nil,
+		"more `HEADERS` that agents may send to a proxy, and change between retries")
 	flags.StringSliceVar(&settings.AllowParameters, "allow-parameters", nil,
 		"the override `PARAMETERS`, such as _method, that agents may send to a proxy")
 	flags.StringVar(&settings.PublicURL, "public-url", "", "the upstream's base `URL` as its own links spell it")
@@ -48,8 +51,8 @@ func registerProxyFlags(command *cobra.Command, settings *config.Proxy) {
 
 // protectFlags are dev's flags for reverse proxies. Each value is NAME=VALUE.
 type protectFlags struct {
-	upstreams, credentialFiles, resolvers     []string
-	allowHeaders, allowParameters, publicURLs []string
+	upstreams, credentialFiles, resolvers                     []string
+	allowHeaders, varyingHeaders, allowParameters, publicURLs []string
 }
 
 func (f *protectFlags) register(command *cobra.Command) {
@@ -61,6 +64,8 @@ func (f *protectFlags) register(command *cobra.Command) {
 	flags.StringArrayVar(&f.resolvers, "resolver", nil, "`NAME=URL` finds or voids an attempt at a protected API")
 	flags.StringArrayVar(&f.allowHeaders, "allow-headers", nil,
 		"`NAME=HEADER,...` lets agents send more headers to a protected API")
+	flags.StringArrayVar(&f.varyingHeaders, "varying-headers", nil,
+		"`NAME=HEADER,...` lets agents send more headers to a protected API, and change them between retries")
 	flags.StringArrayVar(&f.allowParameters, "allow-parameters", nil,
 		"`NAME=PARAMETER,...` lets agents send overrides, such as _method, to a protected API")
 	flags.StringArrayVar(&f.publicURLs, "public-url", nil,
@@ -94,6 +99,8 @@ func (f *protectFlags) addTo(spec *local.Spec) error {
 	err = errors.Join(err,
 		eachPair("--allow-headers", f.allowHeaders,
 			setProxy(func(p *config.Proxy, v string) { p.AllowHeaders = list(v) })),
+		eachPair("--varying-headers", f.varyingHeaders,
+			setProxy(func(p *config.Proxy, v string) { p.VaryingHeaders = list(v) })),
 		eachPair("--allow-parameters", f.allowParameters,
 			setProxy(func(p *config.Proxy, v string) { p.AllowParameters = list(v) })),
 		eachPair("--public-url", f.publicURLs, setProxy(func(p *config.Proxy, v string) { p.PublicURL = v })),

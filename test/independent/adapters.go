@@ -92,7 +92,7 @@ func adapterSpec(upstreamURL string, colocate bool) local.Spec {
 		service := local.Service{Name: name, External: true}
 		if isProxy(name) {
 			service = local.Protected(name, upstreamURL)
-			service.Proxy = &config.Proxy{AllowHeaders: []string{callHeader}}
+			service.Proxy = &config.Proxy{VaryingHeaders: []string{callHeader}}
 		}
 		switch name {
 		case bank:

@@ -5,6 +5,7 @@ import "slices"
 // Proxy is the optional settings of a service that is a reverse proxy. They mean what they do in httpguard.Config.
 type Proxy struct {
 	AllowHeaders    []string `json:"allowHeaders,omitempty"`
+	VaryingHeaders  []string `json:"varyingHeaders,omitempty"`
 	AllowParameters []string `json:"allowParameters,omitempty"`
 	PublicURL       string   `json:"publicUrl,omitempty"`
 }
@@ -22,6 +23,6 @@ func (p *Proxy) Equal(other *Proxy) bool {
 	if p == nil || other == nil {
 		return p == other
 	}
-	return slices.Equal(p.AllowHeaders, other.AllowHeaders) &&
+	return slices.Equal(p.AllowHeaders, other.AllowHeaders) && slices.Equal(p.VaryingHeaders, other.VaryingHeaders) &&
 		slices.Equal(p.AllowParameters, other.AllowParameters) && p.PublicURL == other.PublicURL
 }
