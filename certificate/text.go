@@ -101,6 +101,9 @@ func (c *Carrier) finding() string {
 	if c.ReboundTo != "" {
 		text += fmt.Sprintf(" to %s/%d", c.ReboundTo, c.ReboundToEpoch)
 	}
+	if c.Bucket == Rejected {
+		text += ", made no effect"
+	}
 	if c.Accepted > 0 {
 		text += ", " + effects(c.Accepted)
 	}

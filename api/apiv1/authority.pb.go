@@ -866,8 +866,10 @@ type RevokeRequest struct {
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Reason    string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How long to wait for the acknowledgement. 10,000 when absent, and lowered to 300,000.
-	WaitMs        *uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
-	DryRun        bool    `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	WaitMs *uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	DryRun bool    `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// A dry run also asks the services about the permits that it waits for, which a real revoke always does.
+	ExplainWaits  bool `protobuf:"varint,45,opt,name=explain_waits,json=explainWaits,proto3" json:"explain_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *RevokeRequest) GetWaitMs() uint32 {
 func (x *RevokeRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *RevokeRequest) GetExplainWaits() bool {
+	if x != nil {
+		return x.ExplainWaits
 	}
 	return false
 }
@@ -2102,7 +2111,7 @@ var File_rootfence_v1_authority_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/v1/authority.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"\xc3\x01\n" +
+	"\x1crootfence/v1/authority.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/oversight.proto\"\xc3\x01\n" +
 	"\x11CreateRootRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12C\n" +
@@ -2157,7 +2166,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x13RebindBatchResponse\x124\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1a.rootfence.v1.RebindAnswerR\aanswers\"9\n" +
 	"\fRebindAnswer\x12)\n" +
-	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\xcc\x02\n" +
+	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\xf1\x02\n" +
 	"\rRevokeRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.rootfence.v1.RevokeRequest.LabelsEntryR\x06labels\x12\x16\n" +
@@ -2166,7 +2175,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1c\n" +
 	"\await_ms\x18\x06 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\x17\n" +
-	"\adry_run\x18\a \x01(\bR\x06dryRun\x1a9\n" +
+	"\adry_run\x18\a \x01(\bR\x06dryRun\x12#\n" +
+	"\rexplain_waits\x18- \x01(\bR\fexplainWaits\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
@@ -2260,7 +2270,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xb2\f\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf7\x0e\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2282,7 +2292,11 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\aGetRoot\x12\x17.rootfence.v1.RootEpoch\x1a\x12.rootfence.v1.Root\x12L\n" +
 	"\tListRoots\x12\x1e.rootfence.v1.ListRootsRequest\x1a\x1f.rootfence.v1.ListRootsResponse\x12K\n" +
 	"\fListCarriers\x12\x17.rootfence.v1.RootEpoch\x1a\".rootfence.v1.ListCarriersResponse\x12R\n" +
-	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12G\n" +
+	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12X\n" +
+	"\rListIncidents\x12\".rootfence.v1.ListIncidentsRequest\x1a#.rootfence.v1.ListIncidentsResponse\x12R\n" +
+	"\vGetIncident\x12 .rootfence.v1.GetIncidentRequest\x1a!.rootfence.v1.GetIncidentResponse\x12L\n" +
+	"\tGetBundle\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.GetBundleResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_authority_proto_rawDescOnce sync.Once
@@ -2343,7 +2357,14 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*commonv1.Revocation)(nil),           // 42: rootfence.v1.Revocation
 	(*commonv1.Receipt)(nil),              // 43: rootfence.v1.Receipt
 	(*commonv1.ListPermitsRequest)(nil),   // 44: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil),  // 45: rootfence.v1.ListPermitsResponse
+	(*GetActivityRequest)(nil),            // 45: rootfence.v1.GetActivityRequest
+	(*ListIncidentsRequest)(nil),          // 46: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 47: rootfence.v1.GetIncidentRequest
+	(*commonv1.ListPermitsResponse)(nil),  // 48: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 49: rootfence.v1.Activity
+	(*ListIncidentsResponse)(nil),         // 50: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 51: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 52: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2390,28 +2411,36 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	31, // 41: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
 	41, // 42: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
 	44, // 43: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	2,  // 44: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 45: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	6,  // 46: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 47: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 48: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 49: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 50: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	21, // 51: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 52: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 53: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 54: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 55: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 56: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 57: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 58: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 59: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 60: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 61: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	34, // 62: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	45, // 63: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	44, // [44:64] is the sub-list for method output_type
-	24, // [24:44] is the sub-list for method input_type
+	45, // 44: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	46, // 45: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	47, // 46: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	26, // 47: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 48: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 49: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	6,  // 50: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 51: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 52: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 53: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 54: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	21, // 55: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 56: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 57: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 58: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 59: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 60: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 61: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 62: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 63: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 64: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 65: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	34, // 66: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	48, // 67: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	49, // 68: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	50, // 69: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	51, // 70: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	52, // 71: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	48, // [48:72] is the sub-list for method output_type
+	24, // [24:48] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2422,6 +2451,7 @@ func file_rootfence_v1_authority_proto_init() {
 	if File_rootfence_v1_authority_proto != nil {
 		return
 	}
+	file_rootfence_v1_oversight_proto_init()
 	file_rootfence_v1_authority_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

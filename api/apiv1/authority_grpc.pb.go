@@ -40,6 +40,10 @@ const (
 	Authority_ListRoots_FullMethodName              = "/rootfence.v1.Authority/ListRoots"
 	Authority_ListCarriers_FullMethodName           = "/rootfence.v1.Authority/ListCarriers"
 	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
+	Authority_GetActivity_FullMethodName            = "/rootfence.v1.Authority/GetActivity"
+	Authority_ListIncidents_FullMethodName          = "/rootfence.v1.Authority/ListIncidents"
+	Authority_GetIncident_FullMethodName            = "/rootfence.v1.Authority/GetIncident"
+	Authority_GetBundle_FullMethodName              = "/rootfence.v1.Authority/GetBundle"
 )
 
 // AuthorityClient is the client API for Authority service.
@@ -81,6 +85,13 @@ type AuthorityClient interface {
 	ListRoots(ctx context.Context, in *ListRootsRequest, opts ...grpc.CallOption) (*ListRootsResponse, error)
 	ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error)
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
+	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
+	GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error)
+	// Lists past and pending revokes, newest first.
+	ListIncidents(ctx context.Context, in *ListIncidentsRequest, opts ...grpc.CallOption) (*ListIncidentsResponse, error)
+	GetIncident(ctx context.Context, in *GetIncidentRequest, opts ...grpc.CallOption) (*GetIncidentResponse, error)
+	// Returns a small evidence bundle. `rootfence bundle` writes one of any size.
+	GetBundle(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*GetBundleResponse, error)
 }
 
 type authorityClient struct {
@@ -303,6 +314,46 @@ func (c *authorityClient) ListPermits(ctx context.Context, in *commonv1.ListPerm
 	return out, nil
 }
 
+func (c *authorityClient) GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Activity)
+	err := c.cc.Invoke(ctx, Authority_GetActivity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) ListIncidents(ctx context.Context, in *ListIncidentsRequest, opts ...grpc.CallOption) (*ListIncidentsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListIncidentsResponse)
+	err := c.cc.Invoke(ctx, Authority_ListIncidents_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) GetIncident(ctx context.Context, in *GetIncidentRequest, opts ...grpc.CallOption) (*GetIncidentResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetIncidentResponse)
+	err := c.cc.Invoke(ctx, Authority_GetIncident_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) GetBundle(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*GetBundleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetBundleResponse)
+	err := c.cc.Invoke(ctx, Authority_GetBundle_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AuthorityServer is the server API for Authority service.
 // All implementations must embed UnimplementedAuthorityServer
 // for forward compatibility.
@@ -342,6 +393,13 @@ type AuthorityServer interface {
 	ListRoots(context.Context, *ListRootsRequest) (*ListRootsResponse, error)
 	ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error)
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
+	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
+	GetActivity(context.Context, *GetActivityRequest) (*Activity, error)
+	// Lists past and pending revokes, newest first.
+	ListIncidents(context.Context, *ListIncidentsRequest) (*ListIncidentsResponse, error)
+	GetIncident(context.Context, *GetIncidentRequest) (*GetIncidentResponse, error)
+	// Returns a small evidence bundle. `rootfence bundle` writes one of any size.
+	GetBundle(context.Context, *SignIndexRequest) (*GetBundleResponse, error)
 	mustEmbedUnimplementedAuthorityServer()
 }
 
@@ -411,6 +469,18 @@ func (UnimplementedAuthorityServer) ListCarriers(context.Context, *commonv1.Root
 }
 func (UnimplementedAuthorityServer) ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPermits not implemented")
+}
+func (UnimplementedAuthorityServer) GetActivity(context.Context, *GetActivityRequest) (*Activity, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
+}
+func (UnimplementedAuthorityServer) ListIncidents(context.Context, *ListIncidentsRequest) (*ListIncidentsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListIncidents not implemented")
+}
+func (UnimplementedAuthorityServer) GetIncident(context.Context, *GetIncidentRequest) (*GetIncidentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetIncident not implemented")
+}
+func (UnimplementedAuthorityServer) GetBundle(context.Context, *SignIndexRequest) (*GetBundleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBundle not implemented")
 }
 func (UnimplementedAuthorityServer) mustEmbedUnimplementedAuthorityServer() {}
 func (UnimplementedAuthorityServer) testEmbeddedByValue()                   {}
@@ -775,6 +845,78 @@ func _Authority_ListPermits_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetActivityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).GetActivity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_GetActivity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).GetActivity(ctx, req.(*GetActivityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_ListIncidents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListIncidentsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).ListIncidents(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_ListIncidents_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).ListIncidents(ctx, req.(*ListIncidentsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_GetIncident_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetIncidentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).GetIncident(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_GetIncident_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).GetIncident(ctx, req.(*GetIncidentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_GetBundle_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SignIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).GetBundle(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_GetBundle_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).GetBundle(ctx, req.(*SignIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Authority_ServiceDesc is the grpc.ServiceDesc for Authority service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -853,6 +995,22 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPermits",
 			Handler:    _Authority_ListPermits_Handler,
+		},
+		{
+			MethodName: "GetActivity",
+			Handler:    _Authority_GetActivity_Handler,
+		},
+		{
+			MethodName: "ListIncidents",
+			Handler:    _Authority_ListIncidents_Handler,
+		},
+		{
+			MethodName: "GetIncident",
+			Handler:    _Authority_GetIncident_Handler,
+		},
+		{
+			MethodName: "GetBundle",
+			Handler:    _Authority_GetBundle_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

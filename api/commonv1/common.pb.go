@@ -182,7 +182,7 @@ type Revocation struct {
 	// the acknowledgement stands. Only Revoke and ListRoots say so. The calls about one epoch fail as UNAVAILABLE.
 	Unconfirmed bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The epoch is archived, and this answer did not wait for the archive. It has the state and the counts, and
-	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke says so.
+	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so.
 	Brief         bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

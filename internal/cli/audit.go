@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -12,7 +13,6 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	request := &apiv1.ListAuditEventsRequest{}
-	var since string
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "List who did what, oldest first",
@@ -28,11 +28,8 @@ decided them. If a group does not answer, it prints the rest and exits 1.`,
 	command.Flags().StringVar(&request.Actor, "actor", "", "only what the key with this name did")
 	command.Flags().StringVar(&request.Action, "action", "",
 		"only this action, such as revoke, abandon, create-key or vouch")
-	command.Flags().StringVar(&since, "since", "", "only since this time (RFC 3339), or for this long (such as 24h)")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if request.SinceMs, err = parseSince(since); err != nil {
-			return err
-		}
+	command.Flags().Var((*timeFlag)(&request.SinceMs), "since", "only since "+timeUsage)
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		return listAudit(command, cluster, output, request)
 	}
 	return command
@@ -77,17 +74,21 @@ func incomplete(unreachable []string) error {
 		strings.Join(unreachable, ", "))
 }
 
-func parseSince(text string) (ms int64, err error) {
-	if text == "" {
-		return 0, nil
-	}
-	if ago, err := time.ParseDuration(text); err == nil && ago > 0 {
-		return time.Now().Add(-ago).UnixMilli(), nil
-	}
+const timeUsage = "this `time` (RFC 3339), or this long ago (such as 24h)"
+
+// timeFlag is a time in Unix milliseconds, or 0.
+type timeFlag int64
+
+func (t *timeFlag) String() string { return timeText(int64(*t)) }
+func (t *timeFlag) Type() string   { return "time" }
+
+func (t *timeFlag) Set(text string) error {
 	at, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return 0, fmt.Errorf(
-			"--since %q is neither a time nor a length of time; write it like 2026-01-31T09:00:00Z or 24h", text)
+	if ago, notLength := time.ParseDuration(text); notLength == nil && ago > 0 {
+		at = time.Now().Add(-ago)
+	} else if err != nil {
+		return errors.New("it is neither a time nor a length of time; write it like 2026-01-31T09:00:00Z or 24h")
 	}
-	return at.UnixMilli(), nil
+	*t = timeFlag(at.UnixMilli())
+	return nil
 }

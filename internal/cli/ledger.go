@@ -20,15 +20,18 @@ func newLedgerCommand() *cobra.Command {
 		Long: `Export the effects that roots' carriers made or may have made (committed, unknown, abandoned), and their
 other calls that reached an upstream (refused, read, not_processed). No export has an upstream's answer.
 
-JSON Lines is exact, and ` + "`rootfence verify --ledger`" + ` holds it against a certificate. In CSV, a cell
-that a spreadsheet would run as a formula gets an apostrophe in front.`,
+JSON Lines is exact, and ` + "`rootfence verify --ledger`" + ` holds a whole one against a certificate. In CSV,
+a cell that a spreadsheet would run as a formula gets an apostrophe in front.`,
 		Example: `  rootfence ledger export run-42 > run-42.jsonl
+  rootfence ledger export --label team=billing --since 15m --csv
   rootfence ledger export --from incident --csv --out effects.csv`,
 	}
 	cluster, output := addClusterFlags(export), addOutputFlags(export)
 	selection := addSelectionFlags(export, cluster)
 	var asCSV bool
 	var path string
+	var since timeFlag
+	export.Flags().Var(&since, "since", "only the rows since "+timeUsage)
 	export.Flags().BoolVar(&asCSV, "csv", false, "write CSV; it is the default if --out ends in .csv")
 	export.Flags().StringVar(&path, "out", "",
 		"write to this `file`, which appears only when it is complete (default standard output)")
@@ -38,6 +41,9 @@ that a spreadsheet would run as a formula gets an apostrophe in front.`,
 			return errors.New("give --csv or --json, not both")
 		} else if asCSV || !output.json && strings.HasSuffix(strings.ToLower(path), ".csv") {
 			format = incident.CSV
+		}
+		if since != 0 {
+			format = format.Since(int64(since))
 		}
 		c, set, err := selection.find(command, cluster, ids)
 		if err != nil {

@@ -95,13 +95,14 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	if err != nil {
 		return fmt.Errorf("%w\nnothing was revoked", err)
 	}
-	failure := r.drive(command.Context(), c, plan, newProgress(command.ErrOrStderr()))
+	progress := newProgress(command.ErrOrStderr())
+	failure := r.drive(command.Context(), c, plan, progress)
 	report := newRevokeReport(plan.Epochs)
 	if failure == nil && report.Live+report.Pending+len(plan.Unreached()) == 0 {
 		failure = plan.Finish(r.folder.Dir != "")
 	}
 	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
-	report.Unreached = plan.Unreached()
+	report.Unreached, report.shown = plan.Unreached(), progress.shownOn(command.OutOrStdout())
 	report.dir, report.reason, report.Next = r.folder.Dir, r.reason, r.cluster.nextSteps(plan.Epochs)
 	return errors.Join(r.output.print(command, report, report.writeText), report.conclude(plan, failure))
 }

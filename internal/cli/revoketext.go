@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,8 +21,10 @@ import (
 const (
 	// previewRows is how many epochs a preview shows. The totals are of all.
 	previewRows = 20
-	// progressWaits is how many waits one round of progress names. The last report names all.
+	// progressWaits is how many new lines one round of progress has.
 	progressWaits = 20
+	// namedPermits is the most permits that a report takes one by one. More are summed up.
+	namedPermits = 3
 	// progressSilence is the longest that a revoke waits without a word.
 	progressSilence = 10 * time.Second
 )
@@ -30,18 +34,14 @@ func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
 	if !plan.ConfirmedAt.IsZero() {
 		say(w, "Going on with the set that was confirmed at %s.", timeText(plan.ConfirmedAt.UnixMilli()))
 	}
-	epochs := newTable(w, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES")
 	carriers, shared, services := 0, 0, map[string]bool{}
-	for i, r := range set {
-		if i < rows {
-			epochs.row(r.Root, r.Epoch, revocation.State(r), r.Carriers, r.Services)
-		}
+	for _, r := range set {
 		carriers, shared = carriers+int(r.Carriers), shared+int(r.Shared)
 		for _, service := range r.Services {
 			services[service] = true
 		}
 	}
-	err := epochs.flush()
+	err := writeEpochs(w, set, rows)
 	if len(set) > rows {
 		say(w, "and %d more; --dry-run lists them all", len(set)-rows)
 	}
@@ -58,6 +58,14 @@ func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
 	return err
 }
 
+func writeEpochs(w io.Writer, set incident.Epochs, rows int) error {
+	epochs := newTable(w, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES")
+	for _, r := range set[:min(len(set), rows)] {
+		epochs.row(r.Root, r.Epoch, revocation.State(r), r.Carriers, r.Services)
+	}
+	return epochs.flush()
+}
+
 func unreachedLines(shards []string) []string {
 	if len(shards) == 0 {
 		return nil
@@ -67,6 +75,10 @@ func unreachedLines(shards []string) []string {
 
 func waitText(w *apiv1.Wait) string {
 	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
+	return text + permitFacts(w)
+}
+
+func permitFacts(w *apiv1.Wait) string {
 	var facts []string
 	add := func(known bool, fact string) {
 		if known {
@@ -78,27 +90,56 @@ func waitText(w *apiv1.Wait) string {
 	add(w.Voidable, "a resolver can decide it")
 	add(w.EndsInMs > 0, "it ends by itself within the declared time")
 	if len(facts) == 0 {
-		return text
+		return ""
 	}
-	return text + " (" + strings.Join(facts, "; ") + ")"
+	return " (" + strings.Join(facts, "; ") + ")"
 }
 
-// waitLines names each thing that the set waits for: the services first, then every permit and release.
-func waitLines(set incident.Epochs) []string {
-	fences, others := map[string]int{}, []string{}
+// permitWaits returns the permits that the set is known to wait for.
+func permitWaits(set incident.Epochs) (permits []*apiv1.Wait) {
 	for _, r := range set {
 		for _, w := range r.WaitingOn {
-			text := waitText(w)
-			if w.Step == "fence" {
-				fences[fmt.Sprintf("%s (%s)", text, w.Group)]++
-			} else {
-				others = append(others, fmt.Sprintf("%s waits for %s", incident.Name(r), text))
+			if w.Step == "permit" {
+				permits = append(permits, w)
+			}
+		}
+	}
+	return permits
+}
+
+// waitLines says what the set waits for: the services first, then the permits and releases.
+func waitLines(set incident.Epochs) []string {
+	fences, calls, others := map[string]int{}, map[string]int{}, []string{}
+	sumUp := len(permitWaits(set)) > namedPermits
+	for _, r := range set {
+		for _, w := range r.WaitingOn {
+			switch {
+			case w.Step == "fence":
+				fences[fmt.Sprintf("%s (%s)", waitText(w), w.Group)]++
+			case w.Step == "permit" && sumUp:
+				calls[w.Service+permitFacts(w)]++
+			default:
+				others = append(others, fmt.Sprintf("%s waits for %s", incident.Name(r), waitText(w)))
 			}
 		}
 	}
 	var lines []string
 	for _, fence := range slices.Sorted(maps.Keys(fences)) {
 		lines = append(lines, fmt.Sprintf("%s waiting for %s", count(fences[fence], "root"), fence))
+	}
+	// The commonest come first, since an operation may have an id in its path, and so be each call's own.
+	kinds := slices.Sorted(maps.Keys(calls))
+	slices.SortStableFunc(kinds, func(a, b string) int { return calls[b] - calls[a] })
+	rest := 0
+	for i, kind := range kinds {
+		if i < commandsPerStep {
+			lines = append(lines, fmt.Sprintf("waits for %s at %s", count(calls[kind], "permit"), kind))
+		} else {
+			rest += calls[kind]
+		}
+	}
+	if rest > 0 {
+		lines = append(lines, "waits for "+count(rest, "other permit"))
 	}
 	return append(lines, others...)
 }
@@ -121,32 +162,57 @@ func groupedLines(set incident.Epochs, describe func(*apiv1.Revocation) string) 
 	return lines
 }
 
-// progress writes whole lines, so that it reads the same on a terminal and in a log.
+// progress writes whole lines, so that it reads the same on a terminal and in a log. It repeats only the tally.
 type progress struct {
 	out           io.Writer
 	began, saidAt time.Time
-	said          []string
+	tally         string
+	said          map[string]bool
 }
 
-func newProgress(out io.Writer) *progress { return &progress{out: out, began: time.Now()} }
+func newProgress(out io.Writer) *progress {
+	return &progress{out: out, began: time.Now(), said: map[string]bool{}}
+}
 
 func (p *progress) report(set incident.Epochs, unreached []string) {
-	lines := slices.Concat([]string{newRevokeReport(set).tally()}, waitLines(set), pendingLines(set))
+	tally, lines := newRevokeReport(set).tally(), slices.Concat(waitLines(set), pendingLines(set))
 	for _, line := range unreachedLines(unreached) {
-		lines = slices.Insert(lines, 1, "not cut yet: "+line)
+		lines = slices.Insert(lines, 0, "not cut yet: "+line)
 	}
-	if slices.Equal(lines, p.said) && time.Since(p.saidAt) < progressSilence {
+	var news []string
+	for i, line := range lines {
+		// A new tally comes with the first thing that it still waits for.
+		if !p.said[line] || i == 0 && tally != p.tally {
+			news = append(news, line)
+		}
+	}
+	if tally == p.tally && len(news) == 0 && time.Since(p.saidAt) < progressSilence {
 		return
 	}
-	p.said, p.saidAt = lines, time.Now()
-	say(p.out, "%6.2fs  %s", time.Since(p.began).Seconds(), lines[0])
-	for i, line := range lines[1:] {
-		if i == progressWaits {
-			say(p.out, "         and %d more", len(lines)-1-i)
-			break
+	p.tally, p.saidAt = tally, time.Now()
+	say(p.out, "%6.2fs  %s", time.Since(p.began).Seconds(), tally)
+	for i, line := range news {
+		if i < progressWaits {
+			say(p.out, "         %s", line)
 		}
-		say(p.out, "         %s", line)
+		p.said[line] = true
 	}
+	if len(news) > progressWaits {
+		say(p.out, "         and %d more", len(news)-progressWaits)
+	}
+}
+
+// shownOn returns the lines that a reader of w has already been shown, if the progress went to the same place.
+func (p *progress) shownOn(w io.Writer) map[string]bool {
+	stat := func(w io.Writer) fs.FileInfo {
+		file, _ := w.(*os.File)
+		info, _ := file.Stat() // Without one, it is no file that another could be.
+		return info
+	}
+	if len(p.said) <= progressWaits && os.SameFile(stat(w), stat(p.out)) {
+		return p.said
+	}
+	return nil
 }
 
 // revokeReport is the state of a set of epochs, and the output of --json.
@@ -170,6 +236,8 @@ type revokeReport struct {
 
 	set incident.Epochs
 	dir string
+	// shown has the waits that the reader has seen already.
+	shown map[string]bool
 	// reason is the one that this command gave, if it revokes.
 	reason string
 }
@@ -212,7 +280,8 @@ func (r *revokeReport) tally() string {
 
 func (r *revokeReport) writeText(w io.Writer) error {
 	say(w, "%s.", r.tally())
-	for _, line := range slices.Concat(pendingLines(r.set), waitLines(r.set), survivorLines(r.set), r.earlierLines()) {
+	waits := slices.DeleteFunc(waitLines(r.set), func(line string) bool { return r.shown[line] })
+	for _, line := range slices.Concat(pendingLines(r.set), waits, survivorLines(r.set), r.earlierLines()) {
 		say(w, "  %s", line)
 	}
 	for _, epoch := range r.set {

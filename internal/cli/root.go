@@ -72,8 +72,8 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
-	addGroup(root, "Revoke, and prove it", newRevokeCommand(), newRevocationCommand(), newCertificateCommand(),
-		newLedgerCommand(), newBundleCommand(), newVerifyCommand())
+	addGroup(root, "Revoke, and prove it", newRevokeCommand(), newRevocationCommand(), newIncidentCommand(),
+		newCertificateCommand(), newLedgerCommand(), newBundleCommand(), newVerifyCommand())
 	addGroup(root, "Roots, carriers and effects", newRootsCommand(), newSpawnCommand(), newRebindCommand(),
 		newTokenCommand(), newCommitCommand(), newPermitCommand())
 	addGroup(root, "Run a cluster",

@@ -20,7 +20,8 @@ func newRootsCommand() *cobra.Command {
 	command := newParentCommand("root", "Create, reauthorize, list and look at roots")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(newRootCreateCommand(cluster, output), newReauthorizeCommand(cluster, output),
-		newRootListCommand(cluster, output), newRootShowCommand(cluster, output), newRootTreeCommand(cluster, output))
+		newRootListCommand(cluster, output), newRootShowCommand(cluster, output), newRootTreeCommand(cluster, output),
+		newRootActivityCommand(cluster, output))
 	return command
 }
 
@@ -163,7 +164,8 @@ func newEpochCommand(
 
 func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use: "show ROOT", Short: "Describe one epoch of a root", Example: "  rootfence root show run-42 --epoch 1",
+		Use: "show ROOT", Short: "Describe one epoch of a root, and its latest effects",
+		Example: "  rootfence root show run-42 --epoch 1",
 	}
 	return newEpochCommand(command, cluster, func(command *cobra.Command, epoch *apiv1.RootEpoch) error {
 		root, err := call(command.Context(), cluster, (*client.Client).GetRoot, epoch)
@@ -184,7 +186,9 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 				facts.row("reason", state.Reason)
 			}
 			for _, wait := range state.GetWaitingOn() {
-				facts.row("waits for", waitText(wait))
+				if wait.Step != "permit" || state.OpenPermits <= namedPermits {
+					facts.row("waits for", waitText(wait))
+				}
 			}
 			for _, survivor := range state.GetSurvivors() {
 				facts.row("not stopped", survivorText(survivor, nil))
@@ -193,6 +197,11 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 				return err
 			}
 			writeAdvice(w, cluster.nextSteps(incident.Epochs{state}))
+			epoch.Epoch = root.Epoch
+			if activity := cluster.activityOf(command, epoch); activity != nil {
+				say(w, "")
+				return writeActivity(w, activity, shownRows)
+			}
 			return nil
 		})
 	})
@@ -212,12 +221,12 @@ func newRootTreeCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			return err
 		}
 		return output.print(command, manifest, func(w io.Writer) error {
-			return writeCarrierTree(w, manifest.Carriers)
+			return writeCarrierTree(w, manifest.Carriers, cluster.activityOf(command, epoch))
 		})
 	})
 }
 
-func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier) error {
+func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier, activity *apiv1.Activity) error {
 	// A chain of delegation can be as long as the manifest.
 	const deepestIndent = 16
 	listed, children := map[string]bool{}, map[string][]*apiv1.Carrier{}
@@ -231,7 +240,14 @@ func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier) error {
 		}
 		children[parent] = append(children[parent], c)
 	}
-	rows := newTable(w, "NAME", "ID", "KIND", "SERVICES", "SHARED")
+	headings, done := []any{"NAME", "ID", "KIND", "SERVICES", "SHARED"}, map[string]*apiv1.CarrierActivity{}
+	if activity != nil {
+		headings = append(headings, "CALLS", "LAST CALL")
+	}
+	for _, c := range activity.GetCarriers() {
+		done[c.Id] = c
+	}
+	rows := newTable(w, headings...)
 	var descend func(parent string, depth int)
 	descend = func(parent string, depth int) {
 		indent := strings.Repeat("  ", min(depth, deepestIndent))
@@ -239,7 +255,11 @@ func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier) error {
 			indent += "[depth " + strconv.Itoa(depth+1) + "] "
 		}
 		for _, c := range children[parent] {
-			rows.row(indent+c.Name, c.Id, c.Kind, c.Services, yesOrBlank(c.Shared))
+			cells := []any{
+				indent + c.Name, c.Id, c.Kind, c.Services, yesOrBlank(c.Shared),
+				countsText(done[c.Id]), effectText(lastEffect(done[c.Id])),
+			}
+			rows.row(cells[:len(headings)]...)
 			descend(c.Id, depth+1)
 		}
 	}

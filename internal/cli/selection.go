@@ -8,9 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/textfile"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // stdinName stands for standard input where a file is named.
@@ -52,6 +54,7 @@ func (o *onceFlag) Set(value string) error {
 // selectionFlags name a set of roots: by arguments, by a list, or by labels and issuer.
 type selectionFlags struct {
 	from, column, issuer onceFlag
+	incidentID           onceFlag
 	labels               labelsFlag
 	epoch                *uint32
 }
@@ -62,6 +65,7 @@ func addSelectionFlags(command *cobra.Command, cluster *clusterFlags) *selection
 	flags.Var(&f.from, "from", "the roots in this `list`: a file with an id on each line or a CSV column \"root\", "+
 		"a revoke's --out directory, or - for standard input")
 	flags.Var(&f.column, "column", "the `heading` of the list's column that holds the roots")
+	flags.Var(&f.incidentID, "incident-id", "the epochs of the incident with this `id`, from \"incident list\"")
 	flags.Var(f.labels, "label", "the roots with this label; repeat it, and all must match")
 	flags.Var(&f.issuer, "issuer", "the roots that the API key with this `name` created or used")
 	command.ValidArgsFunction = cluster.completeRoots
@@ -76,15 +80,15 @@ func (f *selectionFlags) read(
 	command *cobra.Command, cluster *clusterFlags, ids []string,
 ) (s incident.Selection, err error) {
 	ways := 0
-	for _, used := range []bool{len(ids) > 0, f.from != "", len(f.labels) > 0 || f.issuer != ""} {
+	for _, used := range []bool{len(ids) > 0, f.from != "", f.incidentID != "", len(f.labels) > 0 || f.issuer != ""} {
 		if used {
 			ways++
 		}
 	}
 	switch {
 	case ways != 1:
-		err = fmt.Errorf("name the roots in one way: as arguments, with --from, or with --label and --issuer; "+
-			"see %s --help", command.CommandPath())
+		err = fmt.Errorf("name the roots in one way: as arguments, with --from, with --incident-id, "+
+			"or with --label and --issuer; see %s --help", command.CommandPath())
 	case f.column != "" && f.from == "":
 		err = errors.New("--column goes with --from")
 	case len(ids) > 0:
@@ -93,6 +97,8 @@ func (f *selectionFlags) read(
 		err = errors.New(`--epoch goes with roots that are given as arguments; in a list, add a column "epoch"`)
 	case f.from != "":
 		s.List, err = readList(command, cluster, string(f.from), string(f.column))
+	case f.incidentID != "":
+		s.List, err = readIncident(command, cluster, string(f.incidentID))
 	default:
 		s.Labels, s.Issuer = f.labels, string(f.issuer)
 	}
@@ -124,6 +130,18 @@ func writeListNotes(command *cobra.Command, list *incident.List) {
 	for _, note := range list.Notes {
 		say(command.ErrOrStderr(), "%s", incident.Redact(note))
 	}
+}
+
+func readIncident(command *cobra.Command, cluster *clusterFlags, id string) (*incident.List, error) {
+	found, err := call(command.Context(), cluster, (*client.Client).GetIncident, &apiv1.GetIncidentRequest{Id: id})
+	if err != nil {
+		return nil, err
+	}
+	if int(found.Incident.Roots) > len(found.Revocations) {
+		return nil, fmt.Errorf("the incident has %d roots, and an id stands for at most %d; "+
+			"name them with --label or --issuer", found.Incident.Roots, limits.RootsPerRevoke)
+	}
+	return incident.Epochs(found.Revocations).List(id), nil
 }
 
 func readList(command *cobra.Command, cluster *clusterFlags, path, column string) (*incident.List, error) {

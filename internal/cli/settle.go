@@ -2,16 +2,22 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 )
+
+const settlesAtOnce = 16
 
 const noteUsage = "how you know; the audit log and the certificate keep it with the name of your key"
 
@@ -20,10 +26,11 @@ func newSettleCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command
 	var result string
 	var asHolder bool
 	command := &cobra.Command{
-		Use:   "settle PERMIT --outcome OUTCOME --note TEXT",
-		Short: "End a permit with what happened, and print the receipt",
-		Long: `End a permit on your word, and print the receipt. Name it by its permit, or by the attempt id that
-a revoke prints. It needs the revoker role. The first settlement stands.
+		Use:   "settle PERMIT... --outcome OUTCOME --note TEXT",
+		Short: "End permits with what happened, and print the receipts",
+		Long: `End permits on your word, and print the receipts. Name each by its permit, or by the attempt id that
+a revoke or "permit list" prints. It needs the revoker role. The first settlement stands. One permit that
+is refused stops no other.
 
   committed  the effect happened, and the upstream has finished
   failed     it did not happen, and cannot any more; refused while the holder may be alive
@@ -33,28 +40,42 @@ A script that got the permit from "permit admit" gives --as-holder in place of -
 role. It may also settle as refused or not_processed, or say with open that it has stopped sending.
 That is refused for a permit that a proxy, a gateway or another guard holds.
 
-Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave it another; 1 otherwise.`,
+Exit status: 0 if each receipt has this outcome; 3 if an earlier settlement gave one another; 1 otherwise.`,
 		Example: `  rootfence permit settle "$ATTEMPT" --outcome committed --note "the CRM's log has it as crm-88213"
   rootfence permit settle "$PERMIT" --outcome committed --as-holder --external-ref crm-88213`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			request.Permit, request.Result = args[0], []byte(result)
-			var receipt *apiv1.Receipt
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, permits []string) error {
+			request.Result = []byte(result)
 			switch {
-			case asHolder:
-				receipt, err = settleAsHolder(command.Context(), cluster, request)
-			case request.Note == "":
-				return fmt.Errorf("--note is missing; say how you know, or give --as-holder if you hold the permit")
-			default:
-				receipt, err = call(command.Context(), cluster, (*client.Client).SettlePermit, request)
+			case !asHolder && request.Note == "":
+				return errors.New("--note is missing; say how you know, or give --as-holder if you hold the permit")
+			case len(permits) > 1 && (result != "" || request.ExternalRef != ""):
+				return errors.New("--result and --external-ref belong to one call; settle each by itself")
 			}
-			if err == nil {
-				response := &apiv1.SettleResponse{Receipt: receipt}
-				err = output.print(command, response, func(w io.Writer) error {
-					return writeReceipt(w, receipt, false)
+			if _, err := cluster.connect(command.Context()); err != nil {
+				return err
+			}
+			receipts, failures := make([]*apiv1.Receipt, len(permits)), make([]error, len(permits))
+			var settling errgroup.Group
+			settling.SetLimit(settlesAtOnce)
+			for i, permit := range permits {
+				settling.Go(func() error {
+					one := proto.CloneOf(request)
+					one.Permit = permit
+					receipts[i], failures[i] = settle(command.Context(), cluster, one, asHolder)
+					if failures[i] != nil && len(permits) > 1 {
+						failures[i] = fmt.Errorf("%s: %w", permit, failures[i])
+					}
+					return nil
 				})
 			}
-			return withOutcome(err, receipt, request.Outcome)
+			failure := errors.Join(append(failures, settling.Wait())...)
+			receipts = slices.DeleteFunc(receipts, func(r *apiv1.Receipt) bool { return r == nil })
+			failure = errors.Join(failure, printSettled(command, output, receipts, len(permits) == 1))
+			for _, receipt := range receipts {
+				failure = withOutcome(failure, receipt, request.Outcome)
+			}
+			return failure
 		},
 	}
 	flags := command.Flags()
@@ -70,7 +91,31 @@ Exit status: 0 if the receipt has this outcome; 3 if an earlier settlement gave 
 	return command
 }
 
-func settleAsHolder(ctx context.Context, cluster *clusterFlags, r *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
+// printSettled prints a lone permit's whole receipt, or a line for each.
+func printSettled(command *cobra.Command, output *outputFlags, receipts []*apiv1.Receipt, lone bool) error {
+	var responses []*apiv1.SettleResponse
+	for _, receipt := range receipts {
+		responses = append(responses, &apiv1.SettleResponse{Receipt: receipt})
+	}
+	switch {
+	case len(receipts) == 0:
+		return nil
+	case lone:
+		return output.print(command, responses[0], func(w io.Writer) error {
+			return writeReceipt(w, receipts[0], false)
+		})
+	}
+	return printList(command, output, responses, func(rows *table, r *apiv1.SettleResponse) {
+		rows.row(r.Receipt.AttemptId, r.Receipt.Service, r.Receipt.Carrier, r.Receipt.Key, r.Receipt.Outcome)
+	}, "ATTEMPT", "SERVICE", "CARRIER", "KEY", "OUTCOME")
+}
+
+func settle(
+	ctx context.Context, cluster *clusterFlags, r *apiv1.SettlePermitRequest, asHolder bool,
+) (*apiv1.Receipt, error) {
+	if !asHolder {
+		return call(ctx, cluster, (*client.Client).SettlePermit, r)
+	}
 	sink, err := cluster.sinkOf(ctx, r.Permit)
 	if err == nil {
 		err = checkNoGuardHolds(ctx, sink, r.Permit)

@@ -81,7 +81,9 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	follow := nextStep{Purpose: "To see how far it has come"}
 	others := nextStep{Purpose: "To see the other revokes, under which a shared carrier may have a call open"}
 	look := nextStep{Purpose: "To see the calls that may still land"}
-	declare := nextStep{Purpose: "If the service's owner vouches for it, this ends such calls, now and later"}
+	declare := nextStep{
+		Purpose: "If the service's owner vouches for it, a key with the role operator can end such calls, now and later",
+	}
 	settle := nextStep{
 		Purpose: "Once the upstream shows a call's OUTCOME (committed, failed, or unknown --upstream-finished)",
 	}
@@ -94,7 +96,7 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 			step.Commands = append(step.Commands, line)
 		}
 	}
-	cut := epochsOf(set)
+	cut, manyPermits := epochsOf(set), len(permitWaits(set)) > namedPermits
 	for _, r := range set {
 		if incident.IsPending(r) && r.OpenPermits == 0 {
 			add(&follow, fmt.Sprint("revocation --epoch ", r.Epoch), r.Root)
@@ -111,8 +113,12 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 			if wait.WouldEnd != "" {
 				add(&declare, "service declare "+declarationFlag(wait.WouldEnd), wait.Service)
 			}
-			add(&settle, "permit settle --outcome OUTCOME --note TEXT", wait.AttemptId)
-			add(&abandon, "permit abandon --note TEXT", wait.AttemptId)
+			attempt := wait.AttemptId
+			if manyPermits {
+				attempt = "ATTEMPT..."
+			}
+			add(&settle, "permit settle --outcome OUTCOME --note TEXT", attempt)
+			add(&abandon, "permit abandon --note TEXT", attempt)
 		}
 		for _, survivor := range r.Survivors {
 			if survivor.ReboundTo != "" && !cut[holderOf(survivor)] {

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
+	"github.com/rootfence/rootfence/internal/wire/jsonrows"
 )
 
 // WriteBundle writes the certificates of final epochs, their ledger rows and a signed
@@ -82,6 +83,6 @@ func addEvidence(ctx context.Context, c *client.Client, set Epochs, bundle *cert
 }
 
 func packRows(receipts []*apiv1.Receipt) (certificate.Packed, error) {
-	rows, err := encodeJSONLines(receipts)
+	rows, err := jsonrows.Encode(receipts)
 	return certificate.Pack(rows), err
 }

@@ -80,6 +80,15 @@ func (e Epochs) refs() []*apiv1.RootEpoch {
 	return refs
 }
 
+// List names exactly these epochs. The source says where they are from, in a message.
+func (e Epochs) List(source string) *List {
+	refs := make([]Ref, len(e))
+	for i, r := range e {
+		refs[i] = Ref{r.Root, r.Epoch}
+	}
+	return listOf(source, refs)
+}
+
 // distinct sorts the set in place, and drops repeats.
 func (e Epochs) distinct() Epochs {
 	order := func(a, b *apiv1.Revocation) int {

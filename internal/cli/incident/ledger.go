@@ -2,20 +2,18 @@ package incident
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/wire/jsonrows"
 )
 
 // LedgerFormat is a way to spell ledger rows.
@@ -26,7 +24,7 @@ type LedgerFormat struct {
 
 var (
 	// JSONLines is exact, and certificate.CheckLedger reads it.
-	JSONLines = LedgerFormat{encode: encodeJSONLines}
+	JSONLines = LedgerFormat{encode: jsonrows.Encode}
 	// CSV is for spreadsheets.
 	CSV = LedgerFormat{
 		header: []string{
@@ -36,6 +34,13 @@ var (
 		encode: encodeCSV,
 	}
 )
+
+// Since returns the format, without the rows from before a time in Unix milliseconds.
+func (f LedgerFormat) Since(ms int64) LedgerFormat {
+	return LedgerFormat{f.header, func(rows []*apiv1.Receipt) ([]byte, error) {
+		return f.encode(slices.DeleteFunc(rows, func(row *apiv1.Receipt) bool { return row.TimeMs < ms }))
+	}}
+}
 
 // ExportLedger writes the acceptances of each epoch in turn. After an error, what it has written is incomplete.
 func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format LedgerFormat, w io.Writer) error {
@@ -72,69 +77,8 @@ func emitLedger[T any](
 	}
 }
 
-// usualRowSize spares a page's buffer most of its growing.
-const usualRowSize = 320
-
-// encodeJSONLines writes what json.Marshal would for each certificate.Row, made printable.
-func encodeJSONLines(receipts []*apiv1.Receipt) ([]byte, error) {
-	out := jsonLines{text: make([]byte, 0, len(receipts)*usualRowSize)}
-	for _, r := range receipts {
-		out.quote(`{"id":`, r.Id)
-		out.quote(`,"root":`, r.Root)
-		out.text = strconv.AppendUint(append(out.text, `,"epoch":`...), uint64(r.Epoch), 10)
-		out.quote(`,"outcome":`, r.Outcome)
-		out.quote(`,"carrier":`, r.Carrier)
-		out.quote(`,"service":`, r.Service)
-		out.quote(`,"key":`, r.Key)
-		out.base64(`,"payloadDigest":"`, r.PayloadDigest)
-		if r.TimeMs != 0 {
-			out.text = append(strconv.AppendInt(append(out.text, `,"timeMs":"`...), r.TimeMs, 10), '"')
-		}
-		if len(r.Result) > 0 {
-			out.base64(`,"result":"`, r.Result)
-		}
-		out.optional(`,"attemptId":`, r.AttemptId)
-		out.optional(`,"operation":`, r.Operation)
-		out.optional(`,"externalRef":`, r.ExternalRef)
-		out.optional(`,"declaration":`, r.Declaration)
-		out.optional(`,"settledBy":`, r.SettledBy)
-		out.optional(`,"note":`, r.Note)
-		out.text = append(out.text, "}\n"...)
-		if out.err != nil {
-			return nil, fmt.Errorf("row %s: %w", r.Id, out.err)
-		}
-	}
-	return out.text, nil
-}
-
-// jsonLines has methods that append what leads up to a value, and then the value. It keeps the first error.
-type jsonLines struct {
-	text []byte
-	err  error
-}
-
-func (j *jsonLines) quote(before, value string) {
-	j.text = append(j.text, before...)
-	if isPlain(value) {
-		j.text = append(append(append(j.text, '"'), value...), '"')
-		return
-	}
-	quoted, err := jsontext.AppendQuote(nil, value)
-	j.text, j.err = append(j.text, certificate.Printable(string(quoted))...), cmp.Or(j.err, err)
-}
-
-func (j *jsonLines) optional(before, value string) {
-	if value != "" {
-		j.quote(before, value)
-	}
-}
-
-func (j *jsonLines) base64(before string, value []byte) {
-	j.text = append(base64.StdEncoding.AppendEncode(append(j.text, before...), value), '"')
-}
-
 func encodeCSV(receipts []*apiv1.Receipt) ([]byte, error) {
-	rows := bytes.NewBuffer(make([]byte, 0, len(receipts)*usualRowSize))
+	rows := bytes.NewBuffer(make([]byte, 0, len(receipts)*jsonrows.UsualSize))
 	sheet := NewSheet(rows)
 	var at string
 	for i, r := range receipts {

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/jsonrows"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -41,7 +42,7 @@ func FuzzRows(f *testing.F) {
 			TimeMs: r.TimeMs, Result: r.Result, AttemptID: r.AttemptId, Operation: r.Operation,
 			ExternalRef: r.ExternalRef,
 		})
-		got, err := encodeJSONLines([]*apiv1.Receipt{r})
+		got, err := jsonrows.Encode([]*apiv1.Receipt{r})
 		if (err == nil) != (wantErr == nil) || err == nil && string(got) != certificate.Printable(string(line))+"\n" {
 			t.Errorf("got %s (%v), want %s (%v)", got, err, line, wantErr)
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
 	"github.com/rootfence/rootfence/internal/base/textfile"
-	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -106,8 +105,7 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 		return p, p.adopt(ctx, s, earlier, unreached)
 	}
 	if len(now) == 0 {
-		return nil, reason.NotFound.Errorf("no root that matches is still to be revoked; " +
-			"check the labels and the issuer with `rootfence root list`")
+		return nil, request.whyNothing(ctx, c)
 	}
 	p.record = record{
 		Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(),

@@ -1,9 +1,11 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -36,6 +38,21 @@ func (s Selection) Find(ctx context.Context, c *client.Client, states ...string)
 			"check the labels, the issuer and the roots' states with `rootfence root list`")
 	}
 	return set.distinct(), err
+}
+
+// whyNothing is the error for labels and an issuer that match no unfinished epoch. It says who came first, if anyone.
+func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
+	const nothing = "no root that matches is still to be revoked"
+	page, _ := Patiently(ctx, c.ListRoots, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer})
+	if len(page.GetRoots()) == 0 {
+		return reason.NotFound.Errorf("%s; check the labels and the issuer with `rootfence root list`", nothing)
+	}
+	last := slices.MaxFunc(page.Roots, func(a, b *apiv1.Root) int {
+		return cmp.Compare(a.Revocation.RevokedAt, b.Revocation.RevokedAt)
+	}).Revocation
+	return reason.NotFound.Errorf("%s: %s, for one, was revoked by %s at %s for %q; "+
+		"`rootfence revocation` with the same labels and issuer shows them all",
+		nothing, Name(last), last.RevokedBy, last.RevokedAt, last.Reason)
 }
 
 // EachRoot visits every epoch that matches. It uses up the filter.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/wire/jsonrows"
 )
 
 // formulaStarts are the characters that make a spreadsheet run a cell, with their full-width forms.
@@ -38,7 +39,7 @@ func NewSheet(w io.Writer) *Sheet {
 func (s *Sheet) Row(cells ...string) {
 	line := s.out.AvailableBuffer()
 	for i, cell := range cells {
-		if !isPlain(cell) || cell != "" && strings.IndexByte(formulaStarts, cell[0]) >= 0 {
+		if !jsonrows.IsPlain(cell) || cell != "" && strings.IndexByte(formulaStarts, cell[0]) >= 0 {
 			s.carefully(cells)
 			return
 		}
@@ -60,23 +61,6 @@ func (s *Sheet) carefully(cells []string) {
 
 // Flush writes what is buffered, and returns the first error of any row.
 func (s *Sheet) Flush() error { return s.out.Flush() }
-
-// plainBytes need no quotes or escapes, in CSV or in JSON.
-var plainBytes = func() (plain [256]bool) {
-	for b := byte('!'); b <= '~'; b++ {
-		plain[b] = strings.IndexByte(`"\,;`, b) < 0
-	}
-	return plain
-}()
-
-func isPlain(text string) bool {
-	for i := range len(text) {
-		if !plainBytes[text[i]] {
-			return false
-		}
-	}
-	return true
-}
 
 func defuse(cell string) string {
 	cell = certificate.Printable(cell)

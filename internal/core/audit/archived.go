@@ -22,12 +22,12 @@ const (
 // Tables returns those that a group's stream must mirror, for a restore to have the log.
 func (l *Log) Tables() []archive.Table { return []archive.Table{l.events, agreedCounts{l.counts}} }
 
-// agreedCounts leaves out the index by actor and action, whose records depend on when a replica checkpoints.
+// agreedCounts leaves out the indexes' records that depend on when a replica checkpoints.
 type agreedCounts struct{ *store.Table[[]byte] }
 
 func (c agreedCounts) Observe(observer func(key string, value []byte, present bool)) {
 	c.Table.Observe(func(key string, value []byte, present bool) {
-		if key != indexedKey && !strings.HasPrefix(key, placesKey) {
+		if key != indexedKey && key != openCutsKey && !strings.HasPrefix(key, placesKey) {
 			observer(key, value, present)
 		}
 	})

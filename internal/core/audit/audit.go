@@ -38,6 +38,7 @@ type Log struct {
 	// The stored index has the first indexed events. places has where in their block each term's later ones are.
 	indexed uint64
 	places  map[term][]byte
+	cuts    *openRuns
 }
 
 // Open returns the log that state holds, under the prefixes 'y' and 'z'.

@@ -44,6 +44,10 @@ func (l *Log) openTerms() {
 		l.indexed = binary.BigEndian.Uint64(stored)
 	}
 	l.indexed = max(l.indexed, l.archivedBlocks()*pageSize) // A restored log has no index of those.
+	l.startRuns(nil)
+	if l.indexed%pageSize > 0 {
+		l.startRuns(l.storedRuns(openCutsKey))
+	}
 	l.events.Scan(string(encode(l.indexed)), func(key string, event *apiv1.AuditEvent) bool {
 		l.indexTerms(binary.BigEndian.Uint64([]byte(key))-1, event)
 		return true
@@ -54,6 +58,9 @@ func (l *Log) openTerms() {
 func (l *Log) indexTerms(before uint64, event *apiv1.AuditEvent) {
 	for _, t := range termsOf(event.Actor, event.Action) {
 		l.places[t] = binary.BigEndian.AppendUint16(l.places[t], uint16(before%pageSize))
+	}
+	if event.Action == Revoke {
+		l.cuts.add(before%pageSize, event)
 	}
 	if (before+1)%pageSize == 0 {
 		l.storeTerms(before + 1)
@@ -73,6 +80,7 @@ func (l *Log) storeTerms(events uint64) {
 		}
 		l.counts.Put(key, places)
 	}
+	l.storeRuns(block, events%pageSize == 0)
 	l.indexed = events
 	l.counts.Put(indexedKey, encode(events))
 	l.counts.Trim()

@@ -43,6 +43,8 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 		r.list(replica.Urgent, filter, request.After, reply)
 	case *pb.ListRoots:
 		r.list(replica.Background, request.Filter, request.After, reply)
+	case *pb.ListCuts:
+		r.audit.ReadCuts(r.archivist.Worker, request, replica.AnswerTo(request, reply))
 	case *pb.ListAudit:
 		r.audit.Read(r.archivist.Worker, request, replica.AnswerTo(request, reply))
 	default:

@@ -71,6 +71,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		answer := replica.AnswerTo(request, reply)
 		readRows(r, ident.Root(request.Root), answer, func() bool { return r.archivist.list(request, answer) },
 			func(rows *ledger.Rows) *pb.AcceptancePage { return r.names.packRows(request, rows) })
+	case *pb.GetActivity:
+		r.takeGetActivity(request, replica.AnswerTo(request, reply))
 	case *pb.ListPermits:
 		r.takeList(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:

@@ -20,32 +20,37 @@ import (
 // revokes keep their share of the node.
 const indexWorkers = 8
 
-// SignIndex renders each certificate itself: the authority never signs a digest that a caller supplies.
+// SignIndex implements apiv1.AuthorityServer.
 func (a *Server) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
+	index, roots, err := a.beginIndex(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	envelope, err := a.signIndex(ctx, index, roots, func(context.Context, int, []byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.SignIndexResponse{Envelope: string(envelope)}, nil
+}
+
+// beginIndex checks the request, and returns its index with no certificates yet.
+func (a *Server) beginIndex(
+	ctx context.Context, r *apiv1.SignIndexRequest,
+) (index certificate.Index, roots []ident.Root, err error) {
 	actor, err := a.authorize(ctx, access.Auditor, access.Revoker)
 	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
 	if err != nil {
-		return nil, err
+		return index, nil, err
 	}
 	if !allHaveEpochs(r.Roots) {
-		return nil, reason.Invalid.Errorf(
+		return index, nil, reason.Invalid.Errorf(
 			"roots is empty, or one has no epoch; name each root with the epoch that was revoked")
 	}
-	roots := distinct(rootsOf(r.Roots))
-	if err := a.checkFinal(ctx, roots); err != nil {
-		return nil, err
-	}
-	index := certificate.Index{
+	roots = distinct(rootsOf(r.Roots))
+	index = certificate.Index{
 		Cluster: a.cluster, Incident: r.Incident, RequestedBy: actor, IssuedAt: time.Now().UTC().Format(time.RFC3339),
 	}
-	if index.Certificates, err = a.indexEntries(ctx, roots); err != nil {
-		return nil, err
-	}
-	envelope, err := certificate.IssueIndex(index, a.config.Signers[a.config.ActiveSigner])
-	if err != nil {
-		return nil, reason.Invalid.Errorf("%v; list fewer roots", err)
-	}
-	return &apiv1.SignIndexResponse{Envelope: string(envelope)}, nil
+	return index, roots, a.checkFinal(ctx, roots)
 }
 
 func (a *Server) checkFinal(ctx context.Context, roots []ident.Root) error {
@@ -69,8 +74,13 @@ func (a *Server) checkFinal(ctx context.Context, roots []ident.Root) error {
 	return err
 }
 
-func (a *Server) indexEntries(ctx context.Context, roots []ident.Root) ([]certificate.IndexEntry, error) {
-	entries := make([]certificate.IndexEntry, len(roots))
+// signIndex renders each certificate itself: the authority never signs a digest that a caller supplies.
+// It shows each to visit, with its place in roots.
+func (a *Server) signIndex(
+	ctx context.Context, index certificate.Index, roots []ident.Root,
+	visit func(ctx context.Context, i int, envelope []byte) error,
+) ([]byte, error) {
+	index.Certificates = make([]certificate.IndexEntry, len(roots))
 	workers, failed := errgroup.WithContext(ctx)
 	workers.SetLimit(indexWorkers)
 	for i, root := range roots {
@@ -83,9 +93,20 @@ func (a *Server) indexEntries(ctx context.Context, roots []ident.Root) ([]certif
 				return err
 			}
 			final, err := a.newestCertificate(failed, detail)
-			entries[i] = certificate.NewIndexEntry(root, []byte(final.GetEnvelope()))
-			return err
+			if err != nil {
+				return err
+			}
+			envelope := []byte(final.Envelope)
+			index.Certificates[i] = certificate.NewIndexEntry(root, envelope)
+			return visit(failed, i, envelope)
 		})
 	}
-	return entries, workers.Wait()
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	envelope, err := certificate.IssueIndex(index, a.config.Signers[a.config.ActiveSigner])
+	if err != nil {
+		return nil, reason.Invalid.Errorf("%v; list fewer roots", err)
+	}
+	return envelope, nil
 }

@@ -50,6 +50,9 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	if r.DryRun {
 		states, err := a.look(ctx, roots)
 		a.completeIfIdle(ctx, states)
+		if err == nil && r.ExplainWaits {
+			states = a.explainWaits(ctx, states...)
+		}
 		return &apiv1.RevokeResponse{Revocations: states}, err
 	}
 	states := make([]*apiv1.Revocation, len(roots))

@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -54,6 +55,8 @@ type Server struct {
 	amended     amendedRoots
 	spawnQueues map[topology.GroupID]*spawnQueue
 	spawned     prometheus.Counter
+	// bundling is set while a bundle is being made.
+	bundling atomic.Bool
 }
 
 // New returns a server that is ready for calls.

@@ -47,6 +47,11 @@ func (*ListPermits) ReplyType() *PermitPage            { return nil }
 func (*AwaitFence) ReplyType() *Empty                  { return nil }
 func (*GetAmendments) ReplyType() *PartitionAmendments { return nil }
 
+// An operator's reads, of a partition and of a shard.
+
+func (*GetActivity) ReplyType() *apiv1.Activity { return nil }
+func (*ListCuts) ReplyType() *CutRuns           { return nil }
+
 // Requests to any group.
 
 func (*GetGauges) ReplyType() *Gauges    { return nil }

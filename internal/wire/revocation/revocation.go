@@ -4,6 +4,7 @@ package revocation
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/phrase"
@@ -71,3 +72,6 @@ func NotAcknowledged(states []*apiv1.Revocation) string {
 	}
 	return "not yet acknowledged"
 }
+
+// Time spells Unix milliseconds as the API does. Two such texts compare as their times do.
+func Time(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }

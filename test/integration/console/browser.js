@@ -128,3 +128,16 @@ export function scenario(name, steps) {
     assert.deepEqual(await context.storageState(), { cookies: [], origins: [] });
   });
 }
+
+export const PHONE = { width: 390, height: 800 };
+
+/** Checks that nothing lies beyond the right edge of the screen. @param {Tab} tab @param {string} name */
+export async function fits(tab, name) {
+  const outside = await tab.page.evaluate(() =>
+    [...document.querySelectorAll("body *")]
+      .filter((element) => element.getBoundingClientRect().right > innerWidth)
+      .map((element) => `${element.tagName} ${element.textContent}`),
+  );
+  await tab.screenshot(name);
+  assert.deepEqual(outside, []);
+}

@@ -54,11 +54,11 @@ export const spawn = async (parent, name, kind, services) =>
 export const openTicket = ({ token }) =>
   attempt("Sink/Commit", { token, key: randomUUID(), payload: btoa("hello") }, "tickets");
 
-/** Opens a permit at crm. @param {Holder} carrier @param {string} key @returns {Promise<{permit: string, attemptId: string}>} */
-export const admit = ({ token }, key) =>
+/** Opens a permit at crm. @param {Holder} carrier @param {string} key @param {string} [operation] @returns {Promise<{permit: string, attemptId: string}>} */
+export const admit = ({ token }, key, operation) =>
   api(
     "Sink/Admit",
-    { token, key, holder: randomUUID(), payloadDigest: createHash("sha256").update(key).digest("base64") },
+    { token, key, operation, holder: randomUUID(), payloadDigest: createHash("sha256").update(key).digest("base64") },
     "crm",
   );
 

@@ -58,6 +58,10 @@ func TestSurvivorsAndAnOperatorsHabits(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "operator.test.js")
 }
 
+func TestSeeingBeforeAndAfterARevoke(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services}), "oversight.test.js")
+}
+
 func TestKeysAndHostileTextOverTLS(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true, TLS: true}), "safety.test.js")
 }

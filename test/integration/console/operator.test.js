@@ -1,21 +1,6 @@
 import assert from "node:assert/strict";
-import { scenario } from "./browser.js";
+import { fits, PHONE, scenario } from "./browser.js";
 import { admit, api, createKey, createRoot, rebind, revoke, settle, spawn, stateOf } from "./cluster.js";
-
-/** @import {Tab} from "./browser.js" */
-
-const PHONE = { width: 390, height: 800 };
-
-/** Checks that nothing lies beyond the right edge of the screen. @param {Tab} tab @param {string} name */
-async function fits(tab, name) {
-  const outside = await tab.page.evaluate(() =>
-    [...document.querySelectorAll("body *")]
-      .filter((element) => element.getBoundingClientRect().right > innerWidth)
-      .map((element) => `${element.tagName} ${element.textContent}`),
-  );
-  await tab.screenshot(name);
-  assert.deepEqual(outside, []);
-}
 
 scenario("every view of a revoke shows what it has not stopped, on a phone too", async (tab) => {
   const root = await createRoot("mixed", ["crm"]);

@@ -2,13 +2,13 @@
 
 /** @import {Amendment, Carrier, Ground, Predicate} from "./messages.js" */
 import { el } from "./dom.js";
+import { download, fromBase64 } from "./download.js";
 import { count, number, time } from "./format.js";
 import { hasStopped } from "./holders.js";
 import { outcome } from "./tree.js";
 import { button, card, listing, muted, named, notice, row, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 5;
-const DOWNLOAD_PATIENCE_MS = 60_000;
 
 const VERDICTS = {
   quiescent: ["Quiescent.", "Nothing can act under this epoch again, and every effect is accounted for."],
@@ -18,8 +18,7 @@ const VERDICTS = {
 
 /** @param {string} envelope @returns {Predicate} */
 export function predicateOf(envelope) {
-  const binary = atob(JSON.parse(envelope).payload);
-  const bytes = new Uint8Array(binary.length).map((_, i) => binary.charCodeAt(i));
+  const bytes = fromBase64(JSON.parse(envelope).payload);
   return JSON.parse(new TextDecoder().decode(bytes)).predicate;
 }
 
@@ -31,13 +30,6 @@ async function fileName({ root, epoch, final }) {
     stem += `-${new DataView(digest).getBigUint64(0).toString(16).padStart(16, "0")}`;
   }
   return `${stem}.${epoch}${final ? "" : ".provisional"}.dsse.json`;
-}
-
-/** @param {string} envelope @param {string} name */
-function download(envelope, name) {
-  const href = URL.createObjectURL(new Blob([envelope], { type: "application/json" }));
-  el("a", { href, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_PATIENCE_MS);
 }
 
 /** @param {string} envelope @param {Predicate} predicate @param {string} name */
@@ -67,7 +59,7 @@ function summary(envelope, predicate, name) {
       "div",
       "verify",
       howToVerify,
-      button("Download", () => download(envelope, name), "primary"),
+      button("Download", () => download(envelope, "application/json", name), "primary"),
     ),
   );
 }

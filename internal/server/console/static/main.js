@@ -3,6 +3,7 @@
 import { hasReason, session } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { el, fill } from "./dom.js";
+import { incidentPage, incidentsPage } from "./incidents.js";
 import { address, go } from "./links.js";
 import { permitsPage } from "./permits.js";
 import { revokePage } from "./revoke.js";
@@ -18,6 +19,8 @@ const PAGES = new Map([
   ["roots", { tab: "Roots", open: rootsPage }],
   ["root", { tab: "Roots", open: rootPage }],
   ["revoke", { tab: "Roots", open: revokePage }],
+  ["incidents", { tab: "Incidents", open: incidentsPage }],
+  ["incident", { tab: "Incidents", open: incidentPage }],
   ["permits", { tab: "Permits", open: permitsPage }],
   ["cluster", { tab: "Cluster", open: clusterPage }],
 ]);
@@ -26,7 +29,7 @@ let visit = new AbortController();
 
 /** @param {string | undefined} current */
 function navigation(current) {
-  const tabs = ["Roots", "Permits", "Cluster"].map((tab) =>
+  const tabs = ["Roots", "Incidents", "Permits", "Cluster"].map((tab) =>
     el("a", { href: address(tab.toLowerCase()), ariaCurrent: tab === current ? "page" : null }, tab),
   );
   const signOut = button(

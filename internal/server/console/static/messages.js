@@ -41,6 +41,15 @@
  */
 
 /**
+ * @typedef {{carrier: string, service: string, operation: string, key: string, status: string, time: string}} Effect
+ * @typedef {{id: string, name: string, committed: string, refused: string, read: string, notProcessed: string,
+ *   unknown: string, abandoned: string, openPermits: number, latest: Effect[]}} CarrierActivity
+ * @typedef {{carriers: CarrierActivity[], open: Effect[], latest: Effect[], unreachable: string[]}} Activity
+ * @typedef {{id: string, revokedBy: string, reason: string, beganAt: string, lastAt: string, roots: number,
+ *   partial: boolean}} Incident
+ */
+
+/**
  * Each call's request and reply.
  * @typedef {{
  *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
@@ -49,9 +58,14 @@
  *   "Authority/GetRoot": [RootEpoch, Root],
  *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
  *   "Authority/GetCertificate": [RootEpoch, {envelope: string}],
- *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true} | {roots: RootEpoch[], reason: string, waitMs: number},
+ *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true, explainWaits: boolean} |
+ *     {roots: RootEpoch[], reason: string, waitMs: number},
  *     {revocations: Revocation[]}],
  *   "Authority/ListPermits": [{dueOnly: boolean}, {permits: Permit[], unreachable: string[], nextPageToken: string}],
+ *   "Authority/GetActivity": [RootEpoch & {carrier: string}, Activity],
+ *   "Authority/ListIncidents": [{contains: string, untilMs: number}, {incidents: Incident[], more: boolean}],
+ *   "Authority/GetIncident": [{id: string}, {incident: Incident, revocations: Revocation[]}],
+ *   "Authority/GetBundle": [{roots: RootEpoch[], incident: string}, {bundle: string}],
  *   "Cluster/GetHealth": [{}, Health],
  *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean}],
  * }} Calls

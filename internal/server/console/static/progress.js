@@ -4,10 +4,11 @@
 /** @import {Tone} from "./widgets.js" */
 import { el } from "./dom.js";
 import { count, number } from "./format.js";
-import { pendingNotice, survivorNotice, unconfirmedNotice } from "./survivors.js";
-import { badge, card, mark, muted, named, notice, row, table } from "./widgets.js";
+import { pendingNotice, stateBadges, survivorNotice, unconfirmedNotice } from "./survivors.js";
+import { badge, card, listing, mark, muted, named, notice, rootLink, row, table } from "./widgets.js";
 
 const NAMED_WAITS = 3;
+const FIRST_ROWS = 20;
 
 /** @type {{name: string, meaning: string, reachedIn: State[]}[]} */
 const STEPS = [
@@ -112,3 +113,19 @@ function spellWait({ step, group, carrier, attemptId, operation, holderState }) 
   const parts = [`attempt ${attemptId} of ${carrier}`, operation, holderState && `its holder is ${holderState}`];
   return parts.filter(Boolean).join("; ");
 }
+
+/** @param {Revocation} r */
+const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate === 0;
+
+/** @param {Revocation} r */
+const revocationRow = (r) =>
+  row(rootLink(r), String(r.epoch), stateBadges(r), number(r.carriers), r.services.join(", "));
+
+/** @param {Revocation[]} revocations */
+export const survivorsOf = (revocations) => revocations.flatMap((r) => r.survivors);
+
+/** @param {Revocation[]} revocations */
+export const uncleanFirst = (revocations) => revocations.toSorted((a, b) => Number(isClean(a)) - Number(isClean(b)));
+
+export const rootsListing = () =>
+  listing(["Root", "Epoch", "State", "Carriers", "Services"], revocationRow, FIRST_ROWS);

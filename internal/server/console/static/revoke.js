@@ -8,25 +8,11 @@ import { el, fill, refill } from "./dom.js";
 import { count, number } from "./format.js";
 import { learnHolders } from "./holders.js";
 import { address, filterParameters, readEpochs, readFilter, selects } from "./links.js";
-import { isFinal, progress } from "./progress.js";
+import { isFinal, progress, rootsListing, survivorsOf, uncleanFirst } from "./progress.js";
 import { ticked } from "./roots.js";
-import { stateBadges, survivorNotice, total } from "./survivors.js";
+import { survivorNotice, total } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
-import {
-  card,
-  empty,
-  facts,
-  failure,
-  field,
-  form,
-  heading,
-  labelChips,
-  listing,
-  named,
-  notice,
-  rootLink,
-  row,
-} from "./widgets.js";
+import { card, empty, facts, failure, field, form, heading, labelChips, named, notice, rootLink } from "./widgets.js";
 
 const EPOCHS_PER_CALL = 5000;
 // How many epochs from earlier revokes the page reads.
@@ -46,9 +32,11 @@ const isLive = ({ state }) => state === "live";
 /** @param {RootEpoch} epoch */
 const keyOf = ({ root, epoch }) => `${root}/${epoch}`;
 
-/** @param {RootEpoch[]} epochs @param {AbortSignal} signal */
-async function look(epochs, signal) {
-  const replies = inParts(epochs).map((roots) => call("Authority/Revoke", { roots, dryRun: true }, signal));
+/** Explaining waits asks the services, so a preview does without. @param {RootEpoch[]} epochs @param {AbortSignal} signal */
+async function look(epochs, signal, explainWaits = false) {
+  const replies = inParts(epochs).map((roots) =>
+    call("Authority/Revoke", { roots, dryRun: true, explainWaits }, signal),
+  );
   return (await Promise.all(replies)).flatMap(({ revocations }) => revocations);
 }
 
@@ -73,14 +61,6 @@ async function ended(query, unfinished, signal) {
   const shown = new Set(unfinished.map(keyOf));
   return (await matching(query, ["acknowledged", "forced"], MAX_ENDED, signal)).filter((r) => !shown.has(keyOf(r)));
 }
-
-/** @param {Revocation[]} revocations */
-const survivorsOf = (revocations) => revocations.flatMap((r) => r.survivors);
-
-/** @param {Revocation[]} revocations */
-const uncleanFirst = (revocations) => revocations.toSorted((a, b) => Number(isClean(a)) - Number(isClean(b)));
-
-const rootsListing = () => listing(["Root", "Epoch", "State", "Carriers", "Services"], revocationRow, FIRST_ROWS);
 
 /** @param {Revocation[]} earlier */
 const partialNotice = (earlier) =>
@@ -133,6 +113,7 @@ export async function revokePage(page, signal, query) {
     const fresh = await look(
       places.map(([, r]) => r),
       signal,
+      true,
     );
     for (const [i, [place, old]] of places.entries()) revocations[place] = fresh[i] ?? old;
     const holders = await learnHolders(survivorsOf(revocations), signal);
@@ -147,8 +128,9 @@ export async function revokePage(page, signal, query) {
   });
 }
 
-/** @param {Revocation} r */
-const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate === 0;
+/** @param {Revocation} revocation */
+const incidentLink = ({ reason }) =>
+  el("a", { href: address("incidents", [["contains", reason]]) }, named(reason || "no reason given"));
 
 /**
  * Names the epochs that another revoke cut first, since only the first reason is kept.
@@ -160,15 +142,11 @@ function earlierNotice(revocations, reason) {
     .slice(0, FIRST_ROWS)
     .flatMap(([r, ...others]) => {
       const more = others.length > 0 && ` and ${number(others.length)} more`;
-      return r ? el("div", {}, named(r.root), more, ", by ", named(r.revokedBy), ": ", named(r.reason)) : [];
+      return r ? el("div", {}, named(r.root), more, ", by ", named(r.revokedBy), ": ", incidentLink(r)) : [];
     });
   const lost = reason !== undefined && "Only the first reason is kept, so yours is not recorded for:";
   return earlier.length > 0 && notice("caution", `Already revoked: ${count(earlier.length, "root")}.`, lost, lines);
 }
-
-/** @param {Revocation} r */
-const revocationRow = (r) =>
-  row(rootLink(r), String(r.epoch), stateBadges(r), number(r.carriers), r.services.join(", "));
 
 /**
  * Says what the finished revoke does not cover: a root or an epoch that came after the preview.
@@ -177,7 +155,14 @@ const revocationRow = (r) =>
 async function conclusion(query, signal) {
   const newest = (await chosen(query, signal)).map(({ root }) => ({ root, epoch: 0 }));
   const live = (await look(newest, signal)).filter(isLive);
-  if (live.length === 0) return notice("calm", "The certificates are final.", "Open a root to read or download one.");
+  if (live.length === 0)
+    return notice(
+      "calm",
+      "The certificates are final.",
+      "Open a root to read one, or download them all from ",
+      el("a", { href: address("incidents") }, "its incident"),
+      ".",
+    );
   const links = live.slice(0, FIRST_ROWS).map((r) => el("div", {}, rootLink(r), `, epoch ${r.epoch}`));
   return notice(
     "bad",

@@ -1,8 +1,9 @@
 // One epoch of a root: its manifest while it is live, and then its revoke and its certificate.
 
-/** @import {Carrier, Root} from "./messages.js" */
+/** @import {Carrier, Root, RootEpoch} from "./messages.js" */
 /** @import {Child} from "./dom.js" */
-import { call, session } from "./api.js";
+import { activityView } from "./activity.js";
+import { call, hasReason, session } from "./api.js";
 import { certificateView, predicateOf } from "./certificate.js";
 import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
@@ -25,11 +26,16 @@ export async function rootPage(page, signal, query) {
     el("div", "stack slot"),
     el("div", "slot"),
   ];
-  fill(page, top, evidence);
+  const [effects, search] = [el("div", "stack slot"), el("div", "slot")];
+  fill(page, search, top, effects, evidence);
+  const carrier = query.get("carrier") ?? "";
+  const showActivity = activityView();
   const manifest = card("Carriers");
-  const showTree = carrierTree();
+  const showTree = carrierTree(carrier);
   const showCertificate = certificateView(showTree);
-  const [updateTop, updateEvidence] = [onChange(), onChange()];
+  const [updateTop, updateEvidence, updateEffects] = [onChange(), onChange(), onChange()];
+  /** @type {Carrier[]} */
+  let carriers = [];
   /** The certificate's rebound carriers. @type {Carrier[]} */
   let shown = [];
 
@@ -49,20 +55,46 @@ export async function rootPage(page, signal, query) {
     });
     await updateEvidence({ ...revocation, waitingOn: revocation.waitingOn.length, holders }, async () => {
       if (live) {
-        const { carriers } = await call("Authority/ListCarriers", wanted, signal);
+        ({ carriers } = await call("Authority/ListCarriers", wanted, signal));
         refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
         refill(evidence, manifest);
       } else {
         const { envelope } = await call("Authority/GetCertificate", wanted, signal);
         const predicate = predicateOf(envelope);
+        ({ carriers } = predicate);
         shown = predicate.carriers.filter(({ reboundTo }) => reboundTo);
         await learnHolders(shown, signal);
         fill(evidence, await showCertificate(envelope, predicate));
       }
     });
+    const found = carriers.some(({ id }) => id === carrier);
+    refill(search, carrier && carrierNotice(wanted, carrier, found));
+    const activity = live && (await activityOf(wanted, found ? carrier : "", signal));
+    await updateEffects([activity, carriers.length], () => {
+      refill(effects, activity && showActivity(activity));
+      if (activity) refill(manifest, el("h2", {}, "Carriers"), showTree(carriers, activity.carriers));
+    });
     // An amendment, or the revoke of a holder, can still change what a final certificate's page says.
     return isFinal(revocation) && revocation.indeterminate === 0 && shown.every(hasStopped);
   });
+}
+
+/** An epoch that has just become final has none. @param {RootEpoch} epoch @param {string} carrier @param {AbortSignal} signal */
+async function activityOf(epoch, carrier, signal) {
+  try {
+    return await call("Authority/GetActivity", { ...epoch, carrier }, signal);
+  } catch (error) {
+    if (hasReason(error, "INVALID")) return false;
+    throw error;
+  }
+}
+
+/** @param {RootEpoch} epoch @param {string} carrier @param {boolean} found */
+function carrierNotice(epoch, carrier, found) {
+  const all = el("a", { href: address("root", epochParameters([epoch])) }, "Show every carrier");
+  return found
+    ? notice("calm", "One carrier is shown:", named(carrier), ". A revoke takes the whole root. ", all)
+    : notice("bad", "There is no such carrier:", named(carrier), ". ", all);
 }
 
 /** @param {Root} root */

@@ -2,12 +2,26 @@
 
 /** @import {Root, RootEpoch, RootFilter} from "./messages.js" */
 /** @import {Parameter} from "./links.js" */
-import { listRoots, session } from "./api.js";
+import { call, hasReason, listRoots, session } from "./api.js";
 import { el, fill } from "./dom.js";
 import { count, number, time } from "./format.js";
 import { address, epochParameters, filterParameters, go, readFilter, selects } from "./links.js";
+import { withoutSecret } from "./secrets.js";
 import { stateBadges } from "./survivors.js";
-import { button, empty, field, form, heading, labelChips, muted, named, rootLink, row, table } from "./widgets.js";
+import {
+  button,
+  empty,
+  field,
+  form,
+  heading,
+  labelChips,
+  muted,
+  named,
+  notice,
+  rootLink,
+  row,
+  table,
+} from "./widgets.js";
 
 const PAGE_SIZE = 50;
 const STATES = {
@@ -44,25 +58,54 @@ export async function rootsPage(page, signal, query) {
   const { roots, next } = await listRoots(filter, tokens.at(-1) ?? "", PAGE_SIZE, signal);
   matchesShown = roots.length > 0 || tokens.length > 0;
   showActions();
+  const meanings = tokens.length > 0 ? [] : await namedBy(filter.contains, signal);
   if (!matchesShown) {
-    const meant = otherMeaning(filter);
-    return meant ? location.replace(meant) : fill(results, nothingFound(filter));
+    const meant = meanings.length === 1 ? meanings[0]?.href : meanings.length === 0 && asLabel(filter);
+    return meant ? location.replace(meant) : fill(results, meaningsNotice(meanings) || nothingFound(filter));
   }
   const rows = roots.map((root) => rootRow(root, showActions));
   fill(
     results,
+    meaningsNotice(meanings),
     table(["", "Root", "Epoch", "State", "Carriers", "Issuer", "Labels", "Created"], rows),
     pager(filter, tokens, next, roots.length),
   );
 }
 
 /**
- * Returns the address for a search that no id contains, if it is NAME=VALUE, ROOT/EPOCH or a carrier's id.
- * @param {RootFilter} filter
+ * Returns the epochs and carriers that the text names and that exist. An id may have slashes and digits of its own,
+ * so "team/run/7/1" can be an epoch of "team/run/7", or a carrier of "team/run".
+ * @param {string} text @param {AbortSignal} signal @returns {Promise<{text: string, href: string}[]>}
  */
-function otherMeaning(filter) {
-  const [, root, epoch] = /^(.+?)\/([1-9]\d*)(?:\/[1-9]\d*)?$/.exec(filter.contains) ?? [];
-  if (root) return address("root", epochParameters([{ root, epoch: Number(epoch) }]));
+async function namedBy(text, signal) {
+  const readings = [/^(.+)\/([1-9]\d{0,8})$/, /^(.+)\/([1-9]\d{0,8})\/([1-9]\d*)$/].map(async (pattern) => {
+    const [, root, digits, ordinal] = pattern.exec(text) ?? [];
+    if (!root) return [];
+    const epoch = { root, epoch: Number(digits) };
+    try {
+      const { carriers } = await call("Authority/ListCarriers", epoch, signal);
+      if (ordinal && !carriers.some(({ id }) => id === text)) return [];
+    } catch (error) {
+      if (hasReason(error, "NOT_FOUND", "TOO_LARGE", "INVALID")) return [];
+      throw error;
+    }
+    const href = address("root", [...epochParameters([epoch]), ["carrier", ordinal ? text : ""]]);
+    return [{ text: `${ordinal ? `carrier ${ordinal} of ` : ""}epoch ${digits} of ${root}`, href }];
+  });
+  return (await Promise.all(readings)).flat();
+}
+
+/** @param {{text: string, href: string}[]} meanings */
+const meaningsNotice = (meanings) =>
+  meanings.length > 0 &&
+  notice(
+    "calm",
+    "This is also the id of:",
+    meanings.map(({ text, href }) => el("div", {}, el("a", { href }, named(text)))),
+  );
+
+/** Returns the address for a search that no id contains, if it is NAME=VALUE. @param {RootFilter} filter */
+function asLabel(filter) {
   const [, name, value] = /^(.+?)\s*=\s*(.+)$/.exec(filter.contains) ?? [];
   if (!name || !value) return undefined;
   return address("roots", filterParameters({ ...filter, contains: "", labels: { ...filter.labels, [name]: value } }));
@@ -73,7 +116,7 @@ function filterForm(filter) {
   /** @param {string} value */
   const input = (value) => el("input", { value, spellcheck: false });
   const [contains, issuer, name, value] = [input(filter.contains), input(filter.issuer), input(""), input("")];
-  contains.placeholder = "or a carrier's id, or name=value";
+  contains.placeholder = "or a token, or name=value";
   const options = Object.entries(STATES).map(([states, text]) =>
     el("option", { value: states, selected: states === filter.states.join(",") }, text),
   );
@@ -83,7 +126,7 @@ function filterForm(filter) {
   };
   const submit = () =>
     search({
-      contains: contains.value.trim(),
+      contains: withoutSecret(contains.value.trim()),
       issuer: issuer.value.trim(),
       labels: name.value ? { ...filter.labels, [name.value.trim()]: value.value.trim() } : filter.labels,
       states: state.value ? [state.value] : [],

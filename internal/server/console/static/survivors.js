@@ -103,7 +103,7 @@ function nextSteps(waits) {
       waits.some(({ step }) => step === "release") ? ["rootfence root list --state cut,fenced"] : [],
     ],
     [
-      "If the service's owner vouches for it, this ends such calls, now and later:",
+      "If the service's owner vouches for it, a key with the role operator can end such calls, now and later:",
       permits.filter(({ wouldEnd }) => wouldEnd).map(declareCommand),
     ],
     [

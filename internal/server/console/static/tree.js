@@ -1,7 +1,8 @@
 // The delegation tree of a manifest or a certificate, with folding, a search, and a filter for each bucket.
 
-/** @import {Bucket, Carrier} from "./messages.js" */
+/** @import {Bucket, Carrier, CarrierActivity} from "./messages.js" */
 /** @import {Line} from "./outline.js" */
+import { counts, lastCall } from "./activity.js";
 import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
 import { holderAndFate } from "./holders.js";
@@ -15,7 +16,7 @@ const SEARCH_FROM = 20;
 /** @type {[Bucket, string][]} */
 const BUCKETS = [
   ["accepted-before-cut", "Acted, and can never act again"],
-  ["rejected", "Did nothing here, and never can"],
+  ["rejected", "Made no effect, and never can"],
   ["rebound", "Another root held it at the cut"],
   ["indeterminate", "What it did is not known"],
 ];
@@ -29,6 +30,10 @@ class Tree {
   lines = [];
   /** The reader's choices, by carrier id. @type {Map<string, boolean>} */
   opened = new Map();
+  /** What each carrier of a live root has done. @type {Map<string, CarrierActivity>} */
+  done = new Map();
+  /** The id of the one carrier to show, with its ancestors. */
+  only = "";
   /** @type {Bucket | undefined} */
   bucket;
   legend = el("div", "legend slot");
@@ -46,8 +51,15 @@ class Tree {
     FIRST_ROWS,
   );
 
-  /** @param {Carrier[]} carriers */
-  show(carriers) {
+  showLiveLines = listing(
+    ["Carrier", "Id", "Status", "Calls", "Last call"],
+    (/** @type {Line} */ line) => this.row(line),
+    FIRST_ROWS,
+  );
+
+  /** @param {Carrier[]} carriers @param {CarrierActivity[]} [activity] */
+  show(carriers, activity) {
+    if (activity) this.done = new Map(activity.map((carrier) => [carrier.id, carrier]));
     if (carriers.length === 0) return [empty("No carriers", "Nothing was spawned under this epoch, or rebound to it.")];
     this.lines = outline(carriers);
     fill(this.legend, carriers[0]?.bucket && BUCKETS.map(([bucket, meaning]) => this.bucketButton(bucket, meaning)));
@@ -74,7 +86,7 @@ class Tree {
   }
 
   get filtered() {
-    return this.bucket !== undefined || this.search.value !== "";
+    return this.bucket !== undefined || this.search.value !== "" || this.only !== "";
   }
 
   /** A large tree starts folded, except for a line that everything descends from. @param {Line} line */
@@ -89,12 +101,14 @@ class Tree {
     const text = this.search.value.toLowerCase();
     /** @param {Carrier} carrier */
     const matches = ({ bucket, name, id }) =>
+      (!this.only || id === this.only) &&
       (!this.bucket || bucket === this.bucket) &&
       (name.toLowerCase().includes(text) || id.toLowerCase().includes(text));
     const lines = this.filtered ? matching(this.lines, matches) : unfolded(this.lines, (line) => this.isOpen(line));
+    const show = this.lines[0]?.carrier.bucket ? this.showLines : this.showLiveLines;
     refill(
       this.body,
-      lines.length > 0 ? this.showLines(lines) : empty("No carrier matches", "Clear the search, or the chosen bucket."),
+      lines.length > 0 ? show(lines) : empty("No carrier matches", "Clear the search, or the chosen bucket."),
     );
   }
 
@@ -136,13 +150,11 @@ class Tree {
       ),
     );
     const state = carrier.bucket ? status(carrier.bucket) : badge("calm", carrier.shared ? "live, shared" : "live");
-    const element = row(
-      branch,
-      el("code", {}, named(carrier.id)),
-      state,
-      carrier.accepted === undefined ? muted("not counted yet") : number(carrier.accepted),
-      outcome(carrier),
-    );
+    const done = this.done.get(carrier.id);
+    const cells = carrier.bucket
+      ? [number(carrier.accepted ?? 0), carrier.bucket === "rejected" ? muted("made no effect") : outcome(carrier)]
+      : [done && counts(done), done && lastCall(done)];
+    const element = row(branch, el("code", {}, named(carrier.id)), state, ...cells);
     element.style.setProperty("--depth", String(Math.min(depth, MAX_INDENT)));
     element.className = carrier.bucket ? TONES[carrier.bucket] : "calm";
     return element;
@@ -156,8 +168,11 @@ const foldedCounts = ({ below, rebound, indeterminate }) => [
   indeterminate > 0 && badge(TONES.indeterminate, `${number(indeterminate)} indeterminate`),
 ];
 
-/** Returns the function that shows one epoch's carriers, and keeps the reader's folds and filters between calls. */
-export function carrierTree() {
-  const tree = new Tree();
-  return (/** @type {Carrier[]} */ carriers) => tree.show(carriers);
+/**
+ * Returns the function that shows one epoch's carriers, and keeps the reader's folds and filters between calls.
+ * @param {string} only a carrier's id, or ""
+ */
+export function carrierTree(only) {
+  const tree = Object.assign(new Tree(), { only });
+  return tree.show.bind(tree);
 }

@@ -1,0 +1,157 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// The index of cuts, from which incidents are put together. It is kept and stored along with the index by terms,
+// as one record for each block that has a cut. Those records stay when their events leave for the archive.
+
+const (
+	// Revoke is the action of a cut. The event's target is ROOT/EPOCH, and its detail the reason.
+	Revoke = "revoke"
+	// PauseMs is the longest pause within an incident.
+	PauseMs = int64(time.Hour / time.Millisecond)
+
+	// Its keys under countPrefix: a full block's runs, and those of the last block as of a checkpoint.
+	cutsKey     = "cuts"
+	openCutsKey = "lastcuts"
+	// A page ends with the block in which it reaches one of these.
+	cutBlocksPerPage = 100
+	runsPerPage      = 1000
+)
+
+// Tag stands for an actor and a reason in an incident's id.
+func Tag(actor, reason string) string {
+	sum := sha256.Sum256([]byte(actor + "\x00" + reason))
+	return hex.EncodeToString(sum[:6])
+}
+
+// openRuns has the cuts of the block that is being filled.
+type openRuns struct {
+	pb.CutRuns
+	// last has the newest run of each actor and reason.
+	last map[[2]string]*pb.CutRun
+}
+
+func (l *Log) storedRuns(key string) []*pb.CutRun {
+	var stored pb.CutRuns
+	if err := store.Decode(l.counts.Get(key), &stored); err != nil {
+		panic(err)
+	}
+	return stored.Runs
+}
+
+// startRuns takes up the runs of a block, which has none if it is new.
+func (l *Log) startRuns(runs []*pb.CutRun) {
+	l.cuts = &openRuns{CutRuns: pb.CutRuns{Runs: runs}, last: map[[2]string]*pb.CutRun{}}
+	for _, run := range runs {
+		l.cuts.last[[2]string{run.Actor, run.Reason}] = run
+	}
+}
+
+func (o *openRuns) add(place uint64, cut *apiv1.AuditEvent) {
+	key, at := [2]string{cut.Actor, cut.Detail}, cut.TimeMs
+	run := o.last[key]
+	if run == nil || at > run.LastMs+PauseMs || at < run.FirstMs-PauseMs {
+		run = &pb.CutRun{Actor: cut.Actor, Reason: cut.Detail, FirstMs: at, LastMs: at}
+		o.Runs, o.last[key] = append(o.Runs, run), run
+	}
+	run.FirstMs, run.LastMs = min(run.FirstMs, at), max(run.LastMs, at)
+	run.Places = append(run.Places, uint32(place))
+}
+
+func (l *Log) storeRuns(block uint64, full bool) {
+	switch {
+	case !full:
+		l.counts.Put(openCutsKey, store.Encode(&l.cuts.CutRuns))
+	case len(l.cuts.Runs) > 0:
+		l.counts.Put(cutsKey+string(encode(block)), store.Encode(&l.cuts.CutRuns))
+		l.startRuns(nil)
+	}
+}
+
+// ReadCuts answers with the matching runs of the next blocks, going back in the log.
+func (l *Log) ReadCuts(from *archive.Worker, request *pb.ListCuts, reply replica.Answer[*pb.CutRuns]) {
+	page := l.listCuts(request)
+	if !slices.ContainsFunc(page.Runs, func(run *pb.CutRun) bool { return len(run.Places) > 0 }) {
+		reply(page, nil)
+		return
+	}
+	l.Read(from, &pb.ListAudit{After: page.Next * pageSize}, func(block *pb.AuditPage, err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		addEpochs(page, block.Events)
+		reply(page, nil)
+	})
+}
+
+// addEpochs replaces the places of a page's runs with the epochs that were cut there.
+func addEpochs(page *pb.CutRuns, block []*apiv1.AuditEvent) {
+	for _, run := range page.Runs {
+		for _, place := range run.Places {
+			target := block[place].Target
+			slash := strings.LastIndexByte(target, '/')
+			epoch, _ := strconv.ParseUint(target[slash+1:], 10, 32) // The shard wrote it.
+			run.Epochs = append(run.Epochs, &apiv1.RootEpoch{Root: target[:slash], Epoch: uint32(epoch)})
+		}
+		run.Places = nil
+	}
+}
+
+// listCuts gives the runs their places if epochs are asked for. The page then has the runs of one block, its Next.
+func (l *Log) listCuts(request *pb.ListCuts) *pb.CutRuns {
+	defer l.counts.Trim()
+	page := &pb.CutRuns{Next: uint64(len(l.newest))}
+	if request.Before > 0 {
+		page.Next = min(page.Next, request.Before)
+	}
+	for blocks, runs := 0, 0; page.Next > 0 && blocks < cutBlocksPerPage && runs < runsPerPage; {
+		page.Next--
+		block, inBlock := page.Next, l.cuts.Runs
+		if l.newest[block] < request.SinceMs {
+			continue
+		}
+		if block != l.indexed/pageSize {
+			inBlock = l.storedRuns(cutsKey + string(encode(block)))
+		}
+		blocks, runs = blocks+1, runs+len(inBlock)
+		for _, run := range inBlock {
+			if !selects(request, run) {
+				continue
+			}
+			out := proto.CloneOf(run)
+			out.Cuts, page.Runs = uint32(len(run.Places)), append(page.Runs, out)
+			if !request.Epochs {
+				out.Places = nil
+			}
+		}
+		if request.Epochs && len(page.Runs) > 0 {
+			break
+		}
+	}
+	return page
+}
+
+func selects(request *pb.ListCuts, run *pb.CutRun) bool {
+	has := func(text string) bool {
+		return request.Contains == "" || strings.Contains(strings.ToLower(text), strings.ToLower(request.Contains))
+	}
+	return run.LastMs >= request.SinceMs && (request.UntilMs == 0 || run.FirstMs < request.UntilMs) &&
+		(has(run.Actor) || has(run.Reason)) && (request.Tag == "" || request.Tag == Tag(run.Actor, run.Reason))
+}

@@ -1,0 +1,62 @@
+// What a live root's carriers have done and are doing, in words.
+
+/** @import {Activity, CarrierActivity, Effect} from "./messages.js" */
+/** @import {Tone} from "./widgets.js" */
+import { el } from "./dom.js";
+import { count, number, time } from "./format.js";
+import { badge, card, empty, listing, muted, named, notice, row } from "./widgets.js";
+
+const FIRST_ROWS = 10;
+
+/** @type {Record<string, Tone>} */
+const STATUS_TONES = { committed: "good", open: "waiting", unknown: "bad", abandoned: "bad" };
+
+/** @param {Effect} effect */
+const statusBadge = ({ status }) => badge(STATUS_TONES[status] ?? "plain", status.replace("_", " "));
+
+/** @param {Effect} effect */
+const operation = (effect) => (effect.operation ? named(effect.operation) : muted("key ", named(effect.key)));
+
+/** @param {CarrierActivity} carrier */
+export function counts({ committed, unknown, abandoned, refused, read, notProcessed, openPermits }) {
+  const made = Object.entries({ committed, unknown, abandoned, refused, read, "not processed": notProcessed })
+    .filter(([, n]) => Number(n) > 0)
+    .map(([outcome, n]) => `${number(n)} ${outcome}`);
+  return [
+    made.length > 0 && `${made.join(", ")} `,
+    openPermits > 0 && badge("waiting", `${number(openPermits)} open`),
+    made.length + openPermits === 0 && muted("none"),
+  ];
+}
+
+/** @param {CarrierActivity} carrier */
+export const lastCall = ({ latest: [effect] }) =>
+  effect && [`${effect.service}: `, operation(effect), " ", statusBadge(effect), el("div", "muted", time(effect.time))];
+
+/** Returns the function that shows the open calls, and the latest that have ended. */
+export function activityView() {
+  /** @type {Map<string, string>} */
+  let names = new Map();
+  /** @param {Effect} effect */
+  const effectRow = (effect) =>
+    row(
+      el("span", "unbroken", time(effect.time)),
+      named(names.get(effect.carrier) ?? effect.carrier),
+      effect.service,
+      operation(effect),
+      statusBadge(effect),
+    );
+  const headers = ["Time", "Carrier", "Service", "Operation", "Status"];
+  const [showOpen, showLatest] = [listing(headers, effectRow, FIRST_ROWS), listing(headers, effectRow, FIRST_ROWS)];
+  return (/** @type {Activity} */ { carriers, open, latest, unreachable }) => {
+    names = new Map(carriers.map(({ id, name }) => [id, name]));
+    const opened = carriers.reduce((sum, { openPermits }) => sum + openPermits, 0);
+    const nothing = unreachable.length === 0 && empty("No effects yet", "No call has ended.");
+    return [
+      unreachable.length > 0 &&
+        notice("bad", "Some effects are not shown, or counted.", `No answer from ${unreachable.join(", ")}.`),
+      open.length > 0 && card(`Under way: ${count(opened, "call")}`, showOpen(open)),
+      latest.length > 0 ? card("Latest effects", showLatest(latest)) : nothing && card("Latest effects", nothing),
+    ];
+  };
+}
