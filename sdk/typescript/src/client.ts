@@ -5,6 +5,8 @@ import { Cluster } from "./cluster.js";
 import { kindOf, messageOf, RootfenceError, reasonOf, retry } from "./errors.js";
 import { Guard } from "./guard.js";
 import { type Effect, type Json, payloadOf, type Receipt, readReceipt, unreadable } from "./messages.js";
+import type { Activity, IncidentDetail, IncidentFilter, IncidentList } from "./oversight.js";
+import { readActivity, readBundle, readIncidentDetail, readIncidents } from "./oversight.js";
 import type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant } from "./roots.js";
 import {
   epochRequest,
@@ -145,21 +147,40 @@ export class Client {
   }
 
   /** Says how far a revoke has come. The client's key needs the auditor or the revoker role. */
-  async getRevocation(
-    root: string | RootEpoch,
-    { retryForMs = defaultRetryForMs }: CallOptions = {},
-  ): Promise<Revocation> {
-    const request = epochRequest(root);
-    return retry(() => this.#authority("GetRevocation", request).then(readRevocation), retryForMs);
+  async getRevocation(root: string | RootEpoch, options: CallOptions = {}): Promise<Revocation> {
+    return this.#read("GetRevocation", epochRequest(root), readRevocation, options);
   }
 
   /** Fetches a revoked epoch's certificate. The client's key needs the auditor or the revoker role. */
-  async getCertificate(
-    root: string | RootEpoch,
-    { retryForMs = defaultRetryForMs }: CallOptions = {},
-  ): Promise<Certificate> {
-    const request = epochRequest(root);
-    return retry(() => this.#authority("GetCertificate", request).then(readCertificate), retryForMs);
+  async getCertificate(root: string | RootEpoch, options: CallOptions = {}): Promise<Certificate> {
+    return this.#read("GetCertificate", epochRequest(root), readCertificate, options);
+  }
+
+  /**
+   * Says what a root's carriers, or one of them, have done and are doing, until its revoke is final.
+   * This and the next three calls need the auditor or the revoker role.
+   */
+  async getActivity(root: string | RootEpoch, options: CallOptions & { carrier?: string } = {}): Promise<Activity> {
+    return this.#read("GetActivity", { ...epochRequest(root), carrier: options.carrier }, readActivity, options);
+  }
+
+  /** Lists past and pending revokes. */
+  async listIncidents(
+    { since, until, ...rest }: IncidentFilter = {},
+    options: CallOptions = {},
+  ): Promise<IncidentList> {
+    const request = { ...rest, sinceMs: since?.getTime(), untilMs: until?.getTime() };
+    return this.#read("ListIncidents", request, readIncidents, options);
+  }
+
+  /** Fetches an incident, with its epochs. */
+  async getIncident(id: string, options: CallOptions = {}): Promise<IncidentDetail> {
+    return this.#read("GetIncident", { id }, readIncidentDetail, options);
+  }
+
+  /** Fetches the evidence of up to 2,000 final epochs, as a zip file for `rootfence verify`. */
+  async getBundle(roots: readonly RootEpoch[], options: CallOptions & { title?: string } = {}): Promise<Uint8Array> {
+    return this.#read("GetBundle", { roots: roots.map(epochRequest), incident: options.title }, readBundle, options);
   }
 
   /** Returns a guard for an external service. The client's key needs that service's role. */
@@ -172,6 +193,10 @@ export class Client {
   /** Closes the connections. Close guards first. */
   close(): void {
     this.#cluster.close();
+  }
+
+  #read<T>(method: string, request: Json, read: (reply: Json) => T, options: CallOptions): Promise<T> {
+    return retry(() => this.#authority(method, request).then(read), options.retryForMs ?? defaultRetryForMs);
   }
 
   #authority(method: string, request: Json): Promise<Json> {

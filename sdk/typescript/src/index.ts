@@ -10,6 +10,15 @@ export { type CallOptions, type Carrier, type CarrierSpec, Client, type ClientOp
 export { type Kind, kindOf, RootfenceError } from "./errors.js";
 export { type Act, type Guard, type GuardedEffect, NotDone, ResultLost } from "./guard.js";
 export type { Attempt, Effect, Receipt, Resolution, Result } from "./messages.js";
+export type {
+  Activity,
+  Call,
+  CarrierActivity,
+  Incident,
+  IncidentDetail,
+  IncidentFilter,
+  IncidentList,
+} from "./oversight.js";
 export { protectedFetch } from "./protected.js";
 export type { Resolve } from "./resolver.js";
 export type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant, Survivor, Wait } from "./roots.js";

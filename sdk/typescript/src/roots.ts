@@ -64,6 +64,8 @@ export interface Revocation extends RootEpoch {
   waitingOn: Wait[];
   revokedBy: string;
   reason: string;
+  /** It is cut, and after a failover the authority cannot tell yet whether it was acknowledged. */
+  unconfirmed: boolean;
 }
 
 export interface Certificate {
@@ -139,6 +141,7 @@ export function readRevocation(reply: Json): Revocation {
     waitingOn: list(reply.waitingOn).map(readWait),
     revokedBy: text(reply.revokedBy),
     reason: text(reply.reason),
+    unconfirmed: reply.unconfirmed === true,
   };
 }
 
@@ -152,6 +155,6 @@ function readWait({ step, service, carrier, attemptId }: Json): Wait {
 }
 
 // JSON may leave out a field that has its default value.
-const text = (value: unknown) => String(value ?? "");
-const count = (value: unknown) => Number(value ?? 0);
-const list = (value: unknown): Json[] => (Array.isArray(value) ? value : []);
+export const text = (value: unknown) => String(value ?? "");
+export const count = (value: unknown) => Number(value ?? 0);
+export const list = (value: unknown): Json[] => (Array.isArray(value) ? value : []);

@@ -1,11 +1,13 @@
 """The driver that package sdksuite describes."""
 
+import base64
 import json
 import os
 import ssl
 import sys
 import threading
 import time
+from datetime import UTC, datetime, timedelta
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
 
@@ -103,6 +105,15 @@ def perform(request: Any) -> dict[str, object]:
             return {"rebound": client.rebind(*request["carriers"], to=root)}
         case "revoke":
             return revoke(root.root, request["once"])
+        case "activity":
+            seen = client.get_activity(root.root)
+            lines = [f"{c.id}: {c.committed} committed, {c.open_permits} open" for c in seen.carriers]
+            return {"lines": lines + [f"{c.key} at {c.service}: {c.status}" for c in seen.open + seen.latest]}
+        case "incident":
+            [listed] = client.list_incidents(contains=root.root, since=datetime.now(UTC) - timedelta(hours=1)).incidents
+            found = client.get_incident(listed.id)
+            bundle = base64.b64encode(client.get_bundle(*found.revocations, title=found.reason)).decode()
+            return {"lines": [f"{found.revoked_by}: {r.root} {r.state}" for r in found.revocations], "bundle": bundle}
         case "certificate":
             return vars(client.get_certificate(root))
     return perform_as_agent(*(request[field] for field in ("op", "token", "service", "key", "times")))

@@ -33,6 +33,7 @@ type request struct {
 	// "foreign" guards an act that returns the kind of value that Key names.
 	// "post" sends to the URL in Key, with the client for a protected API whose proxy is Proxy.
 	// "create", "reauthorize", "rebind", "revoke" and "certificate" are for the root named Key, and Epoch.
+	// "activity" is for that root too. "incident" fetches the one whose reason has Key, and its bundle.
 	Op      string `json:"op"`
 	Token   string `json:"token"`
 	Service string `json:"service"`
@@ -67,6 +68,8 @@ type reply struct {
 	Revocations              []revocation
 	Envelope                 string
 	Final                    bool
+	Lines                    []string
+	Bundle                   []byte
 }
 
 type revocation struct {

@@ -76,6 +76,19 @@ async function revoke(root: string, once: boolean): Promise<object> {
   }
 }
 
+async function activity(root: string): Promise<object> {
+  const { carriers, open, latest } = await client.getActivity(root);
+  const counts = carriers.map((c) => `${c.id}: ${c.committed} committed, ${c.openPermits} open`);
+  return { lines: [...counts, ...[...open, ...latest].map((c) => `${c.key} at ${c.service}: ${c.status}`)] };
+}
+
+async function incident(contains: string): Promise<object> {
+  const { incidents } = await client.listIncidents({ contains, since: new Date(Date.now() - 3_600_000) });
+  const { revokedBy, reason, revocations } = await client.getIncident(incidents[0].id);
+  const bundle = Buffer.from(await client.getBundle(revocations, { title: reason })).toString("base64");
+  return { lines: revocations.map((r) => `${revokedBy}: ${r.root} ${r.state}`), bundle };
+}
+
 async function perform(request: Request): Promise<object> {
   const { op, key: root, epoch } = request;
   if (op === "answer") return guardAnswer(request);
@@ -89,6 +102,8 @@ async function perform(request: Request): Promise<object> {
   if (op === "reauthorize") return client.reauthorize({ root, epoch });
   if (op === "rebind") return { rebound: await client.rebind(request.carriers, { root, epoch }) };
   if (op === "revoke") return revoke(root, request.once);
+  if (op === "activity") return activity(root);
+  if (op === "incident") return incident(root);
   if (op === "certificate") return client.getCertificate({ root, epoch });
   return performAsAgent(request);
 }

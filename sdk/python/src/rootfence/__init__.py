@@ -9,19 +9,25 @@ from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
 from ._guard import Guard, NotDone, ResultLost
 from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
+from ._oversight import Activity, Call, CarrierActivity, Incident, IncidentList
 from ._protected import protected_opener
 from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, RootEpoch, RootGrant, Survivor, Wait
 from ._token import Token, narrow, parse_token, protected_headers
 
 __all__ = [
+    "Activity",
     "AnswerKind",
     "Attempt",
+    "Call",
     "Carrier",
+    "CarrierActivity",
     "CarrierSpec",
     "Certificate",
     "Client",
     "Error",
     "Guard",
+    "Incident",
+    "IncidentList",
     "Kind",
     "NotAcknowledged",
     "NotDone",

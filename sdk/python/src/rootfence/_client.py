@@ -5,12 +5,23 @@ import secrets
 import ssl
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Literal, Self, TypeVar
 
 from ._cluster import Cluster
 from ._errors import Error, retry
 from ._guard import Guard
 from ._messages import Json, Receipt, read_receipt, to_base64, to_bytes, unreadable
+from ._oversight import (
+    Activity,
+    Incident,
+    IncidentList,
+    milliseconds,
+    read_activity,
+    read_bundle,
+    read_incident,
+    read_incidents,
+)
 from ._roots import (
     Certificate,
     NotAcknowledged,
@@ -174,6 +185,36 @@ class Client:
         """Fetch a revoked epoch's certificate. The client's key needs the auditor or the revoker role."""
         request = epoch_request(root)
         return retry(lambda: read_certificate(self._authority("GetCertificate", request)), retry_for)
+
+    def get_activity(self, root: str | RootEpoch, *, carrier: str = "", retry_for: float = _RETRY_FOR) -> Activity:
+        """Say what a root's carriers, or one of them, have done and are doing, until its revoke is final.
+
+        This and the next three calls need the auditor or the revoker role.
+        """
+        request = {**epoch_request(root), "carrier": carrier}
+        return retry(lambda: read_activity(self._authority("GetActivity", request)), retry_for)
+
+    def list_incidents(
+        self,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        contains: str = "",
+        limit: int = 50,
+        retry_for: float = _RETRY_FOR,
+    ) -> IncidentList:
+        """List past and pending revokes. `contains` is a part of the reason or of the key's name."""
+        request = {"sinceMs": milliseconds(since), "untilMs": milliseconds(until), "contains": contains, "limit": limit}
+        return retry(lambda: read_incidents(self._authority("ListIncidents", request)), retry_for)
+
+    def get_incident(self, incident_id: str, *, retry_for: float = _RETRY_FOR) -> Incident:
+        """Fetch an incident, with its epochs."""
+        return retry(lambda: read_incident(self._authority("GetIncident", {"id": incident_id})), retry_for)
+
+    def get_bundle(self, *roots: RootEpoch, title: str = "", retry_for: float = _RETRY_FOR) -> bytes:
+        """Fetch the evidence of up to 2,000 final epochs, as a zip file for `rootfence verify`."""
+        request = {"roots": [epoch_request(root) for root in roots], "incident": title}
+        return retry(lambda: read_bundle(self._authority("GetBundle", request)), retry_for)
 
     def guard(self, service: str) -> Guard:
         """Return a guard for an external service. The client's key needs that service's role."""

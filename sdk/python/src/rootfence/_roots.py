@@ -64,6 +64,8 @@ class Revocation(RootEpoch):
     waiting_on: tuple[Wait, ...]
     revoked_by: str
     reason: str
+    unconfirmed: bool = False
+    """It is cut, and after a failover the authority cannot tell yet whether it was acknowledged."""
 
 
 @dataclass(frozen=True)
@@ -140,6 +142,7 @@ def read_revocation(reply: Json) -> Revocation:
             waiting_on=tuple(map(_read_wait, reply.get("waitingOn", ()))),
             revoked_by=reply.get("revokedBy", ""),
             reason=reply.get("reason", ""),
+            unconfirmed=reply.get("unconfirmed") is True,
         )
     except (KeyError, TypeError, AttributeError):
         raise unreadable("revocation") from None
