@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -102,30 +101,27 @@ func (r *leadership) keepFiling() {
 	}
 }
 
-// finalRoots returns up to limit roots that follow the given one, among which are all final ones that
-// match the filter up to the last of them. It reports false if the index cannot say.
-func (h historyIndex) finalRoots(filter *apiv1.ListRootsRequest, after ident.Root, limit int) ([]ident.Root, bool) {
-	terms := termsOf(filter.GetLabels(), filter.GetIssuer())
-	if len(terms) == 0 || !h.complete() {
-		return nil, false
+// finalRoots returns a job for any goroutine, or nil if the index cannot say. The job returns up to limit roots that
+// follow the given one, among which are all final ones that match the filter up to the last of them.
+func (h historyIndex) finalRoots(filter *apiv1.ListRootsRequest, after string, limit int) func() []string {
+	var jobs []func() []string
+	for _, term := range termsOf(filter.GetLabels(), filter.GetIssuer()) {
+		jobs = append(jobs, h.terms.Keys(term, after, limit))
+	}
+	if len(jobs) == 0 || !h.complete() {
+		return nil
 	}
 	// The rarest term is the one whose roots end, or else reach furthest.
-	var best []ident.Root
-	for _, term := range terms {
-		var roots []ident.Root
-		h.terms.Scan(term+string(after), func(key string, _ []byte) bool {
-			root, hasTerm := strings.CutPrefix(key, term)
-			if hasTerm {
-				roots = append(roots, ident.Root(root))
+	return func() (best []string) {
+		for _, job := range jobs {
+			roots := job()
+			if len(roots) < limit {
+				return roots
 			}
-			return hasTerm && len(roots) < limit
-		})
-		if len(roots) < limit {
-			return roots, true
+			if best == nil || roots[limit-1] > best[limit-1] {
+				best = roots
+			}
 		}
-		if best == nil || roots[limit-1] > best[limit-1] {
-			best = roots
-		}
+		return best
 	}
-	return best, true
 }

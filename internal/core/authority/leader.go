@@ -64,6 +64,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		return archive.Refusal{Cause: err}
 	}
 	r.revoker.resume()
+	l.after(0, func() { l.loadLiveRoots("") })
 	l.after(filingAfter, l.keepFiling)
 	return r
 }

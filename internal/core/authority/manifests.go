@@ -52,43 +52,33 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 	}
 	f := &manifest{}
 	f.addAll(root, ms.read(root, record))
+	ms.keep(root, record, f)
+	return f
+}
+
+// keep takes a manifest that was read from the store.
+func (ms *manifests) keep(root ident.Root, record *pb.RootRecord, f *manifest) {
 	f.frozen = len(f.data)
 	for _, a := range record.Adopted {
 		f.weight += adoptionWeight(a)
 	}
 	if !record.Final {
 		ms.open.add(root, f)
-		return f
+		return
 	}
-	ms.keepFinal(root, f)
-	return f
-}
-
-func (ms *manifests) keepFinal(root ident.Root, f *manifest) {
 	if ms.finalBytes+f.size() > cachedManifestBytes {
 		ms.final, ms.finalBytes = map[ident.Root]*manifest{}, 0
 	}
 	ms.final[ident.Root(strings.Clone(string(root)))], ms.finalBytes = f, ms.finalBytes+f.size()
 }
 
-// fetchFinal appends a fetch of a final root's manifest, unless it is in memory.
-func (ms *manifests) fetchFinal(fetches []store.Fetch, root ident.Root, record *pb.RootRecord) []store.Fetch {
+// fetch appends a fetch that gives keep what the store has of the manifest, unless that is in memory.
+func (ms *manifests) fetch(fetches []store.Fetch, root ident.Root, keep func(*manifest)) []store.Fetch {
 	if ms.open.get(root) != nil || ms.final[root] != nil {
 		return fetches
 	}
-	f, born := &manifest{}, int(record.Carriers)-len(record.Adopted)
-	read := func() {
-		ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, piece []byte) bool {
-			f.addAll(root, piece)
-			return true
-		})
-		f.frozen = len(f.data)
-	}
-	return append(fetches, store.Fetch{Read: read, Keep: func() {
-		if f.len() == born { // Otherwise the store no longer has it.
-			ms.keepFinal(root, f)
-		}
-	}})
+	f := &manifest{}
+	return append(fetches, store.Fetch{Read: func() { f.addAll(root, ms.stored(root)) }, Keep: func() { keep(f) }})
 }
 
 // data returns a manifest's entries, which must not be changed. It builds no index for those of a final root.
@@ -99,10 +89,14 @@ func (ms *manifests) data(root ident.Root, record *pb.RootRecord) (data []byte) 
 	return ms.read(root, record)
 }
 
-func (ms *manifests) read(root ident.Root, record *pb.RootRecord) (data []byte) {
+func (ms *manifests) read(root ident.Root, record *pb.RootRecord) []byte {
 	if hasLeft(record) {
 		return record.RecalledManifest
 	}
+	return ms.stored(root)
+}
+
+func (ms *manifests) stored(root ident.Root) (data []byte) {
 	ms.state.Scan(ms.key(root, 0), ms.key(root, 1<<32-1), func(_, piece []byte) bool {
 		data = append(data, piece...)
 		return true

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -28,16 +29,49 @@ func (r *leadership) readAhead(priority replica.Priority, fetches []store.Fetch,
 }
 
 func (m *machine) fetchRecords(roots ...ident.Root) []store.Fetch {
-	return m.roots.Fetch(nil, asKeys(roots)...)
+	var keys []string
+	for _, root := range roots {
+		if f := m.manifests.open.get(root); f == nil || f.live == nil {
+			keys = append(keys, string(root))
+		}
+	}
+	return m.roots.Fetch(nil, keys...)
+}
+
+// loadLiveRoots reads the live roots that follow the given one, a few at a time. A replica that has just
+// started has none in memory, and a spawn or a cut would wait for the disk, and all else behind it.
+func (r *leadership) loadLiveRoots(after ident.Root) {
+	const rootsPerLoad = 128
+	roots := r.unacknowledged.after(after, rootsPerLoad)
+	if len(roots) == 0 {
+		return
+	}
+	fetches := r.fetchRecords(roots...)
+	for _, root := range roots {
+		fetches = r.manifests.fetch(fetches, root, func(f *manifest) {
+			if record := r.root(root); isLive(record) && r.manifests.open.get(root) == nil {
+				f.live = record
+				r.manifests.keep(root, record, f)
+			}
+		})
+	}
+	r.readAhead(replica.Background, fetches, func() {
+		r.after(time.Millisecond, func() { r.loadLiveRoots(roots[len(roots)-1]) })
+	})
 }
 
 // fetchCertificates fetches all that the certificates of final roots are made from.
 func (m *machine) fetchCertificates(roots ...ident.Root) (fetches []store.Fetch) {
-	roots = slices.DeleteFunc(slices.Clone(roots), func(root ident.Root) bool { return !m.root(root).GetFinal() })
+	roots = slices.DeleteFunc(slices.Clone(roots), func(root ident.Root) bool { return !m.peek(root).GetFinal() })
 	keys := asKeys(roots)
 	fetches = m.evidence.Fetch(m.unsigned.Fetch(fetches, keys...), keys...)
 	for _, root := range roots {
-		fetches = m.manifests.fetchFinal(fetches, root, m.root(root))
+		record := m.root(root)
+		fetches = m.manifests.fetch(fetches, root, func(f *manifest) {
+			if f.len()+len(record.Adopted) == int(record.Carriers) { // Otherwise the store no longer has it.
+				m.manifests.keep(root, record, f)
+			}
+		})
 		if !m.isKnownUnsigned(root) {
 			fetches = m.revisions.Fetch(fetches, string(root))
 		}

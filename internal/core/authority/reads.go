@@ -27,15 +27,7 @@ var unfinishedStates = []string{"live", "cut", "fenced"}
 func (r reporter) read(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Await:
-		roots := make([]ident.Root, len(request.Roots))
-		for i, ref := range request.Roots {
-			var err error
-			if roots[i], _, err = r.resolve(ref); err != nil {
-				reply(nil, err)
-				return
-			}
-		}
-		r.report(roots, request.WaitMs, replica.AnswerTo(request, reply))
+		r.readAndReport(request, replica.AnswerTo(request, reply))
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
@@ -52,39 +44,53 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 	}
 }
 
-func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
-	candidates := r.candidates(filter, after)
-	r.readAhead(priority, r.fetchRecords(candidates...), func() {
-		r.archivist.completePage(r.page(candidates, filter), filter, reply)
+func (r reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Revocations]) {
+	roots := make([]ident.Root, len(request.Roots))
+	for i, ref := range request.Roots {
+		roots[i] = ident.NewRoot(ref.GetRoot(), ref.GetEpoch())
+	}
+	named := slices.DeleteFunc(slices.Clone(roots), func(root ident.Root) bool { return root.Epoch() == 0 })
+	r.readAhead(replica.Urgent, r.fetchRecords(named...), func() {
+		for i, ref := range request.Roots {
+			var err error
+			if roots[i], _, err = r.resolve(ref); err != nil {
+				reply(nil, err)
+				return
+			}
+		}
+		r.report(roots, request.WaitMs, reply)
 	})
 }
 
-// candidates returns the next roots of the smallest set that has all that match the filter.
+// list takes its candidates from the smallest set that has all that match the filter.
 // Only a list of acknowledged roots by no label and no issuer reads all of the shard's history.
-func (r reporter) candidates(filter *apiv1.ListRootsRequest, after []byte) []ident.Root {
+func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
 	states, unfinished := filter.GetStates(), r.unacknowledged
 	if len(states) > 0 && !slices.Contains(states, "live") && !slices.Contains(states, "forced") {
 		unfinished = r.pending
 	}
-	roots := unfinished.after(ident.Root(after), pageReads)
+	candidates := unfinished.after(ident.Root(after), pageReads)
+	answer := func() {
+		r.readAhead(priority, r.fetchRecords(candidates...), func() {
+			r.archivist.completePage(r.page(candidates, filter), filter, reply)
+		})
+	}
 	if len(states) > 0 && !slices.Contains(states, "acknowledged") {
-		return roots
+		answer()
+		return
 	}
-	final, indexed := r.history.finalRoots(filter, ident.Root(after), pageReads)
-	if !indexed {
-		return r.storedRootsAfter(after)
+	stored := r.history.finalRoots(filter, string(after), pageReads)
+	if stored == nil {
+		stored = r.roots.Keys("", string(after), pageReads)
 	}
-	roots = slices.Compact(slices.Sorted(slices.Values(append(roots, final...))))
-	return roots[:min(len(roots), pageReads)]
-}
-
-func (r reporter) storedRootsAfter(after []byte) []ident.Root {
-	var roots []ident.Root
-	r.roots.Scan(string(after), func(key string, _ *pb.RootRecord) bool {
-		roots = append(roots, ident.Root(key))
-		return len(roots) < pageReads
-	})
-	return roots
+	r.leader.Offload(priority, func() {
+		for _, key := range stored() {
+			candidates = append(candidates, ident.Root(key))
+		}
+		slices.Sort(candidates)
+		candidates = slices.Compact(candidates)
+		candidates = candidates[:min(len(candidates), pageReads)]
+	}, answer)
 }
 
 func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
@@ -94,7 +100,7 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 	}
 	page, evidenceReads := &pb.RootPage{}, 0
 	for i, root := range candidates {
-		if record := r.root(root); record != nil && r.matches(root, record, filter) {
+		if record := r.peek(root); record != nil && r.matches(root, record, filter) {
 			page.Roots = append(page.Roots, r.describe(root, record))
 			if mustReadEvidence(record) || hasLeft(record) {
 				evidenceReads++

@@ -5,12 +5,14 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -182,4 +184,30 @@ func TestAListByLabelOrIssuerReadsOnlyThoseRoots(t *testing.T) {
 		t.Errorf("two lists of three roots took %d reads", g.reads)
 	}
 	list(&apiv1.ListRootsRequest{Labels: rare, PageSize: 1}, older, newer, live)
+}
+
+func TestALeaderReadsLiveRootsOnlyOnceAndNotForACut(t *testing.T) {
+	g := newRig(t)
+	var roots []ident.Root
+	for i := range 300 {
+		roots = append(roots, g.root(issuer, fmt.Sprint("run", i), 0))
+		g.child(itself(roots[i]), "first")
+	}
+	g.restart()
+	for range 10 {
+		g.now += time.Millisecond
+		g.listed(roots[0], inStates("cut"))
+	}
+	m := g.shardOf(roots[0]).machine
+	m.roots = store.NewTable[pb.RootRecord](g.shardOf(roots[0]), rootsPrefix, 1<<20) // The cache has lost them all.
+	g.reads = 0
+	for _, root := range roots {
+		if again, next := g.child(itself(root), "first"), g.child(itself(root), "next"); again.Ordinal+1 != next.Ordinal {
+			t.Fatalf("the children are %s and %s", again, next)
+		}
+		g.want(g.cut(root), "")
+	}
+	if g.reads > 5 {
+		t.Errorf("spawns and cuts made %d reads", g.reads)
+	}
 }

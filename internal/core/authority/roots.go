@@ -34,7 +34,7 @@ func (m *machine) resolve(ref *apiv1.RootEpoch) (ident.Root, *pb.RootRecord, err
 		epoch = m.newestEpoch(ref.GetRoot())
 	}
 	root := ident.NewRoot(ref.GetRoot(), epoch)
-	if record := m.root(root); record != nil {
+	if record := m.peek(root); record != nil {
 		return root, record, nil
 	}
 	return "", nil, m.unknown(root)

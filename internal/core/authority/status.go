@@ -31,7 +31,7 @@ func (r reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer
 	r.await(roots, hasAnswer, time.Duration(waitMs)*time.Millisecond, func() {
 		out := &pb.Revocations{}
 		for _, root := range roots {
-			out.Revocations = append(out.Revocations, r.revocation(root, r.root(root)))
+			out.Revocations = append(out.Revocations, r.revocation(root, r.peek(root)))
 		}
 		reply(out, nil)
 	})

@@ -1,6 +1,9 @@
 package store
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Fetch brings stored values into a machine's caches, so that its goroutine need not wait for the disk.
 // Read runs on any goroutine. Keep then runs on the machine's, before a checkpoint that began after the
@@ -44,5 +47,31 @@ func (t *Table[V]) Offer(key string, value V) {
 		c := &cell[V]{key: strings.Clone(key), value: value, present: true}
 		c.weight = t.weightOf(c)
 		t.remember(c)
+	}
+}
+
+// Keys returns a function for any goroutine, under the rule of a Fetch. That returns, without the prefix
+// and in order, the first keys that have the prefix and then follow after. Some may have been deleted.
+func (t *Table[V]) Keys(prefix, after string, limit int) func() []string {
+	var keys []string
+	for _, cells := range []map[string]*cell[V]{t.dirty, t.frozen} {
+		for key := range cells {
+			if rest, has := strings.CutPrefix(key, prefix); has && rest > after {
+				keys = append(keys, rest)
+			}
+		}
+	}
+	return func() []string {
+		unwritten := len(keys)
+		t.state.Scan([]byte(t.prefix+prefix+after+"\x00"), []byte{t.prefix[0] + 1}, func(key, _ []byte) bool {
+			rest, has := strings.CutPrefix(string(key[1:]), prefix)
+			if has {
+				keys = append(keys, rest)
+			}
+			return has && len(keys)-unwritten < limit
+		})
+		slices.Sort(keys)
+		keys = slices.Compact(keys)
+		return keys[:min(len(keys), limit)]
 	}
 }
