@@ -126,7 +126,8 @@ func TestALayoutIsPassedOnAndCannotBeChanged(t *testing.T) {
 	whole, _ := token.Parse(authorityKeys().MintIn(ident.Layouts{"pay": 17}, carrier, []string{"mail", "pay"}))
 	text, _ := whole.Narrow("pay")
 	narrowed, _ := token.Parse(text)
-	if err := verify(sinkKeys("pay"), text, "pay"); err != nil || narrowed.Layout("pay") != 17 || whole.Layout("mail") != 0 {
+	err := verify(sinkKeys("pay"), text, "pay")
+	if err != nil || narrowed.Layout("pay") != 17 || whole.Layout("mail") != 0 {
 		t.Fatalf("%s has the layout %d: %v", text, narrowed.Layout("pay"), err)
 	}
 	body := text[:strings.LastIndexByte(text, '~')]

@@ -17,7 +17,8 @@ func newServiceCommand() *cobra.Command {
 	command := newParentCommand("service", "Add a protected service, grow one, or declare facts about one")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(
-		newServiceAddCommand(cluster, output), newServiceGrowCommand(cluster, output), newDeclareCommand(cluster, output))
+		newServiceAddCommand(cluster, output), newServiceGrowCommand(cluster, output),
+		newDeclareCommand(cluster, output))
 	return command
 }
 

@@ -15,7 +15,7 @@ func TestEmptyDisksStartAGroupOnlyWhileTheMapNamesItsFounders(t *testing.T) {
 			w.crash(id)
 		}
 		for _, id := range w.everyone() {
-			blank := w.node(id).disks.emptied()
+			blank := w.node(id).emptied()
 			blank.clusterMap = m
 			w.restore(id, blank)
 		}

@@ -52,7 +52,8 @@ func (w *world) keepLayouts(reply *pb.SpawnReply) {
 		for _, service := range slices.Sorted(maps.Keys(layouts)) {
 			w.note("spawned in an added partition")
 			if w.seat(service, ident.CarrierFromKey(key)).Founders != nil {
-				history.Violate(history.P3, "%s acts at a partition of %s that empty disks could start anew", birth, service)
+				history.Violate(history.P3, "%s acts at a partition of %s that empty disks could start anew",
+					birth, service)
 			}
 		}
 	}

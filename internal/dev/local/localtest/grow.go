@@ -15,7 +15,8 @@ func Grow(t testing.TB, operator *client.Client, partitions uint32, services ...
 	cluster := operator.Cluster(client.Options{})
 	var version uint64
 	for _, service := range services {
-		change, err := cluster.GrowService(t.Context(), &apiv1.GrowServiceRequest{Service: service, Partitions: partitions})
+		request := &apiv1.GrowServiceRequest{Service: service, Partitions: partitions}
+		change, err := cluster.GrowService(t.Context(), request)
 		if err != nil {
 			t.Fatal(err)
 		}
