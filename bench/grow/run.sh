@@ -7,7 +7,7 @@ report=${1:?usage: $0 REPORT [FIRST_CORE]}
 first=${2:-0}
 workload=$(dirname "$0")/../../workloads/grow.json
 dir=$(mktemp -d)
-trap 'kill $(jobs -p); wait; rm -rf "$dir"' EXIT
+trap 'kill $(jobs -pr); wait; rm -rf "$dir"' EXIT
 export ROOTFENCE_CLUSTER=$dir/cluster/cluster.json
 
 serve() { taskset -c $((first + $2)) rootfence serve --config "$dir/cluster/nodes/$1/node.json" 2>"$dir/$1.log" & }
