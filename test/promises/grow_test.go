@@ -59,13 +59,18 @@ func TestARootKeepsItsStateWhenItsServiceGrows(t *testing.T) {
 		}
 		grow(f, partitions)
 	}
+	// Older clients refuse a map whose slots overlap.
+	answer, err := f.Client.Cluster(client.Options{}).GetMap(f.Ctx, &apiv1.GetMapRequest{})
+	f.Must(err)
+	if slices.ContainsFunc(answer.Map.Groups, (*apiv1.Group).GetAdded) || len(answer.AddedPartitions) != 8 {
+		t.Errorf("the map is %v", answer)
+	}
 	f.Acknowledge(roots...)
 	for _, root := range roots {
 		grant, err := f.Client.Reauthorize(f.Ctx, &apiv1.ReauthorizeRequest{Root: root, AfterEpoch: 1})
 		f.Must(err)
-		spawned, err := f.Client.Spawn(f.Ctx, &apiv1.SpawnRequest{
-			Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "c", Kind: "task", Services: []string{"tickets"}}},
-		})
+		children := []*apiv1.CarrierSpec{{Name: "c", Kind: "task", Services: []string{"tickets"}}}
+		spawned, err := f.Client.Spawn(f.Ctx, &apiv1.SpawnRequest{Token: grant.Token, Carriers: children})
 		f.Must(err)
 		if got := f.Commit("tickets", fleet.Effect(spawned.Carriers[0], "k")).Receipt; string(got.Result) != "2" {
 			t.Errorf("the second ticket of %s is %v", root, got)
