@@ -1,6 +1,7 @@
 # The MCP gateway relays JSON-RPC itself
 
 This replaces the design in [mcp-gateway.md](mcp-gateway.md), whose code is at 378a15c.
+[mcp-proof-and-eviction.md](mcp-proof-and-eviction.md) amends its choices about sessions, tasks and errors.
 
 ## Problem
 
