@@ -143,7 +143,8 @@ var (
 			},
 			{
 				name: startsTask, status: 200, lands: landsLate, outcome: open, started: true,
-				message: `"result":{"resultType":"task","taskId":"TASK","status":"working","statusMessage":"ANSWER"}`,
+				message: `"result":{"resultType":"task","taskId":"TASK",` + taskCreatedAt +
+					`,"status":"working","statusMessage":"ANSWER"}`,
 			},
 		}),
 		jobs: {

@@ -227,17 +227,20 @@ func (u *upstream) serveTools(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,%s}`+"\n", message.ID, rest)
 }
 
+// taskCreatedAt is required of every task. Without it, no other process may take a task for the same one.
+const taskCreatedAt = `"createdAt":"2027-01-01T00:00:00Z"`
+
 // taskState answers tasks/get. A task's id is its attempt's.
 func (u *upstream) taskState(id string) string {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	v := u.visits[id]
 	if v == nil || v.landed == never {
-		return fmt.Sprintf(`"result":{"taskId":%q,"status":"working"}`, id)
+		return fmt.Sprintf(`"result":{"taskId":%q,%s,"status":"working"}`, id, taskCreatedAt)
 	}
 	addOnce(&v.resolved, committed)
-	return fmt.Sprintf(`"result":{"taskId":%q,"status":"completed",%s}`, id, strings.Replace(toolResult, "ANSWER",
-		v.text, 1))
+	return fmt.Sprintf(`"result":{"taskId":%q,%s,"status":"completed",%s}`, id, taskCreatedAt,
+		strings.Replace(toolResult, "ANSWER", v.text, 1))
 }
 
 // relayStdio is the stdio server, as a process of its own. It passes each message to the upstream.
