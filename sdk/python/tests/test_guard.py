@@ -144,3 +144,18 @@ class TestVoidable(unittest.TestCase):
             run()
             run(voidable=False)
         self.assertEqual(sent, [False, True, True, False])
+
+
+class TestExclusive(unittest.TestCase):
+    def test_it_is_sent_only_when_set(self) -> None:
+        sent: list[bool | None] = []
+
+        def sink(_: str, request: dict[str, Any]) -> Any:
+            sent.append(request.get("exclusive"))
+            raise Error("REVOKED", "scripted")
+
+        with Guard("mail", sink) as guard:
+            for exclusive in (False, True):
+                with self.assertRaises(Error):
+                    guard.run(TOKEN, "k", "", lambda _: None, exclusive=exclusive)
+        self.assertEqual(sent, [None, True])

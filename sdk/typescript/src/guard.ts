@@ -37,6 +37,8 @@ export interface GuardedEffect extends Effect {
   voidable?: boolean;
   /** Tells the resolver where the attempt can be voided, in at most 128 bytes. */
   voidScope?: string;
+  /** For an act that sends upstreamKey: it gets IN_PROGRESS while another carrier's request with that has no answer. */
+  exclusive?: boolean;
 }
 
 /** Does the effect, at most once: it must not resend, and must send nothing once its promise has settled. */
@@ -77,7 +79,9 @@ export class Guard {
     const token = narrow(effect.token, this.#service);
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
-    const request = { token, key, payloadDigest, operation, read, voidable, voidScope };
+    // A node of version 2 refuses the field.
+    const exclusive = effect.exclusive ? { exclusive: true } : {};
+    const request = { token, key, payloadDigest, operation, read, voidable, voidScope, ...exclusive };
     const attempt = {
       carrier,
       key,

@@ -69,6 +69,7 @@ class Guard:
         read: bool = False,
         voidable: bool | None = None,
         void_scope: str = "",
+        exclusive: bool = False,
     ) -> Receipt:
         """Admit the effect, check its permit, call `act` and settle. A replay gets the first receipt, and does not act.
 
@@ -80,6 +81,8 @@ class Guard:
         `read` says that the request only reads, which counts if the service declares that reads have no effects.
         `voidable` says whether the service's resolver can stop the attempt. By default it can only if run_resolver has
         been called on this guard. `void_scope` tells the resolver where to void the attempt, in at most 128 bytes.
+        `exclusive` is for an act that sends `upstream_key`: while another carrier's request with the same one has no
+        answer, this gets IN_PROGRESS.
         """
         digest = hashlib.sha256(to_bytes(payload)).digest()
         effect = {
@@ -91,6 +94,8 @@ class Guard:
             "voidable": self._has_resolver if voidable is None else voidable,
             "voidScope": void_scope,
         }
+        if exclusive:  # A node of version 2 refuses the field.
+            effect["exclusive"] = True
         carrier = parse_token(token).carrier
         for _ in range(_MAX_ROUNDS):
             # "~g" marks a guard's permit, which the command line does not settle as its holder.
