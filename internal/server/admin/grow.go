@@ -44,9 +44,9 @@ func (c *cluster) checkGrowth(m *topology.Map, service string, added int) error 
 				return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; "+
 					"`rootfence node add --like` makes a node that has them", name, service)
 			case had == 1 && !g.External && !slices.Contains(n.PartitionableServices, service):
-				return reason.Invalid.Errorf("the roots of %s may share state, which a second partition would not see; "+
-					"if they share none, have its code implement service.Partitionable, and restart node %s with that",
-					service, name)
+				return reason.Invalid.Errorf("the roots of %s may share state, which a second partition would "+
+					"not see; if they share none, have its code implement service.Partitionable, "+
+					"and restart node %s with that", service, name)
 			}
 		}
 	}

@@ -25,7 +25,8 @@ func TestALayoutChangesOnlyThePermitsFirstNumber(t *testing.T) {
 	}
 	added := plain
 	added.Layout = limits.Groups
-	if got, err := Parse(added.String(), "c"); err != nil || !reflect.DeepEqual(got, added) || rest(added) != rest(plain) {
+	got, err := Parse(added.String(), "c")
+	if err != nil || !reflect.DeepEqual(got, added) || rest(added) != rest(plain) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
