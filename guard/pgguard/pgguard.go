@@ -64,8 +64,8 @@ type DB struct {
 	service string
 	// scope is the value of currentScope that was last seen.
 	scope atomic.Pointer[string]
-	// begin follows the BEGIN of each effect.
-	begin string
+	// limitsIdleTime says that each effect begins with limitIdleTime.
+	limitsIdleTime bool
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -83,12 +83,9 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service str
 	if err := db.learnScope(ctx); err != nil {
 		return nil, err
 	}
-	pooled, err := isPooled(ctx, pool)
-	if err != nil {
+	var err error
+	if db.limitsIdleTime, err = needsIdleLimit(ctx, pool); err != nil {
 		return nil, fmt.Errorf("asking for the session's id: %w", err)
-	}
-	if db.begin = forbidCommit; pooled {
-		db.begin = limitIdleTime + forbidCommit
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	config := pool.Config()

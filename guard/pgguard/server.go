@@ -23,11 +23,9 @@ const currentScope = `(SELECT '` + scopePrefix + `' || system_identifier
 
 const scopePrefix = "postgres/"
 
-// limitIdleTime has the server end the transaction of a process that has stopped, unless the role has its own limit.
+// limitIdleTime has the server end the transaction of a process that has stopped.
 // Behind a pooler such transactions can hold every connection to the server, and then no resolver gets through.
-const limitIdleTime = `;
-SELECT pg_catalog.set_config('idle_in_transaction_session_timeout', '5s', true)
-	WHERE pg_catalog.current_setting('idle_in_transaction_session_timeout') = '0'`
+const limitIdleTime = ";SET LOCAL idle_in_transaction_session_timeout = '5s'"
 
 var errOtherServer = errors.New("the database has failed over since the attempt was admitted, so it was rolled back")
 
@@ -42,13 +40,15 @@ func (db *DB) learnScope(ctx context.Context) error {
 	return nil
 }
 
-// isPooled reports whether a pooler, such as PgBouncer, stands before the server. It gives clients ids of its own.
-func isPooled(ctx context.Context, pool *pgxpool.Pool) (pooled bool, err error) {
+// needsIdleLimit reports whether a pooler, such as PgBouncer, stands before the server, and the role has no
+// limit of its own. A pooler gives clients ids of its own.
+func needsIdleLimit(ctx context.Context, pool *pgxpool.Pool) (needs bool, err error) {
 	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return conn.QueryRow(ctx, "SELECT pg_catalog.pg_backend_pid() <> $1::bigint",
-			conn.Conn().PgConn().PID()).Scan(&pooled)
+		return conn.QueryRow(ctx, `SELECT pg_catalog.pg_backend_pid() <> $1::bigint
+			AND pg_catalog.current_setting('idle_in_transaction_session_timeout') = '0'`,
+			conn.Conn().PgConn().PID()).Scan(&needs)
 	})
-	return pooled, err
+	return needs, err
 }
 
 // serversOf returns a pool that connects to whichever of the caller's hosts has the scope, even if it is read-only.

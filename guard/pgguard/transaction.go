@@ -22,18 +22,10 @@ const finishTimeout = 10 * time.Second
 const durably = `SELECT set_config('synchronous_commit', 'on', true)
 	WHERE current_setting('synchronous_commit') <> 'remote_apply';`
 
-// forbidCommit keeps the work's own SQL from committing. At COMMIT the server runs a held cursor's query,
-// and this one fails. The savepoint is lost with the transaction, so it shows whether that is still the same.
-const forbidCommit = `;
-DECLARE rootfence_no_commit CURSOR WITH HOLD FOR
-	SELECT pg_catalog.current_setting('rootfence: the work must not commit its transaction');
-SAVEPOINT rootfence_work`
-
 // recordAndCommit must travel as one message. Deferred constraints go first,
 // because they can wait for the locks of another process that is stopped.
 // Outside the attempt's scope the column committed is null, which the table refuses.
-const recordAndCommit = `RELEASE rootfence_work; CLOSE rootfence_no_commit;
-SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
+const recordAndCommit = `SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
 INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
 	(%s, %s, CASE WHEN %s = ` + currentScope + ` THEN true END, %s, %s);
 COMMIT`
@@ -41,7 +33,6 @@ COMMIT`
 // SQLSTATEs.
 const (
 	notNullViolation = "23502"
-	noSuchSavepoint  = "3B001"
 	lockNotAvailable = "55P03"
 )
 
@@ -51,13 +42,11 @@ const (
 	aborted = 'E'
 )
 
-var errEndedByWork = errors.New("the work must not end its transaction; " +
-	"return nil to commit it, or an error to roll it back")
-
 var errSwallowed = errors.New("a statement of the work failed, and the work did not return its error")
 
 // Work is an effect. All that it does must be in tx, which commits if it returns
-// nil and is rolled back if not. It may use savepoints, and must not end tx: a COMMIT in its SQL fails.
+// nil and is rolled back if not. It may use savepoints, and cannot end tx: COMMIT or ROLLBACK in its SQL fails.
+// tx.Conn is closed, and only shows the connection's settings.
 type Work func(ctx context.Context, tx pgx.Tx) (guard.Result, error)
 
 // Transaction returns the upstream that runs work and records the attempt, in one transaction.
@@ -95,18 +84,20 @@ func (db *DB) transact(
 ) (result guard.Result, commitErr, err error) {
 	// After recordAndCommit, tx.Commit only has to retire the handle and return its connection.
 	options.CommitQuery = ";"
-	options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + db.begin
+	if db.limitsIdleTime {
+		options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + limitIdleTime
+	}
 	tx, err := db.pool.BeginTx(ctx, options)
 	if err != nil {
 		return result, nil, guard.NotDone(err)
 	}
 	defer finish(ctx, tx.Rollback) //nolint:errcheck // pgx closes the connection if this fails, which rolls back too.
 
-	result, err = work(ctx, lentTx{tx})
-	if status := tx.Conn().PgConn().TxStatus(); err != nil || status == idle || status == aborted {
-		if status == idle || isAnotherTransaction(ctx, tx) {
-			return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))
-		}
+	result, err = work(ctx, lentTx{Tx: tx, spare: db.reserved})
+	switch status := tx.Conn().PgConn().TxStatus(); {
+	case status == idle:
+		return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))
+	case err != nil || status == aborted:
 		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
 	}
 	return result, finish(ctx, func(ctx context.Context) error {
@@ -130,14 +121,6 @@ func beginQuery(options pgx.TxOptions) string {
 	return fmt.Sprintf("BEGIN %s %s %s", options.IsoLevel, options.AccessMode, options.DeferrableMode)
 }
 
-// isAnotherTransaction works in a transaction that has failed too, and undoes the work.
-func isAnotherTransaction(ctx context.Context, tx pgx.Tx) bool {
-	return hasCode(finish(ctx, func(ctx context.Context) error {
-		_, err := tx.Exec(ctx, "ROLLBACK TO rootfence_work")
-		return err
-	}), noSuchSavepoint)
-}
-
 func hasCode(err error, sqlState string) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && refusal.Code == sqlState
@@ -145,9 +128,6 @@ func hasCode(err error, sqlState string) bool {
 
 // afterFailedCommit asks the table, since an error does not always mean that nothing was committed.
 func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, commitErr error) (guard.Result, error) {
-	if hasCode(commitErr, noSuchSavepoint) {
-		return guard.Result{}, guard.ResultLost(errEndedByWork)
-	}
 	var refusal *pgconn.PgError
 	if errors.As(commitErr, &refusal) && refusal.SchemaName == "rootfence" {
 		if refusal.Code == notNullViolation && refusal.ColumnName == "committed" {
@@ -179,9 +159,3 @@ func finish(ctx context.Context, step func(context.Context) error) error {
 	defer cancel()
 	return step(ctx)
 }
-
-// lentTx is a transaction that its borrower cannot end.
-type lentTx struct{ pgx.Tx }
-
-func (lentTx) Commit(context.Context) error   { return errEndedByWork }
-func (lentTx) Rollback(context.Context) error { return errEndedByWork }

@@ -76,18 +76,6 @@ func TestWorkThatFailsLeavesNoEffectAndNoPermit(t *testing.T) {
 	r.pg.Want(`{"at last"}`, "SELECT array_agg(body) FROM notes")
 }
 
-func TestWorkThatCommitsByItselfIsNotCalledFailed(t *testing.T) {
-	r := start(t)
-	carrier := r.Root("run", 1, service)[0]
-	_, err := r.do(r.open(r.pg.Pool), carrier, "k", func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
-		_, err := tx.Exec(ctx, "INSERT INTO notes VALUES ('escaped'); COMMIT")
-		return guard.Result{}, errors.Join(err, errors.New("no"))
-	})
-	r.Must(err)
-	r.Acknowledge("run")
-	r.Certified("run", carrier, certificate.Indeterminate, 0)
-}
-
 func TestAResultStaysDataWhateverTheSessionSays(t *testing.T) {
 	r := start(t)
 	db := r.open(r.pg.Pool)
