@@ -89,6 +89,7 @@ func (e *Effect) digest() []byte {
 }
 
 // Do admits the effect, checks its permit, calls the upstream with ctx and settles.
+// Unless the effect is voidable, a cancellation with no cause reaches the upstream a minute late.
 //
 // With a nil error the key has its receipt for good. The outcome is "committed",
 // or rarely "unknown" or "abandoned". Replayed is set if this call did not act,
@@ -262,6 +263,11 @@ func (g *Guard) actAndSettle(
 func (g *Guard) act(ctx context.Context, t *task, admitted *apiv1.AdmitResponse) (Result, error) {
 	attempt := g.begin(t, admitted)
 	defer g.heartbeat.remove(attempt.running)
+	if !t.effect.Voidable {
+		var stop func()
+		ctx, stop = outlastHangUp(ctx)
+		defer stop()
+	}
 	return t.upstream.Act(ctx, attempt, t.effect.Payload)
 }
 

@@ -3,6 +3,7 @@ package effects
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	stopTimeout = 10 * time.Second
 )
 
+var errStopped = errors.New("the node is stopping")
+
 // Runner carries out Commit for one service. The token of each effect that it is given must have been verified.
 type Runner struct {
 	upstream guard.Upstream
@@ -41,7 +44,8 @@ func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *
 		upstream: upstream, guard: guard.NewUnderLock(sink, log, lock), places: inflight.New(maxActing), log: log,
 	}
 	r.pipeline = guard.NewPipeline(r.guard, sink, upstream)
-	r.life, r.end = context.WithCancel(context.Background())
+	life, end := context.WithCancelCause(context.Background())
+	r.life, r.end = life, func() { end(errStopped) }
 	return r
 }
 

@@ -1,0 +1,44 @@
+package guard_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rootfence/rootfence/guard"
+)
+
+func TestOnlyAHangUpIsKeptFromTheAct(t *testing.T) {
+	stopping := errors.New("stopping")
+	for name, c := range map[string]struct {
+		timeout  time.Duration
+		cause    error
+		voidable bool
+		after    time.Duration
+		want     error
+	}{
+		"a hang-up":                 {timeout: time.Hour, after: time.Minute, want: context.Canceled},
+		"a deadline after one":      {timeout: time.Second, after: time.Second, want: context.DeadlineExceeded},
+		"a cause":                   {timeout: time.Hour, cause: stopping, want: stopping},
+		"one that a resolver mends": {timeout: time.Hour, voidable: true, want: context.Canceled},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithTimeout(t.Context(), c.timeout)
+			defer stop()
+			ctx, cancel := context.WithCancelCause(ctx)
+			g, e, began := newGuard(&fakeSink{}), effect, time.Now()
+			e.Voidable = c.voidable
+			_, err := g.Do(ctx, e, guard.Func(func(ctx context.Context, _ guard.Attempt, _ []byte) (guard.Result, error) {
+				cancel(c.cause)
+				<-ctx.Done()
+				return guard.Result{}, context.Cause(ctx)
+			}))
+			if !errors.Is(err, c.want) || time.Since(began) != c.after {
+				t.Errorf("%s: the act ended after %v with %v", name, time.Since(began), err)
+			}
+			closeGuard(t, g)
+		})
+	}
+}
