@@ -29,6 +29,7 @@ func Run(t *testing.T, driver Driver) {
 	run("killed before its effect", small, killedBeforeItsEffect)
 	run("killed after its effect", small, killedAfterItsEffect)
 	run("slow but alive", small, slowButAlive)
+	run("a sibling waits for its upstream key", small, siblingWaits)
 	run("outside answers", small, outsideAnswers)
 	run("answers of other types", small, foreignAnswers)
 	run("the token goes only to the proxy", small, tokenOnlyToTheProxy)
@@ -75,6 +76,15 @@ func calls(w *world) {
 	}
 	w.expectKeys("the ledger", w.ledger(atomicService), "by the child", "clé")
 	w.expectKeys("the upstream", w.upstream.effects(), "clé")
+}
+
+func siblingWaits(w *world) {
+	a, sibling := w.agent(), w.guarded("k")
+	sibling.Token = w.expect(a.decide(request{Op: "spawn", Token: w.token, Service: externalService, Key: "b"}), "").Token
+	finish := w.upstream.catch(a, w.guarded("k"), "/before")
+	w.expect(a.begin(sibling)(), "IN_PROGRESS")
+	w.expect(finish(), "committed")
+	w.expect(a.decide(sibling), "committed")
 }
 
 func pausedBeforeItsEffect(w *world) {
