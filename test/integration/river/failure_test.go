@@ -114,6 +114,16 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 	}
 	r.ran(2 * int64(len(jobs)))
 	r.Pending(fleet.Revocation("run"))
+	holding := map[string]bool{}
+	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"}) {
+		r.Must(err)
+		holding[permit.Carrier] = true
+	}
+	for name, job := range jobs {
+		if marked := name == "finished" || name == "snooze in Act"; holding[r.carrier(job).Id] == marked {
+			t.Errorf("%s: its permit is open: %t", name, marked)
+		}
+	}
 	r.declareATime()
 	r.Acknowledge("run")
 	for name, job := range jobs {

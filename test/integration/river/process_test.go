@@ -10,10 +10,12 @@ import (
 
 	"github.com/riverqueue/river"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard/riverguard"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/guides"
+	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/test/pgtest"
 )
 
@@ -100,6 +102,16 @@ func TestAKilledWholeWorkerHoldsTheRevokeAndDoesNotActAgain(t *testing.T) {
 			job, _ := r.inMidEffect(table, "true", (*pgtest.Program).Kill)
 			r.reaches(job, snoozed)
 			r.Pending(fleet.Revocation("run"))
+			r.pg.Want(invoices, "SELECT count(*) FROM invoices")
+			for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"}) {
+				r.Must(err)
+				must.Get(r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
+					Permit: permit.Permit, Outcome: "unknown", UpstreamFinished: true, Note: "the worker is dead",
+				}))
+			}
+			r.Acknowledge("run")
+			r.Certified("run", r.carrier(job), certificate.Indeterminate, 0)
+			r.reaches(job, "state = 'cancelled'")
 			r.pg.Want(invoices, "SELECT count(*) FROM invoices")
 		})
 	}

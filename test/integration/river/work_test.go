@@ -85,6 +85,23 @@ func TestAJobReboundInMidEffectActsOnceUnderItsNewRoot(t *testing.T) {
 	r.Certified("run", r.carrier(job), certificate.Rebound, 0)
 }
 
+func TestAWholeWorkerReboundInMidEffectActsOnceUnderItsOldRoot(t *testing.T) {
+	r := start(t)
+	r.agent("heir")
+	job, gate := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1}), r.pg.Gate("invoices", "true")
+	db := r.openDB()
+	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()}, issue(db))
+	gate.Reached()
+	r.Must(r.Rebind(r.carrier(job), "heir"))
+	r.Pending(fleet.Revocation("run"))
+	gate.Open()
+	r.Acknowledge("run")
+	r.pg.Want("1", "SELECT count(*) FROM invoices")
+	r.Certified("run", r.carrier(job), certificate.Rebound, 1)
+	r.reaches(job, "state = 'completed'")
+	r.ran(1)
+}
+
 func issue(db *pgguard.DB) func(context.Context, *river.Job[invoice]) error {
 	return func(ctx context.Context, job *river.Job[invoice]) error {
 		return riverguard.Act(
@@ -150,7 +167,7 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'",
 			1, certificate.AcceptedBeforeCut, 1},
 		"a refusal": {answers(guard.Result{Kind: guard.Refusal, Status: 404}, nil),
-			"state = 'cancelled'", 1, certificate.Indeterminate, 0},
+			"state = 'cancelled' AND errors::text LIKE '%may have acted%'", 1, certificate.Indeterminate, 0},
 		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
 			"state = 'completed' AND attempt = 2", 2, certificate.Indeterminate, 1},
 		"a swallowed failure": {swallowsAFailure,
