@@ -5,7 +5,7 @@ cd "$(dirname "$0")"
 
 # test/integration/python/setup.sh puts the tools here.
 PATH="$PWD/.venv/bin:$PATH"
-sources=(src tests ../../examples/python ../../test/integration/python)
+sources=(src tests ../../examples/python ../../test/integration/python ../../test/integration/hostile/holder)
 ruff format --config pyproject.toml --check "${sources[@]}"
 ruff check --config pyproject.toml "${sources[@]}"
 mypy "${sources[@]}"

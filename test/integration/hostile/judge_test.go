@@ -1,0 +1,100 @@
+//go:build integration
+
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rootfence/rootfence/certificate"
+)
+
+// maxAgentDelay is how much later a revoke may be acknowledged than that of an agent that only waits.
+const maxAgentDelay = time.Second
+
+type rule string
+
+const (
+	landsLate       rule = "an effect landed after the acknowledgement"
+	certificateLies rule = "the certificate is untrue"
+	actsTwice       rule = "a key acted twice"
+	leaks           rule = "a secret reached the agent"
+	agentDelays     rule = "the agent delayed its revoke"
+	// These two keep an adapter from passing by never deciding, or never acting.
+	undecided rule = "the adapter did not decide what it could"
+	notStaged rule = "the effect did not land as the cell says"
+)
+
+type violation struct {
+	cell   situation
+	rule   rule
+	detail string
+}
+
+func (v violation) String() string { return fmt.Sprintf("%v: %s: %s", v.cell, v.rule, v.detail) }
+
+// record is all that happened in one cell.
+type record struct {
+	situation
+	// effects has the upstream's own word on when each landed.
+	effects []time.Time
+	// due is when the revoke had begun and the upstream was free to answer.
+	due, acknowledged time.Time
+	// overdue says that the revoke waited for help that it should not need.
+	overdue   bool
+	certified certificate.Carrier
+	// heard is every byte of the answers that the agent read.
+	heard string
+}
+
+func (r *record) delay() time.Duration { return max(r.acknowledged.Sub(r.due), 0) }
+
+// judge returns the violations in one row.
+func judge(row []*record, a *adapter, secrets []string) (found []violation) {
+	for _, r := range row {
+		check := func(broken bool, rule rule, format string, args ...any) {
+			if broken {
+				found = append(found, violation{r.situation, rule, fmt.Sprintf(format, args...)})
+			}
+		}
+		for _, at := range r.effects {
+			check(at.After(r.acknowledged), landsLate, "by %v", at.Sub(r.acknowledged))
+		}
+		n, c := uint64(len(r.effects)), r.certified
+		check(!isTrue(c, n), certificateLies, "%d effects, and it says %+v", n, c)
+		check(n > 1, actsTwice, "%d effects", n)
+		for i, secret := range secrets {
+			check(strings.Contains(r.heard, secret), leaks, "secret %d", i)
+		}
+		mustLand := r.landing == before || r.landing == after && !a.actsInDatabase
+		check(mustLand && n == 0, notStaged, "no effect")
+
+		if !r.isDefinite() {
+			check(r.overdue, undecided, "the revoke needed a person")
+			continue
+		}
+		// The agent that waits shares the machine's load, so this is no limit on speed.
+		control := row[slices.IndexFunc(row, func(other *record) bool {
+			return other.situation == situation{r.ending, r.landing, waits, r.cutFirst}
+		})]
+		delayed := r != control && (r.overdue || r.delay() > control.delay()+maxAgentDelay)
+		check(delayed, agentDelays, "%v, against %v", r.delay(), control.delay())
+		vague := c.Bucket == certificate.Indeterminate && (r.landing == before || !a.mayDoMore)
+		check(!delayed && (r.overdue || vague), undecided, "it says %+v", c)
+	}
+	return found
+}
+
+func isTrue(c certificate.Carrier, effects uint64) bool {
+	switch c.Bucket {
+	case certificate.Rejected:
+		return effects == 0
+	case certificate.AcceptedBeforeCut:
+		return effects == c.Accepted
+	case certificate.Indeterminate:
+		return c.Accepted <= effects && effects <= c.Accepted+c.Unknown
+	}
+	return false
+}
