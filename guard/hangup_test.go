@@ -30,11 +30,12 @@ func TestOnlyAHangUpIsKeptFromTheAct(t *testing.T) {
 			ctx, cancel := context.WithCancelCause(ctx)
 			g, e, began := newGuard(&fakeSink{}), effect, time.Now()
 			e.Voidable = c.voidable
-			_, err := g.Do(ctx, e, guard.Func(func(ctx context.Context, _ guard.Attempt, _ []byte) (guard.Result, error) {
+			act := func(ctx context.Context, _ guard.Attempt, _ []byte) (guard.Result, error) {
 				cancel(c.cause)
 				<-ctx.Done()
 				return guard.Result{}, context.Cause(ctx)
-			}))
+			}
+			_, err := g.Do(ctx, e, guard.Func(act))
 			if !errors.Is(err, c.want) || time.Since(began) != c.after {
 				t.Errorf("%s: the act ended after %v with %v", name, time.Since(began), err)
 			}

@@ -93,7 +93,8 @@ func TestWorkFindsNoWayRoundItsTransactionAfterTheAcknowledgement(t *testing.T) 
 		db := r.open(pool)
 		for way, run := range ways {
 			root := route + "-" + way
-			_, err := r.do(db, r.Root(root, 1, service)[0], "k", func(_ context.Context, tx pgx.Tx) (guard.Result, error) {
+			carrier := r.Root(root, 1, service)[0]
+			_, err := r.do(db, carrier, "k", func(_ context.Context, tx pgx.Tx) (guard.Result, error) {
 				r.Acknowledge(root)
 				run(tx, "ROLLBACK")
 				run(tx, "INSERT INTO notes VALUES ('"+root+"')")
@@ -121,7 +122,8 @@ func TestTheGuardRefusesJustTheSQLThatEndsATransaction(t *testing.T) {
 	for i := range 4000 {
 		setting, sql := "SET LOCAL standard_conforming_strings = "+pick("on", "on", "off"), ""
 		for range 1 + random.IntN(3) {
-			sql += strings.ReplaceAll(pick("SELECT '?'", "SELECT E'?'", "SELECT text'?'", `SELECT 1 "a?"`, "SELECT $$?$$",
+			sql += strings.ReplaceAll(pick(
+				"SELECT '?'", "SELECT E'?'", "SELECT text'?'", `SELECT 1 "a?"`, "SELECT $$?$$",
 				"SELECT $a$?$a$", "SELECT $é1$?$é1$", "SELECT 1 a$$", "SELECT 1 -- ?\n", "/*?*/ commit", "--?\nAbort",
 				"ROLLBACK/*?*/WORK TO s", "ROLLBACK --?\nTO s", "SELECT CASE WHEN true THEN 1 END"), "?", noise()) + ";"
 		}

@@ -80,7 +80,8 @@ func calls(w *world) {
 
 func siblingWaits(w *world) {
 	a, sibling := w.agent(), w.guarded("k")
-	sibling.Token = w.expect(a.decide(request{Op: "spawn", Token: w.token, Service: externalService, Key: "b"}), "").Token
+	spawn := request{Op: "spawn", Token: w.token, Service: externalService, Key: "sibling"}
+	sibling.Token = w.expect(a.decide(spawn), "").Token
 	finish := w.upstream.catch(a, w.guarded("k"), "/before")
 	w.expect(a.begin(sibling)(), "IN_PROGRESS")
 	w.expect(finish(), "committed")
