@@ -17,6 +17,7 @@ func TestAcknowledgementScripts(t *testing.T) {
 		{"leader dies with holders named, and one is then cut", three, leaderDiesWithHoldersNamed},
 		{"many roots are acknowledged ahead of their leaves", three, manyRootsAheadOfTheirLeaves},
 		{"holder is cut just before a release names it", three, holderIsCutJustBeforeARelease},
+		{"holder is cut just before the release of a slow revoke names it", three, holderIsCutJustBeforeASlowRelease},
 	})
 }
 
@@ -107,16 +108,24 @@ func manyRootsAheadOfTheirLeaves(w *world) {
 }
 
 // The holder's cut is in the log, and not yet applied, when the leader submits the release and the acknowledgement.
-func holderIsCutJustBeforeARelease(w *world) {
+func holderIsCutJustBeforeARelease(w *world) { cutHolderJustBeforeARelease(w, 0) }
+
+// The revoke has dropped the holder that it named beside its fences.
+func holderIsCutJustBeforeASlowRelease(w *world) { cutHolderJustBeforeARelease(w, 300*ms) }
+
+func cutHolderJustBeforeARelease(w *world, slowBy time.Duration) {
 	roots, carriers := w.manyAgents()
 	last, holder := len(roots)-1, w.rootIn(0)
 	w.rebind(holder, carriers[last])
 	w.send(7, carriers[last], mail, habits{dawdle: 3 * time.Second})
 	w.sleep(50 * ms)
 	w.entrance = w.node(6)
-	w.network.cut(200*ms, false, fromAuthority)
+	w.network.cut(200*ms+slowBy, false, fromAuthority)
 	for _, root := range roots {
 		w.cut(root, 0)
+	}
+	if slowBy > 0 {
+		w.sleep(slowBy)
 	}
 	w.node(6).stalledUntil = w.now + 700*ms
 	w.cut(holder, 0)
