@@ -4,12 +4,12 @@
 package s3
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -65,13 +65,14 @@ func startServer(t *testing.T) *server {
 	address := fmt.Sprint("127.0.0.1:", ports.First+len(parts)-1)
 	client := must.Get(minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, "")}))
 	localtest.Eventually(t, func() error { return client.MakeBucket(t.Context(), "fence", minio.MakeBucketOptions{}) })
-	// The first write that is too large to keep inline waits many seconds for volumes.
-	const size = 4 << 20
-	localtest.Eventually(t, func() error {
-		_, err := client.PutObject(
-			t.Context(), "fence", "first", bytes.NewReader(make([]byte, size)), size, minio.PutObjectOptions{})
-		return err
-	})
+	// A new server takes its first write at once, and holds a later one up until it is 15 s old.
+	for i := range 16 {
+		localtest.Eventually(t, func() error {
+			_, err := client.PutObject(
+				t.Context(), "fence", fmt.Sprint("warm/", i), strings.NewReader("up"), 2, minio.PutObjectOptions{})
+			return err
+		})
+	}
 	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
 	s.location = "s3://fence/production?endpoint=http://" + address

@@ -12,7 +12,7 @@ var archiveMutants = []mutant{
 		{archive + "pack.go", "if !bytes.Equal(digestOf(item), at.Digest) {", "if false {"},
 	}},
 	{"GUESS_ON_FAILURE", []edit{{sink + "archivist.go", "finish(inArchive)", "finish(revoked)"}}},
-	{"NO_TOMBSTONE", []edit{{sink + "archived.go", "FenceIndex: 1, Archived: true", "Archived: true"}}},
+	{"DROP_WITHOUT_TOMBSTONE", []edit{{sink + "archived.go", "FenceIndex: 1, Archived: true", "Archived: true"}}},
 	{"DROP_HELD", []edit{{sink + "archivist.go", "if a.allEnded(p.others) {", "if true {"}}},
 	{"SHARD_DROPS_HELD", []edit{{shard + "archivist.go", "return len(h.Holders) > 0 })", "return false })"}}},
 	{"DROP_AMENDABLE", []edit{
