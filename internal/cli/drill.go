@@ -22,7 +22,7 @@ import (
 // drillFlags are the flags that change the workload, or need parsing.
 type drillFlags struct {
 	report, share, startAt string
-	rate                   float64
+	rate, archiveAfter     float64
 	seed, draw             int64
 	wide                   bool
 	// drawn is the whole workload, if it came from --draw.
@@ -99,6 +99,8 @@ only if every promise and each of the file's limits holds.`,
 	set.Float64Var((*float64)(&options.Profiles.At), "profile-at", 0, "start the profiles `SECONDS` into timed traffic")
 	set.Float64Var((*float64)(&options.Profiles.For), "profile-for", 0, "end the profiles after `SECONDS`")
 	set.Float64Var(&flags.rate, "rate", 0, "effects a second, in place of the file's")
+	set.Float64Var(&flags.archiveAfter, "archive-after", 0,
+		"archive roots `SECONDS` after they end, in place of the file's time (0: no archive)")
 	set.Int64Var(&flags.seed, "seed", 0, "the seed, in place of the file's")
 	set.Int64Var(&flags.draw, "draw", 0, "run the workload that `SEED` stands for, in place of a file")
 	set.BoolVar(&flags.wide, "wide", false, wideUsage)
@@ -158,6 +160,9 @@ func (f *drillFlags) workload(
 	}
 	if command.Flags().Changed("rate") {
 		w.EffectsPerSecond = f.rate
+	}
+	if command.Flags().Changed("archive-after") {
+		w.ArchiveAfter = workload.Seconds(f.archiveAfter)
 	}
 	if command.Flags().Changed("seed") {
 		w.Seed = f.seed

@@ -67,6 +67,7 @@ type run struct {
 	// upgraded is set once a rolling upgrade has ended.
 	upgraded *FaultInfo
 	grown    []FaultInfo
+	archive  *ArchiveInfo
 	// permitsStuck spares the audit a second wait for permits that have already outlasted one.
 	permitsStuck bool
 }
@@ -117,6 +118,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (report *Re
 		return nil, errors.Join(err, r.crashes())
 	}
 	samples := r.audit(ctx)
+	r.auditArchive(ctx)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -205,6 +207,7 @@ func (r *run) timedTraffic(ctx context.Context, injector *fault.Injector) error 
 	}
 	measuring.Go(func() { r.upgrade(ctx) })
 	measuring.Go(func() { r.grow(ctx) })
+	measuring.Go(func() { r.watchArchive(ctx) })
 	if r.Profiles.Dir != "" {
 		measuring.Go(func() { r.saveProfiles(ctx) })
 	}

@@ -113,6 +113,22 @@ func TestFloodsOverloadsAndDeadRoots(t *testing.T) {
 	}
 }
 
+func TestAnArchiveThatFailsAndARestore(t *testing.T) {
+	w := parse(t, `"duration_s": 9, "external_services": [1], "zombie_fraction": 0.2, "zombie_retry_ms": 500,
+		"archive_after_s": 0.1, "archive_outages": [{"at_s": 3, "for_s": 2}],
+		"storms": [
+			{"at_s": 0.5, "roots": 30, "over_s": 6, "pick": "random", "replace_after_s": 0.1},
+			{"at_s": 2, "roots": 20, "over_s": 5, "pick": "successors"}],
+		"faults": [{"at_s": 4, "for_s": 0.5, "kind": "wipe", "target": "ledger"}]`)
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Shards: 1, Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{"ledger_rows": 1000, "certificates": 30})
+	if a := report.Archive; a.Check.Rows < 1000 || len(a.Usage) == 0 || !(a.RestoreSeconds > 0) {
+		t.Errorf("the archive: %+v, %+v", a, a.Check)
+	}
+}
+
 func TestEveryKindOfFault(t *testing.T) {
 	w := parse(t, `"duration_s": 20, "external_services": [1],
 		"storms": [{"at_s": 1, "roots": 36, "over_s": 18, "pick": "random", "replace_after_s": 0.1}],

@@ -90,6 +90,10 @@ func (s *summary) writeEvents() {
 	for _, g := range s.Growths {
 		s.line("grown", "%s, between %.1f and %.1f s", g.What, g.Start, g.End)
 	}
+	if a := s.Archive; a != nil && a.Check != nil {
+		s.line("archived", "%d rows, and %d certificates with their ledgers; restored in %v s, with %v s unknown",
+			a.Check.Rows, a.Check.Ledgers, a.RestoreSeconds, a.UnknownSeconds)
+	}
 	if u := s.Upgrade; u != nil {
 		s.line("upgraded", "%s, between %.0f and %.0f s", u.What, u.Start, u.End)
 	}

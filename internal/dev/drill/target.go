@@ -44,6 +44,8 @@ func (o *Options) suit(w *workload.Workload) error {
 		"a rolling upgrade waits for every node to be well, and the workload has faults; leave out either")
 	refuse(o.Profiles.At < 0 || o.Profiles.At > w.Duration || o.Profiles.For < 0,
 		"--profile-at or --profile-for is outside timed traffic; choose a time within it")
+	refuse(w.ArchiveAfter > 0 && (o.Cluster != "" || o.Program != ""),
+		"archive_after_s gives a new cluster of this release an archive; leave it out, or --cluster and --program")
 	if o.Cluster != "" {
 		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate || o.Program != "",
 			"--dir, --shards, --partitions, --colocate and --program shape a new cluster, "+
@@ -132,6 +134,11 @@ func (t *target) start(ctx context.Context, w *workload.Workload, o Options) (er
 	spec := local.Spec{
 		Dir: t.dir, Binary: o.Binary, Release: o.Program, Log: o.Log,
 		Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate,
+	}
+	if spec.ArchiveAfter = w.ArchiveAfter.Duration(); spec.ArchiveAfter > 0 {
+		if spec.Archive, err = t.makeArchive(); err != nil {
+			return err
+		}
 	}
 	if !o.Colocate {
 		spec.SinksPerService = w.SinksPerService

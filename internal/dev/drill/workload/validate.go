@@ -62,6 +62,7 @@ func (w *Workload) Validate() error {
 	w.validateFleet(p)
 	w.validateTraffic(p)
 	w.validateRevokes(p)
+	w.validateArchive(p)
 	for i, peak := range w.Peaks {
 		key := fmt.Sprintf("peaks[%d].", i)
 		within(p, key+"at_s", peak.At, 0, w.Duration)
@@ -157,6 +158,18 @@ func (w *Workload) validateRevokes(p *problems) {
 		"zombie_fraction needs an interval; set zombie_retry_ms to 0.01 or more")
 	within(p, "rebind_fraction", w.RebindFraction, 0, 1)
 	within(p, "rebind_window_ms", w.RebindWindow, 0, maxMillis)
+}
+
+func (w *Workload) validateArchive(p *problems) {
+	within(p, "archive_after_s", w.ArchiveAfter, 0, maxSeconds)
+	p.require(w.ArchiveAfter > 0 || len(w.ArchiveOutages) == 0, "archive_outages needs an archive; set archive_after_s")
+	var lastEnd Seconds
+	for i, o := range w.ArchiveOutages {
+		key := fmt.Sprintf("archive_outages[%d].", i)
+		within(p, key+"at_s", o.At, lastEnd, w.Duration)
+		within(p, key+"for_s", o.For, 0, w.Duration-o.At)
+		lastEnd = o.At + o.For
+	}
 }
 
 func (w *Workload) validateStorm(p *problems, key string, s Storm) {

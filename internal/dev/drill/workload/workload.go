@@ -61,6 +61,9 @@ type Workload struct {
 	RebindFraction float64 `json:"rebind_fraction"`
 	RebindWindow   Millis  `json:"rebind_window_ms"`
 
+	ArchiveAfter   Seconds  `json:"archive_after_s,omitempty"`
+	ArchiveOutages []Outage `json:"archive_outages,omitempty"`
+
 	Peaks     []Peak             `json:"peaks,omitempty"`
 	Storms    []Storm            `json:"storms,omitempty"`
 	Surges    []Surge            `json:"surges,omitempty"`
@@ -77,6 +80,12 @@ type Peak struct {
 	At               Seconds `json:"at_s"`
 	For              Seconds `json:"for_s"`
 	EffectsPerSecond float64 `json:"effects_per_second"`
+}
+
+// Outage is a time in which the archive fails every request.
+type Outage struct {
+	At  Seconds `json:"at_s"`
+	For Seconds `json:"for_s"`
 }
 
 // Growth gives a service more partitions.
