@@ -36,8 +36,8 @@ type fairQueue[T any] struct {
 	// turns has the backlogs in the order in which they will be served.
 	turns []*backlog[T]
 
-	// limit is set once common work has been shed, to what the group serves in a quarter of MaxWait.
-	// So an overload is refused at once, and not after it has waited in vain. It holds until that queue is empty.
+	// limit is set once common work is running late, to what the group serves in a quarter of MaxWait. So an
+	// overload is refused at once, and not after it has waited in vain. It holds until that queue is empty.
 	limit int
 	// served is about the cost that was taken in the last MaxWait.
 	served           int
@@ -170,7 +170,7 @@ func (q *fairQueue[T]) removeLate(now time.Duration) (late []T) {
 		}
 		return shed
 	}
-	if sweep(&q.common) || q.limit > 0 {
+	if sweep(&q.common) || q.limit > 0 || q.common.len() > 0 && now-q.common.head().arrived > MaxWait*2/5 {
 		q.limit = max(q.served/4, minLimit)
 	}
 	q.turns = slices.DeleteFunc(q.turns, func(b *backlog[T]) bool {

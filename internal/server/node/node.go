@@ -67,7 +67,7 @@ type node struct {
 
 // Run runs a node until ctx ends, which is no error, or its disk fails, or the cluster needs a newer program.
 func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logger) error {
-	tune(c.Runtime, log)
+	tune(ctx, c, log)
 	certificates, err := loadCertificates(c)
 	if err != nil {
 		return err

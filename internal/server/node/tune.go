@@ -1,25 +1,71 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"log/slog"
+	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
 )
 
-// tune applies the settings that the environment does not override.
-func tune(settings config.Runtime, log *slog.Logger) {
+const (
+	// A node may run on oversubscribed times its even share of the machine's cores. An authority node may
+	// have twice that, since the authority alone does the work of a mass revoke.
+	oversubscribed = 8
+	// minThreads lets a busy partition's stages, its log and the collector all run at once.
+	minThreads = 6
+)
+
+// tune applies the settings that the environment does not override, until ctx ends.
+func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
+	settings := c.Runtime
 	if settings.HugePages {
 		if err := useHugePages(); err != nil {
 			log.Warn("running without huge pages, which costs more CPU", "error", err)
 		}
 	}
-	if settings.MaxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(settings.MaxProcs)
+	cores := runtime.GOMAXPROCS(0)
+	threads := cmp.Or(settings.MaxProcs, threadsFor(cores, neighbours(c.Map.Proto.Nodes, c.Map.Node(c.ID)), c.Authority))
+	if threads != cores && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(threads)
 	}
-	if settings.GCPercent > 0 && os.Getenv("GOGC") == "" {
+	switch {
+	case os.Getenv("GOGC") != "":
+	case settings.GCPercent > 0:
 		debug.SetGCPercent(settings.GCPercent)
+	default:
+		paceCollector(ctx)
 	}
+}
+
+// threadsFor returns GOMAXPROCS for one of several nodes on a machine. Go's collector works on every idle thread, so
+// with a thread for each core any one node's collection would keep the leaders of all the others waiting.
+func threadsFor(cores, nodes int, authority bool) int {
+	threads := max((oversubscribed*cores+nodes-1)/nodes, minThreads)
+	if authority {
+		threads *= 2
+	}
+	return min(threads, cores)
+}
+
+// neighbours counts the nodes whose peer address has the same host as self's, and is at least 1.
+func neighbours(nodes []*apiv1.Node, self *apiv1.Node) (count int) {
+	hostOf := func(n *apiv1.Node) string {
+		host, _, _ := net.SplitHostPort(n.GetPeerAddress())
+		if config.IsLoopback(host) {
+			return "localhost"
+		}
+		return host
+	}
+	for _, n := range nodes {
+		if !n.Removed && hostOf(n) == hostOf(self) {
+			count++
+		}
+	}
+	return max(count, 1)
 }

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+)
+
+func TestThreadsFollowANodesShareOfItsMachine(t *testing.T) {
+	for _, c := range []struct{ cores, nodes, sink, authority int }{
+		{2, 1, 2, 2}, {2, 39, 2, 2}, {8, 7, 8, 8}, {8, 39, 6, 8}, {32, 6, 32, 32}, {32, 39, 7, 14}, {32, 57, 6, 12},
+	} {
+		sink, authority := threadsFor(c.cores, c.nodes, false), threadsFor(c.cores, c.nodes, true)
+		if sink != c.sink || authority != c.authority {
+			t.Errorf("%+v: got %d and %d", c, sink, authority)
+		}
+	}
+}
+
+func TestNeighboursShareAHost(t *testing.T) {
+	nodes := []*apiv1.Node{
+		{PeerAddress: "127.0.0.1:1"}, {PeerAddress: "[::1]:2"}, {PeerAddress: "localhost:3", Removed: true},
+		{PeerAddress: "a.example:1"}, {PeerAddress: "a.example:2"}, {PeerAddress: "b.example:1"},
+	}
+	for self, want := range map[int]int{0: 2, 3: 2, 5: 1} {
+		if got := neighbours(nodes, nodes[self]); got != want {
+			t.Errorf("%s has %d neighbours, want %d", nodes[self].PeerAddress, got, want)
+		}
+	}
+}
+
+func TestOnlyABusyNodeGetsMoreHeap(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		perSecond, live uint64
+		want            int
+	}{{mib, 100 * mib, 100}, {100 * mib, 50 * mib, 400}, {4000 * mib, 256 * mib, 200}, {4000 * mib, 8000 * mib, 100}} {
+		if got := gcPercentFor(c.perSecond, time.Second, c.live); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
