@@ -207,17 +207,17 @@ var rules = []mutant{
 		{sink + "past.go", "failed := row.Outcome.FreesKey()", "failed := row.Outcome == ident.Failed"},
 	}},
 
-	// The rules by which a leader decides ahead of its log.
-	{"decides-key-under-way", []edit{
+	// The rules of model/ahead.pml, and the others by which a leader decides ahead of its log.
+	{"DECIDES_KEY_UNDER_WAY", []edit{
 		{sink + "queue.go", "decides && (unsure || ", "decides && ("},
 	}},
-	{"decides-under-fence", []edit{
+	{"DECIDES_UNDER_FENCE", []edit{
 		{sink + "queue.go", " || r.fencesUnderWay[w.root] > 0) {", ") {"},
 	}},
-	{"overtaken-by-fence", []edit{
+	{"OVERTAKEN_BY_FENCE", []edit{
 		{sink + "effects.go", "if len(run.overtaking) > 0 &&", "if len(run.overtaking) < 0 &&"},
 	}},
-	{"blind-to-earlier-writes", []edit{
+	{"BLIND_TO_EARLIER_WRITES", []edit{
 		{sink + "effects.go", "append(run.earlier, earlier.writes)", "nil"},
 	}},
 	{"fresh-key-under-way", []edit{
