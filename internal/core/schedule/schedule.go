@@ -29,6 +29,8 @@ const (
 
 	// maxInFlight bounds how many entries a fence or a cut can find ahead of it.
 	maxInFlight = 3
+	// maxDrafts lets a leader choose the work of one entry while the one before is put together.
+	maxDrafts = 2
 	// overlapAfter is how long an entry that is not full waits for those in flight, which on a slow link take long.
 	overlapAfter = 6 * time.Millisecond
 
@@ -55,9 +57,9 @@ type Scheduler[T any] struct {
 	patientUntil time.Duration
 	forecast     forecast
 
-	suspended bool
-	inFlight  int
-	overlapAt time.Duration
+	// inFlight counts the drafts too.
+	inFlight, drafts int
+	overlapAt        time.Duration
 }
 
 // New returns an empty scheduler. Both functions are called only by Step, and own the slice.
@@ -113,8 +115,8 @@ func (s *Scheduler[T]) Hurry() {
 	}
 }
 
-// Suspend says whether Step must make no entries for now, because earlier ones are still being put together.
-func (s *Scheduler[T]) Suspend(suspended bool) { s.suspended = suspended }
+// Drafting says how many of the entries that Step has asked for are still being put together on other goroutines.
+func (s *Scheduler[T]) Drafting(entries int) { s.drafts = entries }
 
 // Step sheds and proposes what is due. It returns when it should run again, if nothing is added or applied before.
 func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
@@ -136,7 +138,7 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 	waiting, due := s.urgent.cost+s.live.cost, time.Duration(0)
 	switch {
-	case s.suspended, s.inFlight >= maxInFlight:
+	case s.drafts >= maxDrafts, s.inFlight-s.drafts >= maxInFlight:
 		return never
 	case s.urgent.cost+s.live.ready(now) >= entryCost:
 		return 0

@@ -94,7 +94,7 @@ func (m *machine) known(op *Op, s carrierRoots) Status {
 		open.contested = true
 		return inProgress
 	default:
-		m.result.Row.Attempt = open.attempt
+		m.result.Row.Attempt, m.result.permit = open.attempt, open
 		return Permitted
 	}
 }
@@ -134,7 +134,7 @@ func (m *machine) run(op *Op, at stamp, out *applied) Status {
 			return inProgress
 		}
 		m.record.Attempts++
-		m.permits.open(op, root, m.record.Attempts, at.timeMs)
+		m.result.permit = m.permits.open(op, root, m.record.Attempts, at.timeMs)
 		m.result.Row.Attempt = m.record.Attempts
 		return Permitted
 	}

@@ -25,7 +25,7 @@ type delivery struct {
 	due   replica.Instant
 }
 
-// deliver proposes the items at once, ahead of the effects that are waiting, which then share their sync.
+// deliver proposes the items ahead of the effects that are waiting, which then share their sync.
 func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 	if err := checkFeed(d.Items); err != nil {
 		reply(nil, err)
@@ -35,6 +35,16 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 		r.queueDelivery(d, newFences{}, reply)
 		return
 	}
+	if few := r.feeds.add(func() { r.proposeFeed(d, reply) }, r.leader.Now()); few {
+		r.feeds.flush()
+		r.scheduler.Hurry()
+		if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
+			r.leader.Hurry()
+		}
+	}
+}
+
+func (r *role) proposeFeed(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 	var fences []ident.Root
 	for _, item := range d.Items {
 		if item.Fence != nil {
@@ -53,10 +63,6 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 		r.expectLateConfirmations(applied.unconfirmed)
 		r.queueDelivery(d, applied, reply)
 	})
-	r.scheduler.Hurry()
-	if len(fences) > 0 {
-		r.leader.Hurry()
-	}
 }
 
 // queueDelivery has the wanted leaves made, after those without which a root cannot be acknowledged.

@@ -44,16 +44,13 @@ type effectsRun struct {
 	out    applied
 }
 
-// maxDrafts lets the leader decide one entry while the service runs the one before.
-const maxDrafts = 2
-
 // queueRun takes effects that are new and authorized.
 func (r *role) queueRun(work []waitingOp, done func()) {
 	r.drafts = append(r.drafts, &effectsRun{work: work, done: done, timeMs: r.leader.WallTime().UnixMilli()})
 	if len(r.drafts) == 1 {
 		r.startRun()
 	}
-	r.scheduler.Suspend(len(r.drafts) == maxDrafts)
+	r.scheduler.Drafting(len(r.drafts))
 }
 
 func (r *role) startRun() {
@@ -64,7 +61,7 @@ func (r *role) startRun() {
 	}
 	r.leader.Offload(replica.Urgent, func() { r.execute(run) }, func() {
 		r.drafts = slices.Delete(r.drafts, 0, 1)
-		r.scheduler.Suspend(false)
+		r.scheduler.Drafting(len(r.drafts))
 		r.proposeRun(run)
 		if len(r.drafts) > 0 {
 			r.startRun()
@@ -103,6 +100,7 @@ func (r *role) proposeRun(run *effectsRun) {
 		r.leaveLog(run.work)
 		r.answerOps(run.work, run.out.result)
 	})
+	r.feeds.flush()
 }
 
 // execute runs the service, and makes the entry and the results. Of the machine it uses only the service.

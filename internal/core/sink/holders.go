@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
@@ -13,30 +12,26 @@ import (
 const aliveFor = 6 * time.Second
 
 // check tells a holder whether to act, and notes that it is alive.
-func (r *role) check(op *Op, view slotRanges) Status {
-	open := r.permits.find(op.Carrier, op.Key)
-	if open == nil || open.attempt != op.Attempt || open.stop != nil {
+func (r *role) check(open *permit, attempt uint64, at conditions) Status {
+	if open == nil || open.closed || open.attempt != attempt || open.stop != nil {
 		return Stop
 	}
-	open.checkedMs, open.heardAt = r.leader.WallTime().UnixMilli(), r.leader.Now()
-	if r.fencedFor(r.rootsOf(op.Carrier), open.root) || !view.contain(open.root.Slot()) {
+	open.checkedMs, open.heardAt = at.wallMs, at.now
+	if open.isFenced() || !at.view.contain(open.root.Slot()) {
 		return Stop
 	}
 	r.result.Row.Attempt, r.result.Proceed = open.attempt, true
 	return Permitted
 }
 
-// checkAdmitted adds a check to the encoded result of an operation, if that gives its holder a permit.
+// checkAdmitted adds a check to the encoded result of an operation that has given its holder a permit.
 // The answer is about to leave, so the check is as fresh on arrival as one that the holder asked for.
-func (r *role) checkAdmitted(encodedOp, result []byte, view slotRanges) []byte {
+func (r *role) checkAdmitted(open *permit, result []byte, at conditions) []byte {
 	if Status(result[0]) != Permitted {
 		return result
 	}
-	var op Op
-	op.decode(&codec.Reader{Rest: encodedOp})
-	r.result.Decode(&codec.Reader{Rest: result})
-	op.Attempt = r.result.Row.Attempt
-	r.check(&op, view)
+	r.result.Status, r.result.Row.Attempt, r.result.Proceed = Permitted, open.attempt, false
+	r.check(open, open.attempt, at)
 	return r.result.append(result[:0])
 }
 

@@ -36,6 +36,7 @@ type role struct {
 	// held has the effects that cannot be decided until one of those is applied.
 	held []waitingOp
 
+	feeds feedPace
 	// deliveries has those that wait for their leaves.
 	deliveries     []*delivery
 	leavesUnderWay map[ident.Root]int
@@ -95,6 +96,7 @@ func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
 	r.reportDrained()
-	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now), r.scheduler.Step(now),
-		r.searcher.Step(now), r.answerDeliveries(now), r.serveLists(now), r.wakeResolvers(now))
+	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),
+		r.proposeLateFeeds(now), r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
+		r.serveLists(now), r.wakeResolvers(now))
 }

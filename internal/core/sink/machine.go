@@ -157,6 +157,8 @@ type applied struct {
 	// results has the encoded results, the i-th of them from ends[i] to ends[i+1].
 	results []byte
 	ends    []int
+	// permits has, for each result of Apply, the permit that it gives its holder, or nil.
+	permits []*permit
 	// drained has the fenced roots whose last permit the entry settled.
 	drained []ident.Root
 }
@@ -192,6 +194,7 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 		m.cursor.reset(in.Bytes(), m.ledger.WarmAppends)
 		if entry.Awaited && out.ends == nil {
 			out.reserve(int(count))
+			out.permits = make([]*permit, 0, count)
 		}
 		for range count {
 			op := m.cursor.next()
@@ -202,6 +205,7 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 			m.result.Status = m.run(op, at, out)
 			if entry.Awaited {
 				out.add(&m.result)
+				out.permits = append(out.permits, m.result.permit)
 			}
 		}
 	}

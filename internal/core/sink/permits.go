@@ -33,6 +33,7 @@ type permit struct {
 	status int
 	// fencedBytes is what it adds to permits.fencedBytes.
 	fencedBytes int
+	closed      bool
 
 	// Hints for resolvers, which are not replicated and decide no outcome: when the
 	// holder last checked the permit, and whether another holder is waiting for its key.
@@ -43,6 +44,9 @@ type permit struct {
 	// seenAt is when this node first measured its silence.
 	seenAt replica.Instant
 }
+
+// isFenced reports whether its root is fenced, and is false for nil.
+func (p *permit) isFenced() bool { return p != nil && p.fencedBytes > 0 }
 
 // row describes a permit whose holder has stopped.
 func (p *permit) row() ledger.Row {
@@ -117,11 +121,13 @@ func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
 }
 
 // open copies the operation, so that a permit does not keep its whole entry alive.
-func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64) {
+func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64) *permit {
 	size := len(root) + len(admit.Carrier.Birth) + len(admit.Key) + len(admit.Holder) + len(admit.Operation) +
 		len(admit.VoidScope) + 64
 	buf := admit.Append(append(make([]byte, 0, size), root...))
-	ps.add(&permit{attempt: attempt, root: viewRoot(buf[:len(root)]), timeMs: timeMs, encoded: buf[len(root):]})
+	p := &permit{attempt: attempt, root: viewRoot(buf[:len(root)]), timeMs: timeMs, encoded: buf[len(root):]}
+	ps.add(p)
+	return p
 }
 
 func (ps *permits) add(p *permit) {
@@ -192,6 +198,7 @@ func (ps *permits) noteFence(root ident.Root) {
 
 // close removes the permit, and reports whether it was its root's last.
 func (ps *permits) close(p *permit) (last bool) {
+	p.closed = true
 	delete(ps.byEffect, effectOf(p.admit.Carrier, p.admit.Key))
 	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)

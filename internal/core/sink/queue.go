@@ -31,6 +31,8 @@ type waitingOp struct {
 	fingerprint uint64
 	// reserved says that an Admit has room for a permit under root, and fresh that its key has no past.
 	reserved, fresh bool
+	// settles says that it is a Settle. The leader need not track its key, which has a permit until it is applied.
+	settles bool
 }
 
 func (w *waitingOp) cost() int { return schedule.Cost(1, len(w.encoded)) }
@@ -90,8 +92,10 @@ func (r *role) split(data []byte, request *opsRequest) (work []waitingOp, ok boo
 			return nil, false
 		}
 		work = append(work, waitingOp{encoded: from[:len(from)-len(in.Rest)], request: request, position: len(work)})
-		if op.createsEffect() {
-			work[len(work)-1].root = op.Carrier.Birth
+		if w := &work[len(work)-1]; op.createsEffect() {
+			w.root = op.Carrier.Birth
+		} else {
+			w.settles = op.Kind == Settle
 		}
 	}
 	r.splitting = work
@@ -138,9 +142,9 @@ func (r *role) enqueue(op *Op, w *waitingOp, now replica.Instant) bool {
 	if w.root != "" {
 		return r.scheduler.Add(w.root, cost, w.request.arrived, *w)
 	}
-	if s := r.rootsOf(op.Carrier); s.birthFenced {
-		r.scheduler.Hurry() // The revoke is probably waiting for this.
-	} else if op.Kind == Settle && len(s.granted) == 0 {
+	if r.permits.fencedBytes > 0 && r.permits.find(op.Carrier, op.Key).isFenced() {
+		r.scheduler.Hurry() // A revoke is waiting for this.
+	} else if op.Kind == Settle {
 		return r.scheduler.AddDeferrable(cost, now, *w)
 	}
 	return r.scheduler.AddUrgent(cost, *w)
@@ -166,8 +170,13 @@ func (r *role) takeTurn(work []waitingOp, done func()) {
 	at.itsTurn = true
 	decides := !r.names.Group.External && r.leader.Version() >= topology.ThirdVersion
 	var diverted []*opsRequest
-	taken := work[:0]
-	r.each(work, r.ledger.WarmFinds, func(op *Op, w *waitingOp) {
+	settles := 0
+	for ; settles < len(work) && work[settles].settles; settles++ {
+		work[settles].request.logged++
+	}
+	taken := work[:settles]
+	r.each(work[settles:], r.ledger.WarmFinds, func(op *Op, w *waitingOp) {
+		w.settles = false
 		if op.createsEffect() && !r.divert(op, w, r.screen(op, w, at)) {
 			diverted = append(diverted, w.request)
 			return
@@ -217,21 +226,24 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 	replica.Propose(r.leader, entry, func(out *applied) {
 		done()
 		r.drained = append(r.drained, out.drained...)
-		view := r.view.current(r.leader.Now())
+		at := r.conditions()
 		r.leaveLog(work)
 		r.answerOps(work, func(i int) []byte {
-			if !work[i].request.answersAtOnce() {
+			if out.permits[i] == nil || !work[i].request.answersAtOnce() {
 				return out.result(i)
 			}
-			return r.checkAdmitted(work[i].encoded, out.result(i), view)
+			return r.checkAdmitted(out.permits[i], out.result(i), at)
 		})
 	})
+	r.feeds.flush()
 }
 
 // leaveLog takes operations that have been applied, or will not be proposed after all.
 func (r *role) leaveLog(work []waitingOp) {
 	for i := range work {
-		decrement(r.keysUnderWay, work[i].fingerprint)
+		if !work[i].settles {
+			decrement(r.keysUnderWay, work[i].fingerprint)
+		}
 		work[i].request.logged--
 	}
 	if len(work) > 0 {

@@ -56,6 +56,9 @@ type Result struct {
 	Row ledger.Row
 	// Proceed goes with Permitted. It says that the permit passed a check as this answer left the leader.
 	Proceed bool
+
+	// permit goes with Permitted, and never leaves the node.
+	permit *permit
 }
 
 func (r *Result) append(b []byte) []byte {

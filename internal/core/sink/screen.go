@@ -17,6 +17,7 @@ const (
 // conditions are what holds for every operation of one request or turn.
 type conditions struct {
 	now       replica.Instant
+	wallMs    int64
 	view      slotRanges
 	lowOnDisk bool
 	// itsTurn is false for an operation that is about to be queued, whose key and room can wait.
@@ -25,7 +26,9 @@ type conditions struct {
 
 func (r *role) conditions() conditions {
 	now := r.leader.Now()
-	return conditions{now: now, view: r.view.current(now), lowOnDisk: r.leader.LowOnDisk()}
+	return conditions{
+		now: now, wallMs: r.leader.WallTime().UnixMilli(), view: r.view.current(now), lowOnDisk: r.leader.LowOnDisk(),
+	}
 }
 
 // unsearched is no answer. It is screen's word for an operation whose key may be in the store.
@@ -40,7 +43,7 @@ const unsearched Status = 0xff
 func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 	r.result = Result{}
 	if op.Kind == Check {
-		return r.explainCheck(op, r.check(op, at.view))
+		return r.explainCheck(op, r.check(r.permits.find(op.Carrier, op.Key), op.Attempt, at))
 	}
 	if r.stream.Started() && r.needsArchive(op, r.rootsOf(op.Carrier)) {
 		return inArchive

@@ -5,10 +5,13 @@ import (
 	"math/rand/v2"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
 )
+
+const maxIdleWorkers = 4
 
 // shell is the real replica.Shell.
 type shell struct {
@@ -18,6 +21,10 @@ type shell struct {
 	// mailboxes has each actor's *mailbox, by its name.
 	mailboxes sync.Map
 
+	// jobs reaches the workers that are idle.
+	jobs chan func()
+	idle atomic.Int32
+
 	// starting orders new goroutines against stop.
 	starting sync.Mutex
 	running  sync.WaitGroup
@@ -26,7 +33,7 @@ type shell struct {
 }
 
 func newShell(network replica.Network) *shell {
-	s := &shell{Network: network, failed: make(chan error, 1)}
+	s := &shell{Network: network, failed: make(chan error, 1), jobs: make(chan func())}
 	s.stopped, s.halt = context.WithCancel(context.Background())
 	return s
 }
@@ -53,7 +60,30 @@ func (s *shell) Background(job func()) {
 	}
 }
 
-func (s *shell) Compute(job func()) { s.Background(job) }
+// Compute hands the job to a goroutine that has run one before, if one is idle. Its stack has grown already.
+func (s *shell) Compute(job func()) {
+	select {
+	case s.jobs <- job:
+	default:
+		s.Background(func() { s.work(job) })
+	}
+}
+
+func (s *shell) work(job func()) {
+	for {
+		job()
+		if s.idle.Add(1) > maxIdleWorkers {
+			s.idle.Add(-1)
+			return
+		}
+		select {
+		case job = <-s.jobs:
+			s.idle.Add(-1)
+		case <-s.stopped.Done():
+			return
+		}
+	}
+}
 
 func (s *shell) Fail(err error) {
 	s.halt()

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxActing bounds one service's external effects under way on a node.
-	maxActing = 1 << 14
+	maxActing = 1 << 16
 	// actTimeout frees the place of an effect whose upstream hangs. Its permit stays open.
 	actTimeout = time.Minute
 	// stopTimeout is how long a stopping node waits for its external effects to settle.

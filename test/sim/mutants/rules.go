@@ -192,7 +192,7 @@ var rules = []mutant{
 		{sink + "eviction.go", "case refusal == staleView:", "case false:"},
 	}},
 	{"admission-not-checked", []edit{
-		{sink + "holders.go", "	r.check(&op, view)\n", "	r.result.Proceed = true\n"},
+		{sink + "holders.go", "	r.check(open, open.attempt, at)\n", "	r.result.Proceed = true\n"},
 	}},
 	{"person-fails-live-holder", []edit{
 		{sink + "holders.go", "open.checkedMs, open.heardAt =", "_, _ ="},
