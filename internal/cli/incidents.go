@@ -76,9 +76,13 @@ func newIncidentShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.C
 				if err := cmp.Or(facts.flush(), writeEpochs(w, report.set, len(report.set))); err != nil {
 					return err
 				}
-				report.Next = append(cluster.nextSteps(report.set), nextStep{"To hand over the evidence", []string{
-					cluster.commandLine("bundle --out incident.zip --incident-id "+i.Id, ""),
-				}})
+				report.Next = cluster.nextSteps(report.set)
+				if left := int(i.Roots) - len(report.set); left > 0 {
+					say(w, "and %d more, which are not counted below", left)
+				} else {
+					bundle := cluster.commandLine("bundle --out incident.zip --incident-id "+i.Id, "")
+					report.Next = append(report.Next, nextStep{"To hand over the evidence", []string{bundle}})
+				}
 				return report.writeText(w)
 			})
 		},

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,7 +24,8 @@ import (
 
 func TestSeeingBeforeAndAfter(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Shards: 2}, aBusyAgent, anIncidentFoundAgain, manyOpenPermits, anExportSince)
+	onShift(t, local.Spec{Shards: 2}, aBusyAgent, anIncidentFoundAgain, manyOpenPermits, anExportSince,
+		countsUnderTrafficAndKills)
 }
 
 func (s *shift) pay(token string, keys ...string) {
@@ -56,9 +58,11 @@ func aBusyAgent(s *shift) {
 	s.pay(tokens[2], numbered(6000)...)
 	s.pay(tokens[2], "the-last")
 	admit := func(key, operation string) string {
-		return s.run("permit", "admit", "crm", key, "--holder", "h", "--operation", operation, "--token", tokens[1]).ends(0)
+		return s.run("permit", "admit", "crm", key, "--holder", "h", "--operation", operation,
+			"--token", tokens[1]).ends(0)
 	}
-	s.run("permit", "settle", admit("a", "POST /notes"), "--outcome", "unknown", "--upstream-finished", "--as-holder").ends(0)
+	s.run("permit", "settle", admit("a", "POST /notes"), "--outcome", "unknown", "--upstream-finished",
+		"--as-holder").ends(0)
 	s.run("permit", "amend", "crm", "busy/1/2", "a", "--outcome", "committed", "--note", "seen").ends(0)
 	admit("b", "DELETE /customers/7")
 	// Another root's rows lie between this one's and the end of the ledger.
@@ -88,11 +92,13 @@ func anIncidentFoundAgain(s *shift) {
 	for i := range 8 {
 		roots = append(roots, fmt.Sprint("found/", i))
 		token := s.run("root", "create", roots[i], "--service", "payments", "--label", "scene=found").ends(0)
-		s.pay(strings.Fields(s.run("spawn", "payer", "planner", "--service", "payments", "--token", token).ends(0))[0], "k")
+		carriers := s.run("spawn", "payer", "planner", "--service", "payments", "--token", token).ends(0)
+		s.pay(strings.Fields(carriers)[0], "k")
 	}
 	revoker, auditor := s.keyFor("revoker"), s.keyFor("auditor")
 	for _, part := range [][]string{roots[:3], roots[3:7]} {
-		s.run(append([]string{"revoke", "--reason", "INC-7: Key Leaked", "--yes", "--key", revoker}, part...)...).ends(0)
+		s.run(append([]string{"revoke", "--reason", "INC-7: Key Leaked", "--yes", "--key", revoker}, part...)...).
+			ends(0)
 	}
 	s.run("revoke", roots[7], "--reason", "INC-7: Key Leaked", "--yes").ends(0)
 	s.run("revoke", "--label", "scene=found", "--reason", "mine", "--yes").
@@ -163,10 +169,57 @@ func anExportSince(s *shift) {
 	s.decode(s.run("ledger", "export", "exported").ends(0), &row)
 	since := time.UnixMilli(row.TimeMs + 1).Format(time.RFC3339Nano)
 	s.pay(token, "after")
-	if rows := s.run("ledger", "export", "exported", "--since", since, "--csv").ends(0, ",after,"); strings.Contains(rows, "before") {
+	rows := s.run("ledger", "export", "exported", "--since", since, "--csv").ends(0, ",after,")
+	if strings.Contains(rows, "before") {
 		s.Errorf("it exported:\n%s", rows)
 	}
 	s.run("ledger", "export", "exported", "--since", "yesterday").ends(1, "neither a time")
+}
+
+// countsUnderTrafficAndKills holds each count between the receipts before the question and the commits sent after it.
+func countsUnderTrafficAndKills(s *shift) {
+	token := localtest.Carrier(s, s.api, "watched", "payments")
+	var sent, received atomic.Uint64
+	var over atomic.Bool
+	var traffic errgroup.Group
+	for range 32 {
+		traffic.Go(func() (err error) {
+			for err == nil && !over.Load() {
+				_, err = s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{
+					Token: token, Key: fmt.Sprint(sent.Add(1)), Payload: []byte(`{"to":"a","cents":1}`),
+				})
+				received.Add(1)
+			}
+			return err
+		})
+	}
+	defer func() {
+		over.Store(true)
+		s.must(traffic.Wait())
+	}()
+	watchUntil := func(receipts uint64) {
+		localtest.Eventually(s, func() error {
+			least := received.Load()
+			seen, err := s.api.GetActivity(s.Context(), &apiv1.GetActivityRequest{Root: "watched"})
+			if err != nil || len(seen.Unreachable) > 0 {
+				return errors.Join(err, errors.New("the partition has not answered"))
+			}
+			if got, most := seen.Carriers[0].Committed, sent.Load(); got < least || got > most ||
+				len(seen.Latest) < int(min(least, 20)) {
+				s.Fatalf("it counts %d effects and names %d, want %d to %d", got, len(seen.Latest), least, most)
+			}
+			if least < receipts {
+				return errors.New("there is too little traffic")
+			}
+			return nil
+		})
+	}
+	s.each("payments", func(node string) error {
+		watchUntil(received.Load() + 500)
+		s.must(s.cluster.Kill(node))
+		watchUntil(received.Load() + 500)
+		return errors.Join(s.cluster.Restart(node), s.cluster.WaitReady(s.Context()))
+	})
 }
 
 func TestAnIncidentOutlastsItsAuditEvents(t *testing.T) {

@@ -102,6 +102,8 @@ func anEpochThatTheNewLeaderCannotConfirm(s *shift) {
 		s.Fatalf("SignIndex got %q", refusal)
 	}
 
+	s.run("revocation", root, "bystander").ends(3, root+" +1 +unconfirmed", "bystander +1 +live")
+
 	command := []string{"revoke", root, "bystander", "--reason", "leak", "--yes", "--out", "out", "--wait"}
 	s.run(append(command, "2s")...).ends(3, "1 of 2 acknowledged", "cannot confirm yet")
 	s.are("acknowledged", "bystander")
@@ -137,6 +139,14 @@ func aLeakedToken(s *shift) {
 	keepsSecret(revoke("--from", "list"), 0, "3 of 3 acknowledged")
 	s.are("acknowledged", "leaked-1", "leaked-2")
 	s.are("live", "leaked-0")
+
+	moved := localtest.Carrier(s, s.api, "left", "payments")
+	s.roots("heir-1", "heir-2")
+	s.rebind("heir-1", "left/1/1")
+	keepsSecret(revoke(moved), 1, "token of left/1/1 still acts.*heir-1/1")
+	s.rebind("heir-2", "left/1/1")
+	keepsSecret(revoke(moved, "heir-1"), 1, "still acts.*heir-2/1")
+	keepsSecret(revoke(moved, "heir-2"), 0)
 }
 
 // aForwardedPort leaves the map with addresses at which nothing answers the command.

@@ -104,7 +104,8 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
 	report.Unreached, report.shown = plan.Unreached(), progress.shownOn(command.OutOrStdout())
 	report.dir, report.reason, report.Next = r.folder.Dir, r.reason, r.cluster.nextSteps(plan.Epochs)
-	return errors.Join(r.output.print(command, report, report.writeText), report.conclude(plan, failure))
+	return errors.Join(r.output.print(command, report, report.writeText), report.conclude(plan, failure),
+		plan.CheckLeaked(command.Context(), c))
 }
 
 // plan does everything that can fail before a root is touched.

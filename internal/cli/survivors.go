@@ -82,7 +82,8 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	others := nextStep{Purpose: "To see the other revokes, under which a shared carrier may have a call open"}
 	look := nextStep{Purpose: "To see the calls that may still land"}
 	declare := nextStep{
-		Purpose: "If the service's owner vouches for it, a key with the role operator can end such calls, now and later",
+		Purpose: "If the service's owner vouches for it, " +
+			"a key with the role operator can end such calls, now and later",
 	}
 	settle := nextStep{
 		Purpose: "Once the upstream shows a call's OUTCOME (committed, failed, or unknown --upstream-finished)",

@@ -1,10 +1,18 @@
 package incident
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -22,6 +30,64 @@ func (l *List) checkTokens(cluster string) {
 			l.complain(e.line, "this token is of the cluster %s; give that one as --cluster", theirs)
 		}
 	}
+}
+
+// CheckLeaked returns an error if the list has a token whose carrier was rebound, and so may still act.
+func (p *Plan) CheckLeaked(ctx context.Context, c *client.Client) error {
+	if p.request.List == nil {
+		return nil
+	}
+	var failures []error
+	for _, e := range p.request.List.entries {
+		leaked, err := token.Parse(secrets.FindString(e.text))
+		if err != nil || e.remark {
+			continue
+		}
+		at := slices.IndexFunc(p.Epochs, func(r *apiv1.Revocation) bool { return keyOf(r) == leaked.Carrier.Birth })
+		if at >= 0 {
+			failures = append(failures, checkStopped(ctx, c, leaked.Carrier.String(), p.Epochs[at]))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// checkStopped follows a carrier from root to root, through their certificates.
+func checkStopped(ctx context.Context, c *client.Client, carrier string, holder *apiv1.Revocation) error {
+	for holder.Rebound+holder.Indeterminate > 0 && IsFinal(holder) {
+		envelope, err := fetchEnvelope(ctx, c, holder)
+		if err != nil {
+			return err
+		}
+		next, err := reboundTo(envelope, carrier)
+		if err != nil || next.Root == "" {
+			return err
+		}
+		if holder, err = Patiently(ctx, c.GetRevocation, next); err != nil {
+			return err
+		}
+		if IsLive(holder) {
+			return fmt.Errorf("the token of %s still acts, since that carrier was rebound to %s; revoke that root too",
+				carrier, Name(holder))
+		}
+	}
+	return nil
+}
+
+// reboundTo reads a certificate without verifying it: it only decides a warning, and there may be no trust file.
+func reboundTo(envelope []byte, carrier string) (*apiv1.RootEpoch, error) {
+	var signed struct{ Payload []byte }
+	var statement struct {
+		Predicate struct{ Carriers []certificate.Carrier }
+	}
+	if err := cmp.Or(json.Unmarshal(envelope, &signed), json.Unmarshal(signed.Payload, &statement)); err != nil {
+		return nil, err
+	}
+	for _, c := range statement.Predicate.Carriers {
+		if c.ID == carrier {
+			return &apiv1.RootEpoch{Root: c.ReboundTo, Epoch: c.ReboundToEpoch}, nil
+		}
+	}
+	return &apiv1.RootEpoch{}, nil
 }
 
 func whySecretIsUnknown(secret string) string {

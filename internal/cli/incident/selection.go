@@ -26,7 +26,7 @@ type Selection struct {
 func (s Selection) Find(ctx context.Context, c *client.Client, states ...string) (set Epochs, err error) {
 	if s.List != nil {
 		s.List.checkTokens(c.Map().ClusterId)
-		return s.List.Resolve(ctx, c.GetRevocation)
+		return s.List.Resolve(ctx, stateAt(c))
 	}
 	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer, States: states},
 		func(root *apiv1.Root) error {
@@ -38,6 +38,23 @@ func (s Selection) Find(ctx context.Context, c *client.Client, states ...string)
 			"check the labels, the issuer and the roots' states with `rootfence root list`")
 	}
 	return set.distinct(), err
+}
+
+// stateAt is GetRevocation, which fails for an epoch that a new leader cannot confirm. A revoker's dry run does not.
+func stateAt(c *client.Client) Lookup {
+	return func(ctx context.Context, epoch *apiv1.RootEpoch) (*apiv1.Revocation, error) {
+		soon, cancel := context.WithTimeout(ctx, firstPatience)
+		defer cancel()
+		state, err := c.GetRevocation(soon, epoch)
+		if !IsPassing(err) {
+			return state, err
+		}
+		preview, err := c.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, DryRun: true})
+		if err == nil && preview.Revocations[0].Unconfirmed {
+			return preview.Revocations[0], nil
+		}
+		return c.GetRevocation(ctx, epoch)
+	}
 }
 
 // whyNothing is the error for labels and an issuer that match no unfinished epoch. It says who came first, if anyone.

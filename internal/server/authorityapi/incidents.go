@@ -45,7 +45,9 @@ func (a *Server) ListIncidents(
 	}
 	limit := int(min(cmp.Or(r.Limit, defaultIncidents), relay.FullPage))
 	// Looking one pause further back shows which incidents began before sinceMs.
-	request := &pb.ListCuts{SinceMs: max(r.SinceMs, audit.PauseMs) - audit.PauseMs, UntilMs: r.UntilMs, Contains: r.Contains}
+	request := &pb.ListCuts{
+		SinceMs: max(r.SinceMs, audit.PauseMs) - audit.PauseMs, UntilMs: r.UntilMs, Contains: r.Contains,
+	}
 	runs, completeAfter, err := a.readCuts(ctx, request, func(runs []*pb.CutRun) bool {
 		return len(runs) > limit && len(joinRuns(runs)) > limit
 	})

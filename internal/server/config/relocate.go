@@ -81,7 +81,7 @@ func (r *Relocation) CheckFree(ctx context.Context) error {
 	dialer := net.Dialer{Timeout: probeTimeout}
 	for _, address := range r.claims {
 		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
-			return errors.Join(conn.Close(), fmt.Errorf("%s is in use, so %s could not start, and nothing was changed; "+
+			return errors.Join(conn.Close(), fmt.Errorf("%s is in use, so %s could not start; nothing was changed: "+
 				"choose other ports, or first stop what listens there", address, r.node.Name))
 		}
 	}
