@@ -75,10 +75,6 @@ func unreachedLines(shards []string) []string {
 
 func waitText(w *apiv1.Wait) string {
 	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
-	return text + permitFacts(w)
-}
-
-func permitFacts(w *apiv1.Wait) string {
 	var facts []string
 	add := func(known bool, fact string) {
 		if known {
@@ -90,9 +86,9 @@ func permitFacts(w *apiv1.Wait) string {
 	add(w.Voidable, "a resolver can decide it")
 	add(w.EndsInMs > 0, "it ends by itself within the declared time")
 	if len(facts) == 0 {
-		return ""
+		return text
 	}
-	return " (" + strings.Join(facts, "; ") + ")"
+	return text + " (" + strings.Join(facts, "; ") + ")"
 }
 
 // permitWaits returns the permits that the set is known to wait for.
@@ -117,7 +113,7 @@ func waitLines(set incident.Epochs) []string {
 			case w.Step == "fence":
 				fences[fmt.Sprintf("%s (%s)", waitText(w), w.Group)]++
 			case w.Step == "permit" && sumUp:
-				calls[w.Service+permitFacts(w)]++
+				calls[strings.TrimSuffix(w.Service+": "+w.Operation, ": ")]++
 			default:
 				others = append(others, fmt.Sprintf("%s waits for %s", incident.Name(r), waitText(w)))
 			}
@@ -130,15 +126,13 @@ func waitLines(set incident.Epochs) []string {
 	// The commonest come first, since an operation may have an id in its path, and so be each call's own.
 	kinds := slices.Sorted(maps.Keys(calls))
 	slices.SortStableFunc(kinds, func(a, b string) int { return calls[b] - calls[a] })
-	rest := 0
-	for i, kind := range kinds {
-		if i < commandsPerStep {
-			lines = append(lines, fmt.Sprintf("waits for %s at %s", count(calls[kind], "permit"), kind))
-		} else {
-			rest += calls[kind]
-		}
+	// An epoch's state counts all of its permits, and names only some.
+	rest := newRevokeReport(set).OpenPermits
+	for _, kind := range kinds[:min(len(kinds), commandsPerStep)] {
+		lines = append(lines, fmt.Sprintf("waits for %s at %s", count(calls[kind], "permit"), kind))
+		rest -= calls[kind]
 	}
-	if rest > 0 {
+	if sumUp && rest > 0 {
 		lines = append(lines, "waits for "+count(rest, "other permit"))
 	}
 	return append(lines, others...)
