@@ -92,8 +92,8 @@ func reboundTo(envelope []byte, carrier string) (*apiv1.RootEpoch, error) {
 
 func whySecretIsUnknown(secret string) string {
 	if !strings.HasPrefix(secret, token.Prefix) {
-		return "this is an API key; find its name with `rootfence key list`, end it with `rootfence key revoke NAME`, " +
-			"and name its roots with --issuer NAME"
+		return "this is an API key; find its name with `rootfence key list`, " +
+			"end it with `rootfence key revoke NAME`, and name its roots with --issuer NAME"
 	}
 	leaked, err := token.Parse(secret)
 	if err != nil {

@@ -18,7 +18,7 @@ func TestCutsAreFoundByWhoAndWhyAcrossRestarts(t *testing.T) {
 	const pauseAt = 3500
 	l, want := Open(db), map[string]string{}
 	for n := range 5200 {
-		event := &apiv1.AuditEvent{TimeMs: int64(n), Actor: "bot", Action: "create-root", Target: fmt.Sprint("a/", n, "/2")}
+		event := &apiv1.AuditEvent{TimeMs: int64(n), Actor: "bot", Target: fmt.Sprint("a/", n, "/2")}
 		if n >= pauseAt {
 			event.TimeMs += PauseMs + 100
 		}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -50,7 +51,7 @@ func TestAnActorsEventsAreFoundWithoutReadingTheOthers(t *testing.T) {
 			var got, want []string
 			for n := int(filter.SinceMs); n < events; n++ {
 				e := deed(n)
-				if (filter.Actor == "" || filter.Actor == e.Actor) && (filter.Action == "" || filter.Action == e.Action) {
+				if cmp.Or(filter.Actor, e.Actor) == e.Actor && cmp.Or(filter.Action, e.Action) == e.Action {
 					want = append(want, e.Target)
 				}
 			}

@@ -38,7 +38,9 @@ type activity struct {
 func (r *role) takeGetActivity(request *pb.GetActivity, reply replica.Answer[*apiv1.Activity]) {
 	r.leader.Read(func() {
 		root, last := ident.Root(request.Root), r.ledger.Rows()
-		a := &activity{Activity: &apiv1.Activity{}, names: r.names, carriers: map[ident.Carrier]*apiv1.CarrierActivity{}}
+		a := &activity{
+			Activity: &apiv1.Activity{}, names: r.names, carriers: map[ident.Carrier]*apiv1.CarrierActivity{},
+		}
 		a.only, _ = ident.ParseCarrier(request.Carrier) // The API has found it in the manifest.
 		for _, p := range r.permits.ofRoot(root) {
 			a.addOpen(p)

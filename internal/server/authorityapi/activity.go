@@ -35,7 +35,8 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 		}
 	}
 	if r.Carrier != "" && len(out.Carriers) == 0 {
-		return nil, reason.NotFound.Errorf("%s has no carrier %.200q; `rootfence root tree` shows them", root, r.Carrier)
+		return nil, reason.NotFound.Errorf("%s has no carrier %.200q; `rootfence root tree` shows them",
+			root, r.Carrier)
 	}
 	partitions, err := a.groups(detail.Partitions)
 	if err != nil {

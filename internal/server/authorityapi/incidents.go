@@ -39,7 +39,8 @@ func (a *Server) checkThirdVersion() error {
 func (a *Server) ListIncidents(
 	ctx context.Context, r *apiv1.ListIncidentsRequest,
 ) (*apiv1.ListIncidentsResponse, error) {
-	err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion(), limits.OptionalText("contains", r.Contains, limits.Reason))
+	err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion(),
+		limits.OptionalText("contains", r.Contains, limits.Reason))
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +122,8 @@ func (a *Server) findIncident(ctx context.Context, id string) (*pb.CutRun, error
 	from, to := at.UnixMilli(), at.Add(time.Second).UnixMilli()
 	// An id from a partial list may have a time long after the incident began.
 	for _, since := range []int64{from - audit.PauseMs, 0} {
-		runs, _, err := a.readCuts(ctx, &pb.ListCuts{SinceMs: since, Tag: tag}, func([]*pb.CutRun) bool { return false })
+		runs, _, err := a.readCuts(ctx, &pb.ListCuts{SinceMs: since, Tag: tag},
+			func([]*pb.CutRun) bool { return false })
 		if err != nil {
 			return nil, err
 		}
