@@ -6,13 +6,17 @@ import "github.com/rootfence/rootfence/ident"
 
 // Atomic applies effects to a partition's state.
 //
-// Every replica runs Apply for every effect, and must get the same answer: use
-// no clock, randomness, I/O, map order or state outside State. Apply runs on the
-// partition's only goroutine, so it must be quick, and a panic stops every replica.
+// The partition's leader runs Apply for one effect after another, and the result
+// and the writes are replicated. It must be quick, and a panic stops the node.
+//
+// A run counts only once its entry commits. One that a fence or a change of
+// leader overtakes is dropped, and may be repeated. So Apply must have no effect
+// outside State, and must use no clock, randomness, I/O or map order.
 type Atomic interface {
-	// Apply is called once for each new key, and only under a root that is not
+	// Apply takes effect once for each new key, and only under a root that is not
 	// fenced. The result goes into the receipt. An error declines the effect for
 	// good: its text becomes the result, and writes to state are discarded.
+	// Setting over 32 MiB of keys and values declines it too.
 	Apply(state State, effect Effect) (result []byte, err error)
 }
 

@@ -1,7 +1,7 @@
 // Package sinknode runs a rootfence node inside your own program, so that the
 // node's services are your code. "rootfence serve" is this with the stand-ins.
 //
-// Every replica of an atomic service must run the same code, or their states drift apart.
+// Any replica of an atomic service may lead, and then runs its code on the state that the others have left.
 package sinknode
 
 import (

@@ -30,7 +30,7 @@ type movement struct {
 	Count int32  `json:"count"`
 }
 
-// Apply runs on every replica, once for each key, and never after the fence. Its result is the new stock.
+// Apply takes effect once for each key, and never after the fence. Its result is the new stock.
 func (inventory) Apply(state service.State, effect service.Effect) ([]byte, error) {
 	var m movement
 	if json.Unmarshal(effect.Payload, &m) != nil || m.Item == "" || len(m.Item) > 100 {

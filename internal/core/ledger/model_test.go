@@ -192,7 +192,11 @@ func (x *trial) step() {
 				lookups[i] = Lookup{Carrier: rows[i].Carrier, Key: rows[i].Key}
 			}
 		}
-		pick(x, x.ledger.WarmAppends, x.ledger.WarmFinds)(lookups)
+		if x.random.IntN(2) == 0 {
+			x.ledger.WarmFinds(lookups)
+		} else {
+			x.ledger.WarmAppends(lookups, func(other ident.Root) bool { return other == root })
+		}
 		for i := 0; i < min(len(rows), 8); i += 2 {
 			x.checkFind(root, rows[i])
 		}

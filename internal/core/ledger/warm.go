@@ -78,10 +78,11 @@ func (l *Ledger) locate(lookups []Lookup, roots *[WarmBatch]*RootLedger) {
 // of many chains at a time lets the waits overlap.
 func (l *Ledger) WarmFinds(lookups []Lookup) { l.warm(lookups, true) }
 
-// WarmAppends does the same for an Append of each, and brings into memory the roots that they lack.
-func (l *Ledger) WarmAppends(lookups []Lookup) {
+// WarmAppends does the same for an Append of each. It brings into memory the roots that they lack,
+// but for the fenced ones, whose carriers' rows go elsewhere.
+func (l *Ledger) WarmAppends(lookups []Lookup, fenced func(ident.Root) bool) {
 	if allLoaded := l.warm(lookups, false); !allLoaded {
-		l.loadAll(lookups)
+		l.loadAll(lookups, fenced)
 	}
 }
 
@@ -122,11 +123,11 @@ func (l *Ledger) warm(lookups []Lookup, finds bool) (allLoaded bool) {
 
 // loadAll reads the missing roots together. One after another from a cold disk,
 // those that the directory does not list would take many seconds.
-func (l *Ledger) loadAll(lookups []Lookup) {
+func (l *Ledger) loadAll(lookups []Lookup, fenced func(ident.Root) bool) {
 	var missing []ident.Root
 	for _, lookup := range lookups {
 		rl := l.Root(lookup.Carrier.Birth)
-		if rl.loadIfNew(); !rl.loaded && !slices.Contains(missing, rl.root) {
+		if rl.loadIfNew(); !rl.loaded && !slices.Contains(missing, rl.root) && !fenced(rl.root) {
 			missing = append(missing, rl.root)
 		}
 	}

@@ -166,7 +166,7 @@ func (m *machine) applyEffects(entry replica.Entry) {
 		if effects.Failed {
 			panic(fmt.Sprintf("sink: entry %d holds a malformed effect", entry.Index))
 		}
-		m.ledger.WarmAppends(c.lookups[:n])
+		m.warmAppends(c.lookups[:n])
 		for i, root := range roots[:n] {
 			if m.fencedFor(m.rootsOf(c.rows[i].Carrier), root) {
 				panic(fmt.Sprintf("sink: entry %d holds an effect of %s, which is fenced", entry.Index, root))

@@ -82,6 +82,7 @@ type machine struct {
 	// Scratch space, kept here so that an effect allocates nothing.
 	cursor cursor
 	result Result
+	row    ledger.Row
 	past   past
 }
 
@@ -136,6 +137,7 @@ func (m *machine) Checkpoint() store.Checkpoint {
 
 func (m *machine) Apply(entry replica.Entry) any {
 	m.roots.Trim()
+	m.permits.recycle()
 	m.ledger.FirstVersion = entry.Version == topology.FirstVersion
 	switch entry.Data[0] {
 	case entryOps:
@@ -191,7 +193,7 @@ func (m *machine) applyOps(entry replica.Entry) *applied {
 	out := &applied{}
 	for len(in.Rest) > 0 {
 		count := in.Uvarint()
-		m.cursor.reset(in.Bytes(), m.ledger.WarmAppends)
+		m.cursor.reset(in.Bytes(), m.warmAppends)
 		if entry.Awaited && out.ends == nil {
 			out.reserve(int(count))
 			out.permits = make([]*permit, 0, count)
@@ -263,6 +265,8 @@ func (m *machine) applyFeed(entry replica.Entry) (fences newFences) {
 	}
 	return fences
 }
+
+func (m *machine) warmAppends(lookups []ledger.Lookup) { m.ledger.WarmAppends(lookups, m.fenced) }
 
 func (m *machine) editRoot(root ident.Root) *pb.SinkRoot {
 	record := m.roots.Get(string(root))

@@ -85,6 +85,18 @@ type permits struct {
 	keptByRoot map[ident.Root]int
 	// newlyFenced is a hint for resolvers: a fence has met a voidable permit since one last listed them.
 	newlyFenced bool
+	// closing has those that the last entry closed, which its results may still name. Later ones reuse the spare.
+	closing, spare []*permit
+}
+
+// maxSpare is about what one entry opens.
+const maxSpare = 2048
+
+// recycle is called before each entry. A permit that is reused is still in the processor's cache.
+func (ps *permits) recycle() {
+	ps.spare = append(ps.spare, ps.closing[:min(len(ps.closing), maxSpare-len(ps.spare))]...)
+	clear(ps.closing)
+	ps.closing = ps.closing[:0]
 }
 
 func loadPermits(records []*pb.PermitRecord) permits {
@@ -125,7 +137,13 @@ func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64
 	size := len(root) + len(admit.Carrier.Birth) + len(admit.Key) + len(admit.Holder) + len(admit.Operation) +
 		len(admit.VoidScope) + 64
 	buf := admit.Append(append(make([]byte, 0, size), root...))
-	p := &permit{attempt: attempt, root: viewRoot(buf[:len(root)]), timeMs: timeMs, encoded: buf[len(root):]}
+	var p *permit
+	if last := len(ps.spare) - 1; last >= 0 {
+		p, ps.spare = ps.spare[last], ps.spare[:last]
+	} else {
+		p = new(permit)
+	}
+	*p = permit{attempt: attempt, root: viewRoot(buf[:len(root)]), timeMs: timeMs, encoded: buf[len(root):]}
 	ps.add(p)
 	return p
 }
@@ -198,7 +216,7 @@ func (ps *permits) noteFence(root ident.Root) {
 
 // close removes the permit, and reports whether it was its root's last.
 func (ps *permits) close(p *permit) (last bool) {
-	p.closed = true
+	p.closed, ps.closing = true, append(ps.closing, p)
 	delete(ps.byEffect, effectOf(p.admit.Carrier, p.admit.Key))
 	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)

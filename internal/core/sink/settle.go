@@ -21,7 +21,8 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		m.result.Root, m.result.Row = open.root, open.row()
 		return Recorded
 	}
-	row := attemptRow(&open.admit, open.attempt, op.Outcome, at)
+	row := &m.row
+	*row = attemptRow(&open.admit, open.attempt, op.Outcome, at)
 	if open.stop != nil && !op.Outcome.FreesKey() {
 		row.Result, row.ExternalRef = open.stop.Payload, open.publicRef()
 	}
@@ -39,11 +40,11 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 			person, note = op.Holder, op.ExternalRef
 		}
 		row.ExternalRef = slices.Concat([]byte("abandoned by "), person, []byte(": "), note)
-		m.auditAttempt("abandon", &row, person, string(note))
+		m.auditAttempt("abandon", row, person, string(note))
 	case len(op.SettledBy) > 0:
-		m.auditAttempt("settle", &row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
+		m.auditAttempt("settle", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
 	}
-	return m.close(s, open, &row, out)
+	return m.close(s, open, row, out)
 }
 
 // amend adds a row beside the key's unknown one, which stays the key's answer. The first amendment stands.
