@@ -81,8 +81,11 @@ func (t lentTx) Prepare(ctx context.Context, name, sql string) (*pgconn.Statemen
 func (t lentTx) SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults {
 	for _, query := range batch.QueuedQueries {
 		query.SQL, query.Arguments = t.checked(query.SQL, query.Arguments)
+		if read := query.Fn; read != nil {
+			query.Fn = func(results pgx.BatchResults) error { return read(lentResults{results, t}) }
+		}
 	}
-	return t.Tx.SendBatch(ctx, batch)
+	return lentResults{t.Tx.SendBatch(ctx, batch), t}
 }
 
 // Conn returns a closed connection with the same settings and types, which is all that libraries such as River
@@ -103,6 +106,16 @@ func (t lentTx) Conn() *pgx.Conn {
 	}
 	conn, _ := kept[key].(*pgx.Conn)
 	return conn
+}
+
+type lentResults struct {
+	pgx.BatchResults
+	tx lentTx
+}
+
+func (r lentResults) Query() (pgx.Rows, error) {
+	rows, err := r.BatchResults.Query() //nolint:sqlclosecheck // The caller closes them.
+	return lentRows{rows, r.tx}, err
 }
 
 type lentRows struct {

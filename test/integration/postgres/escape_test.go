@@ -82,6 +82,16 @@ func TestWorkFindsNoWayRoundItsTransactionAfterTheAcknowledgement(t *testing.T) 
 		"SendBatch": func(tx pgx.Tx, sql string) {
 			_ = tx.SendBatch(ctx, &pgx.Batch{QueuedQueries: []*pgx.QueuedQuery{{SQL: sql}}}).Close()
 		},
+		"BatchRows": func(tx pgx.Tx, sql string) {
+			var batch pgx.Batch
+			var conn *pgx.Conn
+			batch.Queue("SELECT").Query(func(rows pgx.Rows) error {
+				conn = rows.Conn()
+				return nil
+			})
+			r.Must(tx.SendBatch(ctx, &batch).Close())
+			_, _ = conn.Exec(ctx, sql)
+		},
 		"Begin": func(tx pgx.Tx, sql string) {
 			if nested, err := tx.Begin(ctx); err == nil {
 				_, _ = nested.Exec(ctx, sql)

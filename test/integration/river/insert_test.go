@@ -4,16 +4,22 @@ package river
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver/riverpgxv5"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/pgguard"
 	"github.com/rootfence/rootfence/guard/riverguard"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func batch(customers int) (jobs []river.InsertManyParams) {
@@ -110,4 +116,19 @@ func TestOnlyAnExemptKindRunsWithoutACarrier(t *testing.T) {
 	r.Must(err)
 	r.reaches(inserted.Job.ID, "state = 'completed' AND metadata = '{}'")
 	r.ran(1)
+}
+
+func TestAGuardedTransactionCanEnqueue(t *testing.T) {
+	r := start(t)
+	agent := r.agent("run")
+	for key, pool := range map[string]*pgxpool.Pool{"direct": r.pg.Pool, "pooled": r.pg.StartPooler(4)()} {
+		db := must.Get(pgguard.Open(r.Ctx, pool, r.Client, service))
+		_, err := db.Do(r.Ctx, guard.Effect{Token: agent.Token, Key: key}, pgx.TxOptions{},
+			func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
+				_, err := r.inserter.InsertTx(riverguard.WithParent(ctx, agent.Token, key), tx, invoice{key}, nil)
+				return guard.Result{}, err
+			})
+		r.Must(errors.Join(err, db.Close(r.Ctx)))
+		r.pg.Want("1", "SELECT count(*) FROM river_job WHERE args ->> 'customer' = $1", key)
+	}
 }
