@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -169,6 +172,24 @@ func questions(t *testing.T, r *rig) {
 	got, _ := x.finish()
 	got.says(t, "REVOKED")
 	a.CheckCertified(6)
+
+	// Nor can one that responds just after its fence, which the gateway has yet to hear of.
+	a = r.agent(t, sessions).warm()
+	operator := localtest.Connect(t, r.cluster.File)
+	sink := operator.Guard(service)
+	x, respond = ask(t.Context(), "elicitation/create")
+	go func() {
+		_, _ = operator.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: a.Name, Epoch: 1}}})
+	}()
+	localtest.Eventually(t, func() error {
+		if err := sink.CheckToken(t.Context(), a.Token); !guard.IsFenced(err) {
+			return fmt.Errorf("the carrier is not fenced: %w", err)
+		}
+		return nil
+	})
+	respond()
+	got, _ = x.finish()
+	got.says(t, "REVOKED")
 }
 
 func sharedQuestions(t *testing.T, r *rig) {
