@@ -148,7 +148,7 @@ The cost was within the noise. These are three alternating runs of `BenchmarkIns
 | one caller | 0.80 to 1.00 ms | 0.74 to 0.82 ms |
 | 64 callers | 24,600 to 28,000/s | 25,900 to 28,000/s |
 
-Work whose SQL ends the transaction and then goes on writing is outside any transaction of the guard's. Its outcome is `unknown`, unless a resolver was there first.
+That left work which runs `ROLLBACK` and goes on writing. [The fix for it](one-table-for-all-adapters.md#work-that-leaves-its-transaction) replaced the cursor and the savepoint.
 
 ### A resolver that cannot get through
 
