@@ -34,7 +34,8 @@ func FuzzCarriersAreSpelledAsJSONWould(f *testing.F) {
 		s.Predicate.Reason, s.Predicate.Labels = text, map[string]string{"carriers": text, text + `"carriers`: "[]"}
 		want, wantErr := json.Marshal(s, json.Deterministic(true))
 		var got bytes.Buffer
-		if err := writeStatement(&got, s); (err == nil) != (wantErr == nil) || err == nil && got.String() != string(want) {
+		err := writeStatement(&got, s)
+		if (err == nil) != (wantErr == nil) || err == nil && got.String() != string(want) {
 			t.Errorf("got %s, %v; want %s, %v", &got, err, want, wantErr)
 		}
 	})

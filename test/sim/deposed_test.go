@@ -23,7 +23,7 @@ func TestDeposedLeaderScripts(t *testing.T) {
 	runScriptsOn(t, replicatedShard, []script{
 		{"deposed leader is asked about a root that it thinks live", sinks, deposedLeaderHasALiveRoot},
 		{"deposed leader is asked about a revoke that it thinks pending", sinks, deposedLeaderHasAPendingRevoke},
-		{"deposed leader is asked to stream the certificate of a root that it thinks live", sinks, deposedLeaderStreams},
+		{"deposed leader is asked to stream a root that it thinks live", sinks, deposedLeaderStreams},
 		{"deposed leader is asked for a certificate that has been amended", sinks, deposedLeaderLacksAnAmendment},
 		{"deposed leader is confirmed late", sinks, func(w *world) { deposedLeaderIsConfirmedLate(w, 70*ms, 190*ms) }},
 		{"permit closes too late for a confirmation", sinks, func(w *world) {
@@ -102,7 +102,9 @@ func deposedLeaderIsConfirmedLate(w *world, successorAfter, closesAfter time.Dur
 	w.sleep(50 * ms)
 	w.entrance, w.patience = w.node(7), 0
 	old.pause(wakes - w.now)
-	w.network.cut(2*pause, false, func(from, to topology.NodeID) bool { return from == old.node.id || to == old.node.id })
+	w.network.cut(2*pause, false, func(from, to topology.NodeID) bool {
+		return from == old.node.id || to == old.node.id
+	})
 	w.network.cut(wakes-w.now, false, func(from, to topology.NodeID) bool {
 		return min(from, to) == old.node.id && max(from, to) == 7
 	})

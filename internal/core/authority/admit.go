@@ -31,7 +31,8 @@ var errLowOnDisk = reason.Overloaded.Errorf(
 
 func (r *admitter) takeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
 	plan := func() (result, bool) { return r.planAuthorize(a) }
-	decide(r.leadership, plan, func(res result) { reply(res.epoch, res.refusal) }, func() { r.proposeAuthorize(a, reply) })
+	done := func(res result) { reply(res.epoch, res.refusal) }
+	decide(r.leadership, plan, done, func() { r.proposeAuthorize(a, reply) })
 }
 
 // proposeAuthorize sends along the routes that the shard lacks, because a replica's

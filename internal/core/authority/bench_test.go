@@ -85,7 +85,8 @@ func BenchmarkMassRevoke(b *testing.B) {
 				d := &pb.Delivered{}
 				for _, root := range roots {
 					d.Leaves = append(d.Leaves, &pb.PartitionLeaf{
-						Root: []byte(root), Partition: uint32(partition.ID), Signed: signed, Unknown: &pb.UnknownOutcomes{},
+						Root: []byte(root), Partition: uint32(partition.ID),
+						Signed: signed, Unknown: &pb.UnknownOutcomes{},
 					})
 				}
 				leaves = append(leaves, proto.CloneOf(d))

@@ -18,7 +18,7 @@ import (
 // maxNaming is how many revokes may be under way for holders to be named. More share their third entries anyway.
 const maxNaming = 64
 
-// planHolders returns a live holder for each of the root's shared carriers, or nil if that would not settle its releases.
+// planHolders returns a live holder for each shared carrier, or nil if that would not settle the root's releases.
 func (m *machine) planHolders(root ident.Root, live [][]byte) (answers []*pb.Release) {
 	record := m.root(root)
 	if record.Slow || record.Acknowledged || record.Final || record.HoldersNamed || len(record.Adopted) > 0 {

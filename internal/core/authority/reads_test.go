@@ -202,7 +202,8 @@ func TestALeaderReadsLiveRootsOnlyOnceAndNotForACut(t *testing.T) {
 	m.roots = store.NewTable[pb.RootRecord](g.shardOf(roots[0]), rootsPrefix, 1<<20) // The cache has lost them all.
 	g.reads = 0
 	for _, root := range roots {
-		if again, next := g.child(itself(root), "first"), g.child(itself(root), "next"); again.Ordinal+1 != next.Ordinal {
+		again, next := g.child(itself(root), "first"), g.child(itself(root), "next")
+		if again.Ordinal+1 != next.Ordinal {
 			t.Fatalf("the children are %s and %s", again, next)
 		}
 		g.want(g.cut(root), "")

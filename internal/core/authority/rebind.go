@@ -156,7 +156,8 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 		b := n.rebinds[0]
 		n.rebinds[0], n.rebinds = nil, n.rebinds[1:]
 		seen += max(len(b.Carriers), 1)
-		// Every refusal rests on a fact that never changes, except that a carrier is unknown: a newer leader may have it.
+		// Every refusal rests on a fact that never changes, except that a carrier is unknown:
+		// a newer leader may have it.
 		if !b.confirmed && !all(b.Carriers, func(key []byte) bool { return r.knows(ident.CarrierFromKey(key)) }) {
 			b.confirmed = true
 			r.leader.Read(func() { r.queueAdoption(b) })

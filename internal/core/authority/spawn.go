@@ -49,7 +49,8 @@ func (m *machine) warmSpawns(spawns []*pb.Spawn) {
 	keys, room := make([]warmKey, 0, warmBatch), make([]byte, 0, 256)
 	for _, s := range spawns {
 		parent := ident.CarrierFromKey(codec.View(s.Parent))
-		first, _ := nextEntry(certificate.AppendBorn(room, parent.Birth, parent, s.Children[0].Name, limits.Kinds[0], 1))
+		encoded := certificate.AppendBorn(room, parent.Birth, parent, s.Children[0].Name, limits.Kinds[0], 1)
+		first, _ := nextEntry(encoded)
 		keys = append(keys, warmKeyOf(codec.BytesOf(string(parent.Birth)), first.identity))
 	}
 	m.manifests.open.warm(keys)
@@ -158,7 +159,8 @@ func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carri
 	}
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
 	for i, spec := range enroll.Children {
-		naming.Children = append(naming.Children, &pb.Child{Carrier: enrolled.Carriers[i], Spec: spec, Layouts: layouts})
+		child := &pb.Child{Carrier: enrolled.Carriers[i], Spec: spec, Layouts: layouts}
+		naming.Children = append(naming.Children, child)
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}
 	r.submit(entry, len(naming.Children), 0, func(res result) {

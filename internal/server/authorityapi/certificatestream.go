@@ -35,7 +35,7 @@ func (a *Server) StreamCertificates(
 		return err
 	}
 	if !allHaveEpochs(r.Roots) {
-		return reason.Invalid.Errorf("roots is empty, or one has no epoch; name each root with the epoch that was revoked")
+		return errNoEpoch
 	}
 	m := a.config.Caller.Map()
 	if m.ClusterVersion() < topology.ThirdVersion {
@@ -74,7 +74,11 @@ type certificateStream struct {
 	err     error
 }
 
-var errStreamEnded = reason.Unavailable.Errorf("the stream ended early; ask again for the certificates that are missing")
+var (
+	errNoEpoch = reason.Invalid.Errorf(
+		"roots is empty, or one has no epoch; name each root with the epoch that was revoked")
+	errStreamEnded = reason.Unavailable.Errorf("the stream ended early; ask again for the missing certificates")
+)
 
 func (s *certificateStream) send(c *apiv1.StreamedCertificate) error {
 	s.sending.Lock()
@@ -100,7 +104,8 @@ func (s *certificateStream) follow(ctx context.Context, shard *topology.Group, r
 			return cmp.Or(renders.Wait(), err)
 		}
 		final := rootsOf(detailRoots(reply.Details))
-		left := slices.DeleteFunc(slices.Clone(asked), func(root ident.Root) bool { return slices.Contains(final, root) })
+		left := slices.DeleteFunc(slices.Clone(asked), func(r ident.Root) bool { return slices.Contains(final, r) })
+		// Roots become final in about the order of their cuts, so the rest come next, unless none was.
 		if roots = roots[len(final):]; len(final) > 0 {
 			copy(roots, left)
 		} else {

@@ -43,8 +43,7 @@ func (a *Server) beginIndex(
 		return index, nil, err
 	}
 	if !allHaveEpochs(r.Roots) {
-		return index, nil, reason.Invalid.Errorf(
-			"roots is empty, or one has no epoch; name each root with the epoch that was revoked")
+		return index, nil, errNoEpoch
 	}
 	roots = distinct(rootsOf(r.Roots))
 	index = certificate.Index{

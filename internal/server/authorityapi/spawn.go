@@ -148,7 +148,7 @@ func answer(spawns []*spawn, via topology.GroupID) {
 	}
 }
 
-// sendSpawns takes spawns whose turn has come. It mints tokens only for the carriers that the shard has durably entered.
+// sendSpawns takes spawns whose turn has come. It mints tokens only for carriers that are durably entered.
 func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn) {
 	defer answer(spawns, shard)
 	m := a.config.Caller.Map()

@@ -1,6 +1,8 @@
 package authorityapi
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,11 +15,12 @@ import (
 // costs little, and the shard only ever has a few short requests, which a revoke's steps do not wait long behind.
 
 const (
-	// costFactor makes a request a third of what the scheduler would put in an entry: about 700 single spawns.
-	costFactor = 3
-	// turnLimit is how long a request keeps the next from being sent. One that takes
-	// longer is waiting for an election or for another shard, which costs nothing.
-	turnLimit = 40 * time.Millisecond
+	// costFactor makes a request a quarter of what the scheduler would put in an entry: 512 single spawns.
+	costFactor = 4
+	// A shard that has answered nothing for silenceLimit is electing a leader, and more requests cost it nothing.
+	// Until it answers, a request holds up the next for only silentTurn.
+	silenceLimit = 100 * time.Millisecond
+	silentTurn   = 5 * time.Millisecond
 )
 
 var errTooManySpawns = reason.Overloaded.Errorf(
@@ -30,6 +33,17 @@ type spawnQueue struct {
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler[*spawn]
 	timer     *time.Timer
+	// turns has the requests that the scheduler is waiting for, oldest first. Heard is when the shard
+	// last answered, or was asked after a pause.
+	turns []*turn
+	heard time.Duration
+	// asking counts the requests under way.
+	asking int
+}
+
+type turn struct {
+	began time.Duration
+	end   func()
 }
 
 // newSpawnQueue returns a queue that calls send, on a goroutine of its own, with each request's spawns.
@@ -37,16 +51,36 @@ func newSpawnQueue(shard topology.GroupID, send func(topology.GroupID, []*spawn)
 	q := &spawnQueue{began: time.Now()}
 	q.timer = time.AfterFunc(time.Hour, func() { q.step(func() {}) })
 	q.timer.Stop()
-	start := func(spawns []*spawn, ended func()) {
-		endTurn := sync.OnceFunc(func() { q.step(ended) })
+	start := func(spawns []*spawn, end func()) {
+		t := &turn{time.Since(q.began), end}
+		if q.turns, q.asking = append(q.turns, t), q.asking+1; q.asking == 1 {
+			q.heard = t.began
+		}
 		go func() {
-			defer endTurn()
-			defer time.AfterFunc(turnLimit, endTurn).Stop()
 			send(shard, spawns)
+			q.step(func() {
+				q.asking, q.heard = q.asking-1, time.Since(q.began)
+				q.endTurn(t)
+			})
 		}()
 	}
 	q.scheduler = schedule.New(start, func(late []*spawn) { refuse(late, errTooManySpawns) })
 	return q
+}
+
+func (q *spawnQueue) endTurn(t *turn) {
+	if at := slices.Index(q.turns, t); at >= 0 {
+		q.turns = slices.Delete(q.turns, at, at+1)
+		t.end()
+	}
+}
+
+// givenUpAt returns when the oldest turn ends without an answer.
+func (q *spawnQueue) givenUpAt() time.Duration {
+	if len(q.turns) == 0 {
+		return math.MaxInt64
+	}
+	return max(q.heard+silenceLimit, q.turns[0].began+silentTurn)
 }
 
 func (q *spawnQueue) add(spawns []*spawn, arrived time.Time) {
@@ -67,9 +101,13 @@ func (q *spawnQueue) step(change func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	change()
-	q.scheduler.Hurry() // The shard gathers spawns into entries, so they need not wait for each other here too.
 	now := time.Since(q.began)
-	if wait := q.scheduler.Step(now) - now; wait < time.Hour {
+	for now >= q.givenUpAt() {
+		q.endTurn(q.turns[0])
+	}
+	q.scheduler.Hurry() // The shard gathers spawns into entries, so they need not wait for each other here too.
+	wake := q.scheduler.Step(now)
+	if wait := min(wake, q.givenUpAt()) - now; wait < time.Hour {
 		q.timer.Reset(wait)
 	}
 }

@@ -44,7 +44,7 @@ func manyRoots(i int) string { return fmt.Sprint("root", i) }
 
 func TestABurstOfSpawnsWaitsAndAnOverloadIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := queueFor(20 * time.Millisecond)
+		q := queueFor(15 * time.Millisecond)
 		if refused := offer(q, 20_000, manyRoots); refused > 0 {
 			t.Errorf("%d of a burst that fits in 200 ms were refused", refused)
 		}
@@ -56,7 +56,7 @@ func TestABurstOfSpawnsWaitsAndAnOverloadIsRefused(t *testing.T) {
 
 func TestOneRootsSpawnsDoNotCrowdOutAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := queueFor(20 * time.Millisecond)
+		q := queueFor(15 * time.Millisecond)
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		flood.Go(func() { offer(q, 200_000, func(int) string { return "flood" }) })

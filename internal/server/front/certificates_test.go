@@ -83,13 +83,14 @@ func manyAmendments(u *user) {
 	agent := u.child(root.Token, "agent", "custom")
 	for i := range rows {
 		permit := u.admit(agent.Token, fmt.Sprint(i), fmt.Sprint("holder", i)).ok(u).Permit
-		got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: permit, Outcome: "unknown", UpstreamFinished: true})).ok(u)
+		unknown := &apiv1.SettleRequest{Permit: permit, Outcome: "unknown", UpstreamFinished: true}
+		got(u.custom.Settle(u.ctx, unknown)).ok(u)
 	}
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, root.Root)}).ok(u)
 	began := time.Now()
 	for i := range rows {
 		got(u.authority.AmendOutcome(u.ctx, &apiv1.AmendOutcomeRequest{
-			Service: "custom", Carrier: agent.Id, Key: fmt.Sprint(i), Outcome: "committed", Note: "in the provider's log",
+			Service: "custom", Carrier: agent.Id, Key: fmt.Sprint(i), Outcome: "committed", Note: "it is there",
 		})).ok(u)
 	}
 	equal(u, "indeterminate in the status",
