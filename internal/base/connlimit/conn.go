@@ -18,9 +18,10 @@ type Conn struct {
 	pool *Pool
 	host string
 
-	started               atomic.Bool
-	known, evicted        atomic.Bool
-	bytes                 atomic.Int64
+	started        atomic.Bool
+	known, evicted atomic.Bool
+	// work is the part of bytes that HoldWork counts.
+	bytes, work           atomic.Int64
 	heardAt, holdingSince atomic.Int64
 	pace                  atomic.Pointer[pace]
 	// left is closed when the connection leaves the pool.
@@ -133,6 +134,8 @@ func (c *Conn) Identify(caller Caller) {
 // Hold is some bytes that are kept for a connection. It is safe for concurrent use, and nil counts nothing.
 type Hold struct {
 	conn *Conn
+	// work says that the bytes never slow the connection.
+	work bool
 	// The connection's lock guards these.
 	bytes    int64
 	released bool
@@ -146,6 +149,16 @@ func (c *Conn) Hold(bytes int) *Hold {
 	h := &Hold{conn: c}
 	h.Add(bytes)
 	return h
+}
+
+// HoldWork starts to count the calls that a server has taken and not yet answered. They count against the pool's
+// limit, and slow nobody: a fleet on one connection has many under way whenever its service is slow, and
+// reading it slower would only add to them.
+func (c *Conn) HoldWork() *Hold {
+	if c == nil {
+		return nil
+	}
+	return &Hold{conn: c, work: true}
 }
 
 // Add counts more bytes, or fewer. Past the pool's limit it closes a connection, which may be its own.
@@ -179,11 +192,15 @@ func (h *Hold) change(apply func()) {
 	c.bytes.Add(more)
 	class.bytes.Add(more)
 	c.owner.pace.held.Add(more)
+	if h.work {
+		c.work.Add(more)
+		c.owner.pace.work.Add(more)
+	}
 	c.mu.Unlock()
 	if more <= 0 {
 		return
 	}
-	if p := c.slowedPace(); p != nil {
+	if p := c.slowedPace(); p != nil && !h.work {
 		p.unpaid.Add(more)
 	}
 	c.pool.shed(class, c)

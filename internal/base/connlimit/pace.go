@@ -25,9 +25,9 @@ const (
 type pace struct {
 	turn          chan struct{}
 	until, unpaid atomic.Int64
-	// held is the owner's bytes, and fullSpeed the most with which it is not slowed.
-	held      atomic.Int64
-	fullSpeed int64
+	// held is the owner's bytes, and fullSpeed the most with which it is not slowed, besides its work.
+	held, work atomic.Int64
+	fullSpeed  int64
 }
 
 // paceOf returns the pace for a new owner, which is the old one if that was slowed. It needs the pool's lock.
@@ -51,11 +51,11 @@ func (c *class) slow(o *owner, now int64) {
 
 // slowedPace returns nil unless the connection is slowed now.
 func (c *Conn) slowedPace() *pace {
-	if c == nil || c.bytes.Load() <= heavyBytes {
+	if c == nil || c.bytes.Load()-c.work.Load() <= heavyBytes {
 		return nil
 	}
 	p := c.pace.Load()
-	if p.held.Load() > p.fullSpeed || p.until.Load() != 0 && c.pool.now() < p.until.Load() {
+	if p.held.Load()-p.work.Load() > p.fullSpeed || p.until.Load() != 0 && c.pool.now() < p.until.Load() {
 		return p
 	}
 	return nil

@@ -182,6 +182,7 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 		from.count--
 		from.bytes.Add(-c.bytes.Load())
 		c.owner.pace.held.Add(-c.bytes.Load())
+		c.owner.pace.work.Add(-c.work.Load())
 		c.owner.conns.Remove(c.place)
 		if c.owner.conns.Len() == 0 {
 			delete(from.owners, c.owner.caller)
@@ -203,6 +204,7 @@ func (p *Pool) move(c *Conn, to *class, caller Caller) {
 	to.count++
 	to.bytes.Add(c.bytes.Load())
 	c.owner.pace.held.Add(c.bytes.Load())
+	c.owner.pace.work.Add(c.work.Load())
 }
 
 // shed closes connections until the class is within its bytes, after the given one has added some.

@@ -169,6 +169,22 @@ func TestARootIsSlowedWhileItHoldsManyBytesThoughThePoolHasRoom(t *testing.T) {
 	})
 }
 
+func TestCallsUnderWaySlowNobodyButCountAgainstTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(Limits{Connections: 64, KnownBytes: 8 * fullSpeedBytes})
+		fleet := add(p, 1, 1, Caller{Name: "a"})[0]
+		work := fleet.HoldWork()
+		work.Set(4 * fullSpeedBytes)
+		fleet.Hold(1 << 20)
+		if waited := timeRead(fleet); waited != 0 {
+			t.Errorf("a connection with many calls under way waited %v", waited)
+		}
+		if work.Set(9 * fullSpeedBytes); !fleet.Evicted() {
+			t.Error("its calls passed the pool's limit")
+		}
+	})
+}
+
 // slowToClose is a socket whose Close waits, as a real one's does for its reader.
 type slowToClose struct {
 	socket

@@ -166,7 +166,7 @@ type Stream[Batch, Answer any] struct {
 
 // Serve runs until the caller has no more calls or life ends, and then until those under way are answered.
 func (s Stream[Batch, Answer]) Serve(life context.Context, caller replica.Caller, self topology.NodeID) error {
-	out := newOutbox[Answer](s.Conn.Hold(0))
+	out := newOutbox[Answer](s.Conn.HoldWork())
 	defer out.memory.Release()
 	defer out.end(io.EOF)
 	defer context.AfterFunc(life, func() { out.end(errStopping) })()
