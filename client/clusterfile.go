@@ -25,6 +25,8 @@ type ClusterFile struct {
 	CAFile    string            `json:"caFile,omitempty"`
 	Nodes     []ClusterNode     `json:"nodes"`
 	Upstreams []ClusterUpstream `json:"upstreams,omitempty"`
+	// WebhookSecret verifies the events of a local cluster's webhook.
+	WebhookSecret string `json:"webhookSecret,omitempty"`
 }
 
 // ClusterNode is one process of a cluster. The fields from PID on are set only for a local one.

@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // The limits on the gateway's clients.
@@ -117,7 +118,7 @@ func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
 			return nil, "", fmt.Errorf("%w; check --tls-certificate and --tls-key", err)
 		}
 		security = &tls.Config{Certificates: []tls.Certificate{identity}}
-	} else if host, _, err := net.SplitHostPort(f.listen); err == nil && !config.IsLoopback(host) {
+	} else if host, _, err := net.SplitHostPort(f.listen); err == nil && !limits.IsLoopback(host) {
 		return nil, "", fmt.Errorf("on %s, tokens would cross the network in plain text; "+
 			"give --tls-certificate and --tls-key, or listen on 127.0.0.1", f.listen)
 	}

@@ -88,6 +88,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newServiceCommand(),
 		newKeyCommand(),
+		newWebhookCommand(),
 		newAuditCommand(),
 		newRotateCommand(),
 		newArchiveCommand(),

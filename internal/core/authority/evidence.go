@@ -256,6 +256,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.recordSurvivors(root, record, e)
 	m.save(root, record)
 	m.pending.remove(root)
+	m.announce(root, record, 0, e.TimeMs)
 	m.file(root, record)
 	m.reserveRoot(root, record, -1)
 	m.manifests.retire(root)

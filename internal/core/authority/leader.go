@@ -31,14 +31,15 @@ type leadership struct {
 // role is a shard's leader. It passes each request to the job that it belongs to.
 type role struct {
 	*leadership
-	admitter *admitter
-	spawner  spawner
-	rebinder *rebinder
-	revoker  *revoker
-	releaser releaser
-	reporter reporter
-	links    *links
-	notary   *notary
+	admitter  *admitter
+	spawner   spawner
+	rebinder  *rebinder
+	revoker   *revoker
+	releaser  releaser
+	reporter  reporter
+	links     *links
+	notary    *notary
+	announcer *announcer
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -64,6 +65,8 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		return archive.Refusal{Cause: err}
 	}
 	r.revoker.resume()
+	r.announcer = &announcer{reporter: r.reporter}
+	r.announcer.keepTicking()
 	l.after(0, func() { l.loadLiveRoots("") })
 	l.after(filingAfter, l.keepFiling)
 	return r
@@ -107,8 +110,14 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.notary.takeRevisions(request, replica.AnswerTo(request, reply))
 	case *pb.ListUnsigned:
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
+	case *pb.Subscribe:
+		r.announcer.takeSubscribe(request, replica.AnswerTo(request, reply))
+	case *pb.ReadEvents:
+		r.announcer.readEvents(request, replica.AnswerTo(request, reply))
+	case *pb.EventsSent:
+		r.announcer.takeSent(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
-		reply(r.archivist.Measure(r.reporter.gauges()), nil)
+		reply(r.archivist.Measure(r.outbox.measure(r.reporter.gauges())), nil)
 	case *pb.Pin:
 		r.takePin(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFinal:

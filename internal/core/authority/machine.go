@@ -70,6 +70,7 @@ type machine struct {
 	reserve  *pb.Reserve
 	reserves *store.Table[*pb.Reserve]
 	history  historyIndex
+	outbox   outbox
 	signatures
 
 	stored store.Reader
@@ -108,6 +109,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 		audit:          audit.Open(state),
 		history:        openHistoryIndex(state),
+		outbox:         openOutbox(state),
 		signatures:     openSignatures(state),
 	}
 	m.openReserve()
@@ -120,8 +122,9 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [14]table {
+func (m *machine) tables() [16]table {
 	return [...]table{
+		m.outbox.states, m.outbox.events,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
 		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing,
 	}
@@ -203,7 +206,7 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.progress(c.Progress, timeMs)
 		return result{}
 	case *pb.ShardEntry_StoreRevisions:
-		return result{unsigned: m.storeRevisions(c.StoreRevisions)}
+		return result{unsigned: m.storeRevisions(c.StoreRevisions, timeMs)}
 	case *pb.ShardEntry_NameHolders:
 		m.nameHolders(c.NameHolders)
 		return result{}
@@ -212,6 +215,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_Archive:
 		m.applyArchive(c.Archive)
+		return result{}
+	case *pb.ShardEntry_Outbox:
+		m.applyOutbox(c.Outbox, timeMs)
 		return result{}
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)

@@ -79,7 +79,7 @@ func (s *signatures) keysNeeded() (ids []string, known bool) {
 
 // storeRevisions keeps the first revision that comes for each number, so the bytes of none ever change.
 // It returns the roots that its scan found.
-func (m *machine) storeRevisions(command *pb.StoreRevisions) (found []ident.Root) {
+func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (found []ident.Root) {
 	for _, r := range command.Revisions {
 		root := ident.Root(r.Root)
 		record, stored := m.root(root), m.revisions.Get(string(root)).GetRevisions()
@@ -96,6 +96,7 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions) (found []ident.Root
 			amended.Leaves = amendedLeaves(amended.Leaves, stored)
 			record.Survivors = m.findSurvivors(root, record, amended)
 			m.save(root, record)
+			m.announce(root, record, r.Number, timeMs)
 		}
 	}
 	if command.Scan {

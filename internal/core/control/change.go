@@ -77,6 +77,10 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.growService(c.GrowService)
 	case *pb.ChangeControl_Declare:
 		return d.declare(c.Declare)
+	case *pb.ChangeControl_SetWebhook:
+		return d.setWebhook(c.SetWebhook)
+	case *pb.ChangeControl_RemoveWebhook:
+		return d.removeWebhook(c.RemoveWebhook.GetName()), d.needThirdVersion("webhooks")
 	case *pb.ChangeControl_CreateKey:
 		return d.createKey(c.CreateKey)
 	case *pb.ChangeControl_RevokeKey:

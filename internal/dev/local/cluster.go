@@ -23,6 +23,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 const (
@@ -56,6 +57,11 @@ func Start(ctx context.Context, spec Spec) (*Cluster, error) {
 	if spec.Dir == "" {
 		return nil, errors.New("the cluster has no directory; name one")
 	}
+	if spec.Webhook != "" {
+		if err := limits.URL("the webhook's URL", spec.Webhook); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	if spec.Dir, err = filepath.Abs(spec.Dir); err != nil {
 		return nil, err
@@ -88,6 +94,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	c.held = append(c.held, c.reaper)
 	c.File = plan.ClusterFile(c.spec.Dir)
+	if err := c.keepWebhookSecret(); err != nil {
+		return err
+	}
 	for _, service := range slices.Sorted(maps.Keys(record.Upstreams)) {
 		address, dir := record.Upstreams[service], c.path(upstreamsDir, service)
 		argv := []string{c.spec.Binary, "upstream", "--listen", address, "--dir", dir}
@@ -110,6 +119,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 	}
 	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	if err := c.setWebhook(ctx); err != nil {
 		return err
 	}
 	c.File = c.currentFile()

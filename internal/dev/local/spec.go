@@ -45,6 +45,8 @@ type Spec struct {
 	ArchiveAfter time.Duration
 	// RestoreFrom is the archive of a lost cluster, whose place a new one takes.
 	RestoreFrom string
+	// Webhook is a URL that gets the cluster's events.
+	Webhook string
 	// TLS protects the client ports.
 	TLS bool
 	// PeerProxy is an HTTP CONNECT proxy through which nodes dial each other, so that a test can cut them off.

@@ -173,7 +173,7 @@ func (d *Description) checkMachines(services []string) error {
 		if slices.ContainsFunc(d.Machines[:i], func(other Machine) bool { return other.Host == m.Host }) {
 			return fmt.Errorf("the host %q is listed twice; list each machine once", m.Host)
 		}
-		if first := d.Machines[0].Host; IsLoopback(m.Host) != IsLoopback(first) {
+		if first := d.Machines[0].Host; limits.IsLoopback(m.Host) != limits.IsLoopback(first) {
 			return fmt.Errorf("%q and %q cannot reach each other, since only one is on loopback; "+
 				"use each machine's network address", first, m.Host)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -63,6 +64,29 @@ func explain(path string, text []byte, err error) error {
 
 // readSecretJSON is ReadJSON for a file that other users must not be able to read.
 func readSecretJSON(path string, into any) error {
+	if err := checkPrivate(path); err != nil {
+		return err
+	}
+	return ReadJSON(path, into)
+}
+
+// ReadSecretLines returns the lines of a file of secrets, without blank ones and # comments. There is at least one.
+func ReadSecretLines(path string) ([]string, error) {
+	const maxSize = 64 << 10
+	if err := checkPrivate(path); err != nil {
+		return nil, err
+	}
+	text, err := textfile.Read(path, maxSize)
+	lines := slices.DeleteFunc(textfile.Lines(textfile.TrimLines(text)), func(line string) bool {
+		return line == "" || line[0] == '#'
+	})
+	if err == nil && len(lines) == 0 {
+		err = fmt.Errorf("%s is empty; write the secret in it", path)
+	}
+	return lines, err
+}
+
+func checkPrivate(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
@@ -71,7 +95,7 @@ func readSecretJSON(path string, into any) error {
 		return fmt.Errorf("%s holds secrets, and its mode %04o lets every user at them; run chmod 600 on it", path,
 			mode)
 	}
-	return ReadJSON(path, into)
+	return nil
 }
 
 // ReadKeyPair reads a TLS identity from two PEM files.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -125,7 +126,7 @@ func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
 	if !filepath.IsAbs(node.DataDir) {
 		node.DataDir = filepath.Join("..", "..", node.DataDir)
 	}
-	if d.TLS || !IsLoopback(m.Host) {
+	if d.TLS || !limits.IsLoopback(m.Host) {
 		node.TLS = &ClientTLS{}
 	}
 	p.Nodes = append(p.Nodes, node)
@@ -139,7 +140,7 @@ func (p *placer) addNode(name string, m *machineLoad) *nodeLoad {
 // listenHost returns what a node on the host listens on. A name may not resolve to the
 // machine's own interface on the machine itself, so a named host listens on all of them.
 func listenHost(host string) string {
-	if net.ParseIP(host) == nil && !IsLoopback(host) {
+	if net.ParseIP(host) == nil && !limits.IsLoopback(host) {
 		return ""
 	}
 	return host

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica/peer"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // probeTimeout is how long CheckFree waits at an address.
@@ -128,7 +129,7 @@ func (s *Settings) listenAt(site Site) {
 	if site.OperatorPort != 0 {
 		s.OperatorListen = net.JoinHostPort(listenHost(site.Host), strconv.Itoa(site.OperatorPort))
 	}
-	if s.TLS == nil && !IsLoopback(site.Host) {
+	if s.TLS == nil && !limits.IsLoopback(site.Host) {
 		s.TLS = &ClientTLS{}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -104,6 +103,8 @@ type Runtime struct {
 // Node is a node's whole configuration, checked. Its paths are absolute.
 type Node struct {
 	Settings
+	// Dir has the node's files.
+	Dir  string
 	Keys *Keys
 	// State and its Map are as they were when the configuration was generated.
 	State *pb.ControlState
@@ -118,7 +119,7 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{HighestVersion: topology.HighestVersion}
+	n := &Node{Dir: dir, HighestVersion: topology.HighestVersion}
 	if err := ReadJSON(path, &n.Settings); err != nil {
 		return nil, err
 	}
@@ -252,7 +253,7 @@ func (s *Settings) checkClientAddress(field, address string) error {
 	if err := checkAddress(field, address); err != nil {
 		return err
 	}
-	if host, _, _ := net.SplitHostPort(address); s.TLS == nil && !IsLoopback(host) {
+	if host, _, _ := net.SplitHostPort(address); s.TLS == nil && !limits.IsLoopback(host) {
 		return fmt.Errorf(`%s is %q, so keys and tokens would cross the network in plain text; `+
 			`add "tls": {}, or listen on 127.0.0.1`, field, address)
 	}
@@ -310,11 +311,4 @@ func checkRange(field string, value, least, most int) error {
 		return fmt.Errorf("%s is %d; use a number from %d to %d", field, value, least, most)
 	}
 	return nil
-}
-
-// IsLoopback reports whether only this machine can reach the host. It trusts no name but localhost, since a name may
-// resolve to anything.
-func IsLoopback(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
 }

@@ -56,6 +56,8 @@ type node struct {
 	lock   *guard.Lock
 	keeper *generations.Keeper
 	disk   diskForecast
+	// automation is empty on a node that is no authority.
+	automation []automaton
 
 	certificates *certificates
 	files        fileBudget
@@ -156,7 +158,7 @@ func (n *node) peerRules() access.Peers {
 
 // problems returns what only this package knows to need attention.
 func (n *node) problems() []string {
-	return slices.Concat(
+	return slices.Concat(n.automationProblems(),
 		n.peers.Outdated(), n.certificates.problems(n.config.Name, time.Now()), n.pools.problems(n.config.Name))
 }
 
@@ -185,6 +187,7 @@ func (n *node) startFront(services Services) error {
 		Authority: c.Authority, Signers: signers, ActiveSigner: active,
 		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
 	})
+	n.startAutomation()
 	return nil
 }
 
@@ -226,7 +229,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(n.apiServers(ports)...)()
-	defer start(n.front.Run, n.front.KeepSignatures)()
+	defer start(n.front.Run, n.front.KeepSignatures, n.runAutomation)()
 	var ownPorts []func(context.Context)
 	for name, port := range ports.services {
 		ownPorts = append(ownPorts, func(ctx context.Context) { n.serveService(ctx, port, name, services) })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 const (
@@ -57,7 +58,7 @@ func threadsFor(cores, nodes int, authority bool) int {
 func neighbours(nodes []*apiv1.Node, self *apiv1.Node) (count int) {
 	hostOf := func(n *apiv1.Node) string {
 		host, _, _ := net.SplitHostPort(n.GetPeerAddress())
-		if config.IsLoopback(host) {
+		if limits.IsLoopback(host) {
 			return "localhost"
 		}
 		return host

@@ -13,6 +13,7 @@ const (
 	PartitionsPerService = 256
 	APIKeys              = 10_000
 	RolesPerKey          = 64
+	Webhooks             = 8
 	// NameSize and Address are in bytes.
 	NameSize = 63
 	Address  = 300

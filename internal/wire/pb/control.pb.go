@@ -28,11 +28,14 @@ type ControlState struct {
 	// The version of this format.
 	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// Rises with every change of the map or the keys.
-	Version       uint64            `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Map           *apiv1.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
-	Keys          []*StoredKey      `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64            `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Map     *apiv1.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	Keys    []*StoredKey      `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// From version 3. The revision rises when a webhook is added or removed.
+	Webhooks         []*apiv1.Webhook `protobuf:"bytes,120,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
+	WebhooksRevision uint64           `protobuf:"varint,121,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -91,6 +94,20 @@ func (x *ControlState) GetKeys() []*StoredKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ControlState) GetWebhooks() []*apiv1.Webhook {
+	if x != nil {
+		return x.Webhooks
+	}
+	return nil
+}
+
+func (x *ControlState) GetWebhooksRevision() uint64 {
+	if x != nil {
+		return x.WebhooksRevision
+	}
+	return 0
 }
 
 type StoredKey struct {
@@ -218,6 +235,8 @@ type ChangeControl struct {
 	//	*ChangeControl_RevokeKey
 	//	*ChangeControl_Declare
 	//	*ChangeControl_GrowService
+	//	*ChangeControl_SetWebhook
+	//	*ChangeControl_RemoveWebhook
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -368,6 +387,24 @@ func (x *ChangeControl) GetGrowService() *apiv1.GrowServiceRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetSetWebhook() *apiv1.SetWebhookRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetWebhook); ok {
+			return x.SetWebhook
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetRemoveWebhook() *apiv1.RemoveWebhookRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_RemoveWebhook); ok {
+			return x.RemoveWebhook
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -423,6 +460,14 @@ type ChangeControl_GrowService struct {
 	GrowService *apiv1.GrowServiceRequest `protobuf:"bytes,70,opt,name=grow_service,json=growService,proto3,oneof"`
 }
 
+type ChangeControl_SetWebhook struct {
+	SetWebhook *apiv1.SetWebhookRequest `protobuf:"bytes,120,opt,name=set_webhook,json=setWebhook,proto3,oneof"`
+}
+
+type ChangeControl_RemoveWebhook struct {
+	RemoveWebhook *apiv1.RemoveWebhookRequest `protobuf:"bytes,121,opt,name=remove_webhook,json=removeWebhook,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -444,6 +489,10 @@ func (*ChangeControl_RevokeKey) isChangeControl_Change() {}
 func (*ChangeControl_Declare) isChangeControl_Change() {}
 
 func (*ChangeControl_GrowService) isChangeControl_Change() {}
+
+func (*ChangeControl_SetWebhook) isChangeControl_Change() {}
+
+func (*ChangeControl_RemoveWebhook) isChangeControl_Change() {}
 
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
@@ -803,18 +852,20 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a\x1arootfence/v1/cluster.proto\"\xa2\x01\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a\x1arootfence/v1/cluster.proto\x1a\x1brootfence/v1/webhooks.proto\"\x82\x02\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
 	"\x03map\x18\x03 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x124\n" +
-	"\x04keys\x18\x04 \x03(\v2 .rootfence.internal.v1.StoredKeyR\x04keys\"D\n" +
+	"\x04keys\x18\x04 \x03(\v2 .rootfence.internal.v1.StoredKeyR\x04keys\x121\n" +
+	"\bwebhooks\x18x \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x12+\n" +
+	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\"D\n" +
 	"\tStoredKey\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.rootfence.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb9\x06\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xca\a\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -832,7 +883,10 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"revoke_key\x18\b \x01(\v2\x1e.rootfence.v1.RevokeKeyRequestH\x00R\trevokeKey\x128\n" +
 	"\adeclare\x18\x1e \x01(\v2\x1c.rootfence.v1.DeclareRequestH\x00R\adeclare\x12E\n" +
-	"\fgrow_service\x18F \x01(\v2 .rootfence.v1.GrowServiceRequestH\x00R\vgrowService\x12\x1f\n" +
+	"\fgrow_service\x18F \x01(\v2 .rootfence.v1.GrowServiceRequestH\x00R\vgrowService\x12B\n" +
+	"\vset_webhook\x18x \x01(\v2\x1f.rootfence.v1.SetWebhookRequestH\x00R\n" +
+	"setWebhook\x12K\n" +
+	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
@@ -889,46 +943,52 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*AuditCursor)(nil),                // 9: rootfence.internal.v1.AuditCursor
 	nil,                                // 10: rootfence.internal.v1.AuditCursor.ReadEntry
 	(*apiv1.ClusterMap)(nil),           // 11: rootfence.v1.ClusterMap
-	(*apiv1.Key)(nil),                  // 12: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),       // 13: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),   // 14: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),   // 15: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),    // 16: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),    // 17: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),    // 18: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil), // 19: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),     // 20: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),       // 21: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),   // 22: rootfence.v1.GrowServiceRequest
-	(*apiv1.AuditEvent)(nil),           // 23: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),           // 24: rootfence.v1.NodeStatus
+	(*apiv1.Webhook)(nil),              // 12: rootfence.v1.Webhook
+	(*apiv1.Key)(nil),                  // 13: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),       // 14: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),   // 15: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),   // 16: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),    // 17: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),    // 18: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),    // 19: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil), // 20: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),     // 21: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),       // 22: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),   // 23: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),    // 24: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil), // 25: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.AuditEvent)(nil),           // 26: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),           // 27: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	11, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	1,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	12, // 2: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	13, // 3: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	14, // 4: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	15, // 5: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	16, // 6: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	17, // 7: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	18, // 8: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	19, // 9: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	1,  // 10: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	20, // 11: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	21, // 12: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	22, // 13: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	23, // 14: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 15: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	23, // 16: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 17: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	24, // 18: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	10, // 19: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	13, // 3: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	14, // 4: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	15, // 5: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	16, // 6: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	17, // 7: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	18, // 8: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	19, // 9: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	20, // 10: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	1,  // 11: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	21, // 12: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	22, // 13: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	23, // 14: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	24, // 15: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	25, // 16: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	26, // 17: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 18: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	26, // 19: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 20: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	27, // 21: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	10, // 22: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -948,6 +1008,8 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RevokeKey)(nil),
 		(*ChangeControl_Declare)(nil),
 		(*ChangeControl_GrowService)(nil),
+		(*ChangeControl_SetWebhook)(nil),
+		(*ChangeControl_RemoveWebhook)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -507,14 +507,17 @@ type Gauges struct {
 	OldestPermitMs uint64 `protobuf:"varint,5,opt,name=oldest_permit_ms,json=oldestPermitMs,proto3" json:"oldest_permit_ms,omitempty"`
 	LedgerRows     uint64 `protobuf:"varint,6,opt,name=ledger_rows,json=ledgerRows,proto3" json:"ledger_rows,omitempty"`
 	// Of a shard.
-	LiveRoots         uint64               `protobuf:"varint,7,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
-	PendingRevokes    uint64               `protobuf:"varint,8,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
-	OldestPendingMs   uint64               `protobuf:"varint,9,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
-	SigningKeysNeeded []string             `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
-	SigningKeysKnown  bool                 `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
-	Archive           *apiv1.ArchiveHealth `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LiveRoots         uint64   `protobuf:"varint,7,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
+	PendingRevokes    uint64   `protobuf:"varint,8,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
+	OldestPendingMs   uint64   `protobuf:"varint,9,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
+	SigningKeysNeeded []string `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
+	SigningKeysKnown  bool     `protobuf:"varint,26,opt,name=signing_keys_known,json=signingKeysKnown,proto3" json:"signing_keys_known,omitempty"`
+	// The last Subscribe's revision, and the events that wait, by webhook.
+	WebhooksRevision uint64               `protobuf:"varint,120,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
+	Undelivered      map[uint64]uint64    `protobuf:"bytes,121,rep,name=undelivered,proto3" json:"undelivered,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Archive          *apiv1.ArchiveHealth `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Gauges) Reset() {
@@ -624,6 +627,20 @@ func (x *Gauges) GetSigningKeysKnown() bool {
 	return false
 }
 
+func (x *Gauges) GetWebhooksRevision() uint64 {
+	if x != nil {
+		return x.WebhooksRevision
+	}
+	return 0
+}
+
+func (x *Gauges) GetUndelivered() map[uint64]uint64 {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
+}
+
 func (x *Gauges) GetArchive() *apiv1.ArchiveHealth {
 	if x != nil {
 		return x.Archive
@@ -668,7 +685,7 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\v\n" +
-	"\tGetGauges\"\xeb\x03\n" +
+	"\tGetGauges\"\xaa\x05\n" +
 	"\x06Gauges\x12!\n" +
 	"\fview_current\x18\x01 \x01(\bR\vviewCurrent\x12\x1e\n" +
 	"\vview_age_ms\x18\x02 \x01(\x04R\tviewAgeMs\x12!\n" +
@@ -682,8 +699,13 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\x0fpending_revokes\x18\b \x01(\x04R\x0ependingRevokes\x12*\n" +
 	"\x11oldest_pending_ms\x18\t \x01(\x04R\x0foldestPendingMs\x12.\n" +
 	"\x13signing_keys_needed\x18\x19 \x03(\tR\x11signingKeysNeeded\x12,\n" +
-	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\x125\n" +
-	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchiveB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\x12+\n" +
+	"\x11webhooks_revision\x18x \x01(\x04R\x10webhooksRevision\x12P\n" +
+	"\vundelivered\x18y \x03(\v2..rootfence.internal.v1.Gauges.UndeliveredEntryR\vundelivered\x125\n" +
+	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchive\x1a>\n" +
+	"\x10UndeliveredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_partition_proto_rawDescOnce sync.Once
@@ -697,7 +719,7 @@ func file_rootfence_internal_v1_partition_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_partition_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*Ops)(nil),                 // 0: rootfence.internal.v1.Ops
 	(*Results)(nil),             // 1: rootfence.internal.v1.Results
@@ -708,17 +730,19 @@ var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*PermitPage)(nil),          // 6: rootfence.internal.v1.PermitPage
 	(*GetGauges)(nil),           // 7: rootfence.internal.v1.GetGauges
 	(*Gauges)(nil),              // 8: rootfence.internal.v1.Gauges
-	(*commonv1.Permit)(nil),     // 9: rootfence.v1.Permit
-	(*apiv1.ArchiveHealth)(nil), // 10: rootfence.v1.ArchiveHealth
+	nil,                         // 9: rootfence.internal.v1.Gauges.UndeliveredEntry
+	(*commonv1.Permit)(nil),     // 10: rootfence.v1.Permit
+	(*apiv1.ArchiveHealth)(nil), // 11: rootfence.v1.ArchiveHealth
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
-	9,  // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
-	10, // 1: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
-	2,  // [2:2] is the sub-list for method output_type
-	2,  // [2:2] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	10, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
+	9,  // 1: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
+	11, // 2: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_partition_proto_init() }
@@ -732,7 +756,7 @@ func file_rootfence_internal_v1_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_partition_proto_rawDesc), len(file_rootfence_internal_v1_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Releases
 	//	*ShardEntry_Progress
 	//	*ShardEntry_Pin
+	//	*ShardEntry_Outbox
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
 	//	*ShardEntry_Archive
@@ -191,6 +192,15 @@ func (x *ShardEntry) GetPin() *Pin {
 	return nil
 }
 
+func (x *ShardEntry) GetOutbox() *OutboxCommand {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Outbox); ok {
+			return x.Outbox
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetStoreRevisions() *StoreRevisions {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_StoreRevisions); ok {
@@ -276,6 +286,10 @@ type ShardEntry_Pin struct {
 	Pin *Pin `protobuf:"bytes,11,opt,name=pin,proto3,oneof"`
 }
 
+type ShardEntry_Outbox struct {
+	Outbox *OutboxCommand `protobuf:"bytes,120,opt,name=outbox,proto3,oneof"`
+}
+
 type ShardEntry_StoreRevisions struct {
 	StoreRevisions *StoreRevisions `protobuf:"bytes,25,opt,name=store_revisions,json=storeRevisions,proto3,oneof"`
 }
@@ -313,6 +327,8 @@ func (*ShardEntry_Releases) isShardEntry_Command() {}
 func (*ShardEntry_Progress) isShardEntry_Command() {}
 
 func (*ShardEntry_Pin) isShardEntry_Command() {}
+
+func (*ShardEntry_Outbox) isShardEntry_Command() {}
 
 func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
@@ -1024,6 +1040,8 @@ type RootRecord struct {
 	Acknowledged bool `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// See Progress.slow.
 	Slow bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Webhooks have an event that says that its revoke is stuck.
+	AnnouncedStuck bool `protobuf:"varint,120,opt,name=announced_stuck,json=announcedStuck,proto3" json:"announced_stuck,omitempty"`
 	// Some evidence is stored. It is set only for an epoch that began after version 1.
 	HasEvidence bool `protobuf:"varint,18,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	// Each shared carrier has its Holding.named, and the survivors are those.
@@ -1184,6 +1202,13 @@ func (x *RootRecord) GetAcknowledged() bool {
 func (x *RootRecord) GetSlow() bool {
 	if x != nil {
 		return x.Slow
+	}
+	return false
+}
+
+func (x *RootRecord) GetAnnouncedStuck() bool {
+	if x != nil {
+		return x.AnnouncedStuck
 	}
 	return false
 }
@@ -1922,7 +1947,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xe4\a\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa4\b\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1937,7 +1962,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\breleases\x18\t \x01(\v2\x1f.rootfence.internal.v1.ReleasesH\x00R\breleases\x12=\n" +
 	"\bprogress\x18\n" +
 	" \x01(\v2\x1f.rootfence.internal.v1.ProgressH\x00R\bprogress\x12.\n" +
-	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12P\n" +
+	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12>\n" +
+	"\x06outbox\x18x \x01(\v2$.rootfence.internal.v1.OutboxCommandH\x00R\x06outbox\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
 	"\aarchive\x187 \x01(\v2#.rootfence.internal.v1.ArchiveEntryH\x00R\aarchive\x12H\n" +
@@ -1995,7 +2021,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x83\t\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xac\t\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2018,7 +2044,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06forced\x18\v \x01(\bR\x06forced\x12>\n" +
 	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\bR\facknowledged\x12\x12\n" +
-	"\x04slow\x18\x11 \x01(\bR\x04slow\x12!\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slow\x12'\n" +
+	"\x0fannounced_stuck\x18x \x01(\bR\x0eannouncedStuck\x12!\n" +
 	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x12#\n" +
 	"\rholders_named\x18U \x01(\bR\fholdersNamed\x129\n" +
 	"\aarchive\x187 \x01(\v2\x1f.rootfence.internal.v1.LocationR\aarchive\x12-\n" +
@@ -2146,21 +2173,22 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Cut)(nil),               // 33: rootfence.internal.v1.Cut
 	(*Releases)(nil),          // 34: rootfence.internal.v1.Releases
 	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
-	(*StoreRevisions)(nil),    // 36: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 37: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 38: rootfence.internal.v1.Empty
-	(*apiv1.CarrierSpec)(nil), // 39: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 40: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 41: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 42: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 43: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 44: rootfence.internal.v1.Location
-	(Residence)(0),            // 45: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 46: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 47: rootfence.v1.Survivor
-	(*Release)(nil),           // 48: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 49: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 50: rootfence.internal.v1.Extent
+	(*OutboxCommand)(nil),     // 36: rootfence.internal.v1.OutboxCommand
+	(*StoreRevisions)(nil),    // 37: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 38: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 39: rootfence.internal.v1.Empty
+	(*apiv1.CarrierSpec)(nil), // 40: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 41: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 42: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 43: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 44: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 45: rootfence.internal.v1.Location
+	(Residence)(0),            // 46: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 47: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 48: rootfence.v1.Survivor
+	(*Release)(nil),           // 49: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 50: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 51: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2173,46 +2201,47 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	34, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	10, // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
 	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	36, // 10: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 11: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	37, // 12: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	38, // 13: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	9,  // 14: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	0,  // 15: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 16: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 17: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 18: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	39, // 19: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 20: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	40, // 21: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	41, // 22: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 23: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 24: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 25: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	42, // 26: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 27: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 28: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	43, // 29: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 30: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	44, // 31: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	45, // 32: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	46, // 33: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	47, // 34: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	41, // 35: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	48, // 36: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	49, // 37: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 38: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 39: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	50, // 40: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	29, // 41: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 42: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 43: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 44: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
+	37, // 11: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 12: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	38, // 13: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	39, // 14: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	9,  // 15: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	0,  // 16: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 17: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 18: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 19: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	40, // 20: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 21: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	41, // 22: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	42, // 23: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 24: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 25: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 26: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	43, // 27: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 28: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 29: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	44, // 30: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 31: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	45, // 32: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	46, // 33: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	47, // 34: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	48, // 35: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	42, // 36: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	49, // 37: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	50, // 38: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 39: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 40: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	51, // 41: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	29, // 42: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 43: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 44: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 45: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2222,6 +2251,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	}
 	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_feed_proto_init()
+	file_rootfence_internal_v1_outbox_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
 	file_rootfence_internal_v1_signatures_proto_init()
 	file_rootfence_internal_v1_records_proto_msgTypes[0].OneofWrappers = []any{
@@ -2234,6 +2264,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Releases)(nil),
 		(*ShardEntry_Progress)(nil),
 		(*ShardEntry_Pin)(nil),
+		(*ShardEntry_Outbox)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
 		(*ShardEntry_Archive)(nil),

@@ -52,6 +52,12 @@ func (*GetAmendments) ReplyType() *PartitionAmendments { return nil }
 func (*GetActivity) ReplyType() *apiv1.Activity { return nil }
 func (*ListCuts) ReplyType() *CutRuns           { return nil }
 
+// Requests to a shard, from the node that sends its events.
+
+func (*Subscribe) ReplyType() *Empty      { return nil }
+func (*ReadEvents) ReplyType() *EventPage { return nil }
+func (*EventsSent) ReplyType() *Empty     { return nil }
+
 // Requests to any group.
 
 func (*GetGauges) ReplyType() *Gauges    { return nil }

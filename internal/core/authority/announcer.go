@@ -1,0 +1,119 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// stuckAfter is far beyond a failover. Pending revokes are looked at every stuckCheck.
+	stuckAfter, stuckCheck = 10 * time.Second, time.Second
+	// These bound the work of one entry or request, and the size of an event.
+	stuckPerEntry = 256
+	eventsPerPage = 32
+	waitsPerEvent = 8
+)
+
+// announcer hands a shard's events to the node that sends them, and finds the revokes that are stuck.
+// Without a webhook it does nothing.
+type announcer struct {
+	reporter
+	ticking bool
+}
+
+func (r *announcer) propose(command *pb.OutboxCommand, items int, then func()) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Outbox{Outbox: command}}
+	r.submit(entry, items, adoptionDelay, func(result) { then() })
+}
+
+// checkRisen refuses a request that writes what version 3 added, until this shard has risen to it.
+func (r *leadership) checkRisen() error {
+	if r.leader.Version() < topology.ThirdVersion {
+		return reason.Unavailable.Errorf("shard %s is not at version %d yet; try again", r.group.Name,
+			topology.ThirdVersion)
+	}
+	return nil
+}
+
+func (r *announcer) takeSubscribe(request *pb.Subscribe, reply replica.Answer[*pb.Empty]) {
+	if err := r.checkRisen(); err != nil || request.Revision <= r.outbox.Revision {
+		reply(&pb.Empty{}, err)
+		return
+	}
+	r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Subscribe{Subscribe: request}}, 1, func() {
+		r.keepTicking()
+		reply(&pb.Empty{}, nil)
+	})
+}
+
+// readEvents does not confirm the leadership. Its events are committed, and at worst were sent before.
+func (r *announcer) readEvents(request *pb.ReadEvents, reply replica.Answer[*pb.EventPage]) {
+	s := r.outbox.find(request.Webhook)
+	if s == nil {
+		reply(&pb.EventPage{}, nil)
+		return
+	}
+	q := r.outbox.queue(s, request.Retries)
+	r.readAhead(replica.Background, q.items.Fetch(nil, q.firstKeys(eventsPerPage)...), func() {
+		page := &pb.EventPage{First: q.First, More: q.len() > eventsPerPage}
+		for _, key := range q.firstKeys(eventsPerPage) {
+			page.Events = append(page.Events, q.items.Get(key))
+		}
+		reply(page, nil)
+	})
+}
+
+func (r *announcer) takeSent(request *pb.EventsSent, reply replica.Answer[*pb.Empty]) {
+	if err := r.checkRisen(); err != nil {
+		reply(nil, err)
+		return
+	}
+	r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Sent{Sent: request}}, 1, func() { reply(&pb.Empty{}, nil) })
+}
+
+func (r *announcer) keepTicking() {
+	if !r.ticking && len(r.outbox.Subscriptions) > 0 {
+		r.ticking = true
+		r.after(stuckCheck, r.tick)
+	}
+}
+
+func (r *announcer) tick() {
+	again := func() {
+		r.ticking = false
+		r.keepTicking()
+	}
+	if slices.ContainsFunc(r.outbox.Subscriptions, (*pb.Subscription).GetRemoved) {
+		// An old revision changes no subscription, and deletes more events.
+		r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Subscribe{Subscribe: &pb.Subscribe{}}}, 1, func() {})
+	}
+	r.announceStuck(again)
+}
+
+// announceStuck proposes one entry at a time, until every stuck revoke has its event.
+func (r *announcer) announceStuck(done func()) {
+	stuck, cutBefore := &pb.Stuck{}, r.leader.WallTime().Add(-stuckAfter).UnixMilli()
+	for _, root := range r.pending.all() {
+		if len(stuck.Revocations) == stuckPerEntry {
+			break
+		}
+		record := r.root(root)
+		if !record.AnnouncedStuck && record.Cut.TimeMs <= cutBefore && !r.acknowledged(root, record) {
+			state := r.revocation(root, record)
+			state.WaitingOn, state.Survivors = state.WaitingOn[:min(len(state.WaitingOn), waitsPerEvent)], nil
+			stuck.Revocations = append(stuck.Revocations, state)
+		}
+	}
+	if len(stuck.Revocations) == 0 {
+		done()
+		return
+	}
+	r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Stuck{Stuck: stuck}}, len(stuck.Revocations), func() {
+		r.after(retryDelay, func() { r.announceStuck(done) })
+	})
+}

@@ -1,0 +1,114 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// tell sends a request to the first shard.
+func (g *rig) tell(request proto.Message) proto.Message {
+	g.t.Helper()
+	reply, err := g.ask(g.nameIn("any", 0), request)
+	g.want(err, "")
+	return reply
+}
+
+// wantEvents checks the types and the roots on the first page of a queue.
+func (g *rig) wantEvents(webhook uint64, retries bool, kind string, roots ...ident.Root) {
+	g.t.Helper()
+	var got []ident.Root
+	for _, encoded := range g.tell(&pb.ReadEvents{Webhook: webhook, Retries: retries}).(*pb.EventPage).Events {
+		event := &pb.Event{}
+		if g.want(proto.Unmarshal(encoded, event), ""); event.Type != kind {
+			g.t.Fatalf("the event is %v", event)
+		}
+		got = append(got, ident.NewRoot(event.Revocation.Root, event.Revocation.Epoch))
+	}
+	if !slices.Equal(got, roots) {
+		g.t.Fatalf("webhook %d has events of %v, want %v", webhook, got, roots)
+	}
+}
+
+func (g *rig) ended(prefix string) ident.Root {
+	root := g.root(issuer, prefix, 0)
+	g.want(g.cut(root), "")
+	return root
+}
+
+func TestAnEventStaysUntilItsOwnReceiverHasAcceptedIt(t *testing.T) {
+	g := newRig(t)
+	g.ended("unheard")
+	g.tell(&pb.Subscribe{Revision: 2, Webhooks: []uint64{1, 2}})
+	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+	a, b := g.ended("a"), g.ended("b")
+	report := &pb.EventsSent{Webhook: 1, Next: 2, Failed: []uint64{0}}
+	c := g.ended("c")
+	for range 2 {
+		g.tell(report)
+		g.restart()
+		g.wantEvents(1, false, eventFinal, c)
+		g.wantEvents(1, true, eventFinal, a)
+		g.wantEvents(2, false, eventFinal, a, b, c)
+	}
+	for range 2 {
+		g.tell(&pb.EventsSent{Webhook: 1, Retries: true, Next: 1, Failed: []uint64{0}})
+		g.wantEvents(1, true, eventFinal, a)
+	}
+}
+
+func TestARemovedWebhooksEventsAreDeletedAFewAtATime(t *testing.T) {
+	g := newRig(t)
+	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+	for i := range droppedPerEntry + 1 {
+		g.ended(fmt.Sprint(i))
+	}
+	g.tell(&pb.Subscribe{Revision: 2})
+	for _, want := range []uint64{1, 0} {
+		g.restart()
+		if left := g.tell(&pb.GetGauges{}).(*pb.Gauges).Undelivered[1]; left != want {
+			t.Fatalf("%d events are left, want %d", left, want)
+		}
+		g.now += stuckCheck
+		g.wantEvents(1, false, "")
+	}
+	m := g.shards[g.layout.Shards[0].ID].machine
+	if keys := m.outbox.events.Keys("", "", 1)(); len(keys)+len(m.outbox.Subscriptions) > 0 {
+		t.Errorf("the shard still has %q and %v", keys, m.outbox.Outbox)
+	}
+}
+
+func TestAStuckRevokeIsAnnouncedOnceByAnyLeader(t *testing.T) {
+	g := newRig(t)
+	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+	root := g.root(issuer, "r", 0)
+	g.child(itself(root), "c")
+	g.want(g.cut(root), "")
+	g.now += stuckAfter / 2
+	g.tell(&pb.GetGauges{})
+	g.wantEvents(1, false, "")
+	for range 2 {
+		g.restart()
+		g.now += stuckAfter
+		g.tell(&pb.GetGauges{})
+		g.now += adoptionDelay
+		g.tell(&pb.GetGauges{})
+		g.wantEvents(1, false, eventStuck, root)
+	}
+}
+
+func TestAShardOfAnOlderVersionWritesNothingForWebhooks(t *testing.T) {
+	g := newRig(t)
+	g.version = topology.ThirdVersion - 1
+	for _, request := range []proto.Message{&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}}, &pb.EventsSent{}} {
+		_, err := g.ask(g.nameIn("any", 0), request)
+		g.want(err, reason.Unavailable)
+	}
+}

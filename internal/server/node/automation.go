@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"github.com/rootfence/rootfence/internal/server/webhooks"
+)
+
+// automaton is a job of an authority node that deals with another system, with no person in the loop.
+type automaton interface {
+	Run(context.Context)
+	// Problems returns what needs attention, given the node's name.
+	Problems(node string) []string
+}
+
+func (n *node) startAutomation() {
+	c := n.config
+	if !c.Authority {
+		return
+	}
+	n.automation = []automaton{
+		webhooks.New(webhooks.Config{Caller: n.host, Self: c.ID, State: n.cache.State, Dir: c.Dir, Log: n.log}),
+	}
+}
+
+func (n *node) runAutomation(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, job := range n.automation {
+		running.Go(func() { job.Run(ctx) })
+	}
+	running.Wait()
+}
+
+func (n *node) automationProblems() (problems []string) {
+	for _, job := range n.automation {
+		problems = append(problems, job.Problems(n.config.Name)...)
+	}
+	return problems
+}

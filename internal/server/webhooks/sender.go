@@ -1,0 +1,187 @@
+// Package webhooks sends the shards' events to their receivers, as Standard Webhooks.
+//
+// Invariants:
+//   - A node sends the events of the shards that it leads, and keeps nothing that the next leader needs.
+//   - A shard is told that an event was sent only after a 2xx answer to it.
+//   - No group waits for a receiver, and no receiver for another.
+package webhooks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	// tick is how often a node looks for new webhooks, leaderships and events.
+	tick = 200 * time.Millisecond
+	// While a receiver accepts nothing, the pause between retries doubles from firstPause to lastPause.
+	firstPause, lastPause = time.Second, 30 * time.Second
+)
+
+// Config is what a Sender needs of its node.
+type Config struct {
+	Caller replica.Caller
+	Self   topology.NodeID
+	// State returns the newest control state that the node knows.
+	State func() *pb.ControlState
+	// Dir has the node's node.json.
+	Dir string
+	Log *slog.Logger
+}
+
+// Sender is an authority node's part in sending events.
+type Sender struct {
+	config Config
+	web    *http.Client
+	// failures has the last error of each lane whose retries are failing.
+	failures sync.Map
+}
+
+// lane is one queue of one webhook in one shard, with the address that it is sent to.
+type lane struct {
+	shard     topology.GroupID
+	webhook   uint64
+	name, url string
+	retries   bool
+}
+
+// New returns a sender, which needs Run to be called.
+func New(config Config) *Sender { return &Sender{config: config, web: newClient()} }
+
+// Run sends events until ctx ends.
+func (s *Sender) Run(ctx context.Context) {
+	defer s.web.CloseIdleConnections()
+	var running sync.WaitGroup
+	defer running.Wait()
+	stops, subscribed := map[lane]context.CancelFunc{}, map[topology.GroupID]uint64{}
+	pause.Every(ctx, tick, func() {
+		state := s.config.State()
+		if state.WebhooksRevision == 0 {
+			return
+		}
+		var wanted []lane
+		for _, shard := range s.config.Caller.Map().Shards {
+			if s.config.Caller.LeaderOf(shard.ID) != s.config.Self {
+				continue
+			}
+			if subscribed[shard.ID] < state.WebhooksRevision && s.subscribe(ctx, shard, state) == nil {
+				subscribed[shard.ID] = state.WebhooksRevision
+			}
+			wanted = append(wanted, lanesOf(shard.ID, state.Webhooks)...)
+		}
+		for l, stop := range stops {
+			if !slices.Contains(wanted, l) {
+				stop()
+				delete(stops, l)
+			}
+		}
+		for _, l := range wanted {
+			if stops[l] == nil {
+				life, stop := context.WithCancel(ctx)
+				stops[l] = stop
+				running.Go(func() { s.drain(life, l) })
+			}
+		}
+	})
+}
+
+func lanesOf(shard topology.GroupID, hooks []*apiv1.Webhook) (lanes []lane) {
+	for _, hook := range hooks {
+		lanes = append(lanes, lane{shard, hook.Id, hook.Name, hook.Url, false}, lane{shard, hook.Id, hook.Name, hook.Url, true})
+	}
+	return lanes
+}
+
+func (s *Sender) subscribe(ctx context.Context, shard *topology.Group, state *pb.ControlState) error {
+	request := &pb.Subscribe{Revision: state.WebhooksRevision}
+	for _, hook := range state.Webhooks {
+		request.Webhooks = append(request.Webhooks, hook.Id)
+	}
+	_, err := relay.Ask(ctx, s.config.Caller, request, &relay.Call{To: shard})
+	return err
+}
+
+// drain sends a lane's pages, one after another, until ctx ends.
+func (s *Sender) drain(ctx context.Context, l lane) {
+	defer s.failures.Delete(l)
+	for wait, backOff := time.Duration(0), firstPause; pause.For(ctx, wait); {
+		accepted, failure := s.sendPage(ctx, l)
+		switch {
+		case accepted > 0:
+			wait, backOff = 0, firstPause
+		case failure == nil && !l.retries:
+			wait = tick
+		case failure == nil || !l.retries:
+			wait, backOff = firstPause, firstPause
+		default:
+			wait, backOff = backOff-rand.N(backOff/4), min(2*backOff, lastPause)
+		}
+		if failure == nil {
+			s.failures.Delete(l)
+		} else if l.retries && ctx.Err() == nil {
+			s.failures.Store(l, failure)
+			s.config.Log.Warn("events will be sent again", "webhook", l.name, "error", failure)
+		}
+	}
+}
+
+// sendPage returns how many events the receiver accepted, and why it did not accept some.
+// A shard that does not answer is no failure of the receiver, and its page is sent again.
+func (s *Sender) sendPage(ctx context.Context, l lane) (accepted int, failure error) {
+	m := s.config.Caller.Map()
+	call := &relay.Call{To: m.Group(l.shard), Background: true}
+	page, err := relay.Ask(ctx, s.config.Caller, &pb.ReadEvents{Webhook: l.webhook, Retries: l.retries}, call)
+	if err != nil || len(page.Events) == 0 {
+		return 0, nil
+	}
+	secrets, err := readSecrets(s.config.Dir, l.name)
+	if err != nil {
+		return 0, err
+	}
+	sent := &pb.EventsSent{Webhook: l.webhook, Retries: l.retries, Next: page.First + uint64(len(page.Events))}
+	for i, err := range relay.Concurrently(len(page.Events), func(i int) error {
+		return s.post(ctx, l.url, secrets, m.Proto.ClusterId, page.Events[i])
+	}) {
+		if err != nil {
+			sent.Failed, failure = append(sent.Failed, page.First+uint64(i)), err
+		}
+	}
+	accepted = len(page.Events) - len(sent.Failed)
+	if accepted == 0 && l.retries && !page.More {
+		return 0, failure // The queue would be the same afterwards.
+	}
+	if _, err := relay.Ask(ctx, s.config.Caller, sent, &relay.Call{To: call.To}); err != nil {
+		return 0, failure
+	}
+	return accepted, failure
+}
+
+// Problems returns what needs attention, as lines for `rootfence status`.
+func (s *Sender) Problems(node string) (problems []string) {
+	for _, hook := range s.config.State().Webhooks {
+		if _, err := readSecrets(s.config.Dir, hook.Name); err != nil {
+			problems = append(problems, fmt.Sprintf("node %s cannot sign the events of webhook %s: %v", node, hook.Name, err))
+		}
+	}
+	s.failures.Range(func(l, failure any) bool {
+		if refusal, ok := errors.AsType[deliveryError](failure.(error)); ok {
+			problems = append(problems, fmt.Sprintf("webhook %s has events that it did not accept: %v", l.(lane).name, refusal))
+		}
+		return true
+	})
+	return problems
+}
