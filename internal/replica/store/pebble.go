@@ -121,7 +121,8 @@ func tunedOptions() *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           1 << 10,
 			MaxBlobReferenceDepth: 512,
-			TargetGarbageRatio:    1,
+			// Only rows that have left for the archive become garbage.
+			TargetGarbageRatio: 0.25,
 		}
 	}
 	options.Experimental.SpanPolicyFunc = spanPolicy
