@@ -20,7 +20,9 @@ const (
 // WriteSummary writes the verdict, who revoked and why, the counts, what they stand on, and what is waited for.
 func (c *Certificate) WriteSummary(w io.Writer) error {
 	state := "final"
-	if c.Forced {
+	if c.Incomplete != nil {
+		state = "final, incomplete: " + WhyIncomplete
+	} else if c.Forced {
 		state = "final, forced: an operator abandoned a permit, so the revoke was not acknowledged"
 	} else if !c.Final {
 		state = "provisional"
@@ -32,6 +34,9 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	line("revoked", fmt.Sprintf("%s by %s", c.RevokedAt, c.RevokedBy))
 	if c.Reason != "" {
 		line("reason", c.Reason)
+	}
+	if lost := c.Incomplete; lost != nil {
+		line("unknown", fmt.Sprintf("what happened in the cluster %s after %s", lost.Cluster, lost.KnownUntil))
 	}
 	line("carriers", c.Counts.String())
 	writeSome(line, "stands on", c.Grounds)

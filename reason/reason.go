@@ -33,7 +33,7 @@ const (
 
 	// Pending means cut, and not yet acknowledged.
 	Pending Reason = "PENDING"
-	// Forced means fenced and certified, but an operator abandoned a permit.
+	// Forced means fenced and certified, but an operator abandoned a permit, or a restore ended the epoch.
 	Forced Reason = "FORCED"
 	// KeyReused means the same key with another payload.
 	KeyReused Reason = "KEY_REUSED"

@@ -183,7 +183,9 @@ type Revocation struct {
 	Unconfirmed bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The epoch is archived, and this answer did not wait for the archive. It has the state and the counts, and
 	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so.
-	Brief         bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
+	// It is forced because its cluster was lost, and a restore ended it.
+	Incomplete    bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *Revocation) GetUnconfirmed() bool {
 func (x *Revocation) GetBrief() bool {
 	if x != nil {
 		return x.Brief
+	}
+	return false
+}
+
+func (x *Revocation) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -1174,7 +1183,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xdb\x04\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xfb\x04\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1199,7 +1208,10 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x0ffenced_services\x18\x10 \x03(\tR\x0efencedServices\x12!\n" +
 	"\fopen_permits\x18\x11 \x01(\rR\vopenPermits\x12 \n" +
 	"\vunconfirmed\x18\x12 \x01(\bR\vunconfirmed\x12\x14\n" +
-	"\x05brief\x187 \x01(\bR\x05brief\"\xab\x01\n" +
+	"\x05brief\x187 \x01(\bR\x05brief\x12\x1e\n" +
+	"\n" +
+	"incomplete\x188 \x01(\bR\n" +
+	"incomplete\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

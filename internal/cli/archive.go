@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -148,6 +149,10 @@ func writeStorage(w io.Writer, health *apiv1.Health) {
 	if !archives {
 		say(w, "There is no archive, so nothing is ever deleted. %s", left)
 		return
+	}
+	copying := func(g *apiv1.GroupHealth) bool { return g.Archive != nil && !g.Archive.Restorable }
+	if slices.ContainsFunc(health.Groups, copying) {
+		say(w, "The archive's first copy is under way, and nothing can be restored until it ends.")
 	}
 	var lagMs, waiting uint64
 	for _, g := range health.Groups {

@@ -272,6 +272,13 @@ func (r *revokeReport) tally() string {
 	return text
 }
 
+func whyForced(epoch *apiv1.Revocation) string {
+	if epoch.Incomplete {
+		return "its cluster was lost, so its last effects are unknown"
+	}
+	return "an operator abandoned a permit, which may still land"
+}
+
 func (r *revokeReport) writeText(w io.Writer) error {
 	say(w, "%s.", r.tally())
 	waits := slices.DeleteFunc(waitLines(r.set), func(line string) bool { return r.shown[line] })
@@ -280,7 +287,7 @@ func (r *revokeReport) writeText(w io.Writer) error {
 	}
 	for _, epoch := range r.set {
 		if epoch.Forced {
-			say(w, "  %s is forced: an operator abandoned a permit, which may still land", incident.Name(epoch))
+			say(w, "  %s is forced: %s", incident.Name(epoch), whyForced(epoch))
 		}
 	}
 	if r.dir != "" {

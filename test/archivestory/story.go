@@ -272,6 +272,9 @@ func (s *Story) checkRestored(lostCluster string, rows []string) {
 	if !c.Final || !c.Forced || c.Incomplete == nil || c.Incomplete.Cluster != lostCluster || len(c.Carriers) != 3 {
 		s.Fatalf("the lost root has the certificate %+v", c)
 	}
+	if state := must.Get(s.Client.GetRevocation(s.Ctx, fleet.First("live"))); !state.Forced || !state.Incomplete {
+		s.Fatalf("the lost root has the state %v", state)
+	}
 	if got := s.export("live"); len(got) != len(rows)+1 || got[0] != rows[0] {
 		s.Fatalf("the lost root had the rows %v and one more, and has %v", rows, got)
 	}

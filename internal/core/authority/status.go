@@ -66,7 +66,7 @@ func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revo
 	}
 	out := &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
-		Acknowledged: r.acknowledged(root, record), Forced: record.Forced,
+		Acknowledged: r.acknowledged(root, record), Forced: record.Forced, Incomplete: record.Loss != nil,
 	}
 	var partitions []uint32
 	out.Carriers, partitions = r.extent(root, record)

@@ -192,7 +192,7 @@ func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeR
 	case len(forced) > 0:
 		failure = reason.Forced.Errorf(
 			"%d of %d epochs are fenced and certified but not acknowledged, because an operator abandoned a "+
-				"permit: %s; see the indeterminate carriers in their certificates",
+				"permit or a restore ended them: %s; see the indeterminate carriers in their certificates",
 			len(forced), len(states), phrase.SomeOf(forced, spellEpoch))
 	default:
 		return &apiv1.RevokeResponse{Revocations: states}, nil
@@ -229,7 +229,7 @@ func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 			Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
 			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), waits)],
 			Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared, OpenPermits: s.OpenPermits,
-			Unconfirmed: s.Unconfirmed,
+			Unconfirmed: s.Unconfirmed, Brief: s.Brief, Incomplete: s.Incomplete,
 		}
 	}
 	return short

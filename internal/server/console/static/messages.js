@@ -9,7 +9,7 @@
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
- *   unconfirmed: boolean}} Revocation
+ *   unconfirmed: boolean, incomplete: boolean}} Revocation
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
  *   revocation: Revocation}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter

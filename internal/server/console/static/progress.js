@@ -43,7 +43,9 @@ export function progress(revocations) {
       notice(
         "bad",
         `${count(forced, "root")} forced, and never to be acknowledged.`,
-        "An operator abandoned a permit, and its effect may still land.",
+        revocations.some(({ incomplete }) => incomplete)
+          ? "The cluster was lost and restored, so the last effects are unknown."
+          : "An operator abandoned a permit, and its effect may still land.",
       ),
     releases.length > 0 && notice("waiting", "Waiting for shared carriers to be released:", someWaits(releases)),
     services.length > 0 &&
