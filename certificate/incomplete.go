@@ -36,7 +36,8 @@ func (c *Certificate) judgeIncomplete(ev *evidence) error {
 
 // Of returns the keys of this cluster, or of one that it was restored from. It is nil for any other.
 func (t *Trust) Of(cluster string) *Trust {
-	for ; t != nil && t.Cluster != cluster; t = t.Earlier {
+	for t != nil && t.Cluster != cluster {
+		t = t.Earlier
 	}
 	return t
 }

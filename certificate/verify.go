@@ -71,7 +71,8 @@ func (c *Certificate) input() (*Input, error) {
 		RevokedAtMs: parseTime(c.RevokedAt), CertifiedAtMs: parseTime(c.CertifiedAt),
 		Shard: c.Cut.Authority.Group, CutIndex: c.Cut.Authority.Index, CutTerm: c.Cut.Authority.Term,
 		Manifest: make([]Entry, len(c.Carriers)), Releases: make([]Release, len(c.Releases)),
-		Services: c.Services, Layouts: c.Layouts, Final: c.Final, Revision: c.Revision, Follows: c.Follows, Incomplete: c.Incomplete,
+		Services: c.Services, Layouts: c.Layouts, Final: c.Final, Revision: c.Revision, Follows: c.Follows,
+		Incomplete: c.Incomplete,
 	}
 	for i := range c.Carriers {
 		if in.Manifest[i], err = c.Carriers[i].entry(c.Scopes); err != nil {

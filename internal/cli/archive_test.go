@@ -25,8 +25,8 @@ type deployment struct {
 func (d deployment) try(want string, args ...string) error {
 	command := exec.Command(d.binary, args...)
 	command.Dir = d.dir
-	if output, err := command.CombinedOutput(); !strings.Contains(string(output), want) {
-		return fmt.Errorf("%v ended with %v, and did not say %q: %s", args, err, want, output)
+	if output, _ := command.CombinedOutput(); !strings.Contains(string(output), want) {
+		return fmt.Errorf("%v ended as %v, and did not say %q: %s", args, command.ProcessState, want, output)
 	}
 	return nil
 }

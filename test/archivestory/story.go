@@ -170,7 +170,7 @@ func (s *Story) bill(holder string) *apiv1.AdmitResponse {
 func (s *Story) export(root string) (rows []string) {
 	for row, err := range s.Client.Acceptances(s.Ctx, fleet.First(root)) {
 		s.Must(err)
-		rows = append(rows, fmt.Sprint(row.Id, row.Key, row.Outcome, row.TimeMs, row.Result, row.AttemptId))
+		rows = append(rows, fmt.Sprint(row.Id, row.Key, row.Outcome, row.TimeMs, string(row.Result), row.AttemptId))
 	}
 	return rows
 }
@@ -227,7 +227,8 @@ func (s *Story) sameAnswers(want, got []string) {
 // Check checks the archive offline.
 func (s *Story) Check() *generations.Report {
 	s.Helper()
-	store, trust := must.Get(objectstore.Open(s.Ctx, s.Spec.Archive)), must.Get(certificate.ReadTrust(s.Cluster.File.TrustFile))
+	store := must.Get(objectstore.Open(s.Ctx, s.Spec.Archive))
+	trust := must.Get(certificate.ReadTrust(s.Cluster.File.TrustFile))
 	return must.Get(generations.Check(s.Ctx, store, trust))
 }
 
@@ -247,7 +248,8 @@ func (s *Story) AwaitArchived(roots int) {
 
 // checkLateCalls sends what comes for roots that have left.
 func (s *Story) checkLateCalls() {
-	if replay := s.bill("another holder"); replay.Receipt.GetOutcome() != "committed" || len(replay.Receipt.Result) > 0 {
+	replay := s.bill("another holder")
+	if replay.Receipt.GetOutcome() != "committed" || len(replay.Receipt.Result) > 0 {
 		s.Fatalf("the replay of an archived external effect got %v", replay)
 	}
 	s.RefusedEverywhere("payments", Deposit(s.Small, "never used"))
@@ -259,7 +261,8 @@ func (s *Story) checkLateCalls() {
 	s.Want(s.Rebind(s.Small, "live"), reason.Revoked)
 	s.Must(s.Rebind(s.rebound, "second"))
 	s.Acknowledge("big")
-	if grant, err := s.Client.Reauthorize(s.Ctx, &apiv1.ReauthorizeRequest{Root: "big", AfterEpoch: 1}); grant.GetEpoch() != 2 {
+	grant, err := s.Client.Reauthorize(s.Ctx, &apiv1.ReauthorizeRequest{Root: "big", AfterEpoch: 1})
+	if grant.GetEpoch() != 2 {
 		s.Fatalf("reauthorizing an archived root got %v, %v", grant, err)
 	}
 }
@@ -287,7 +290,8 @@ func (s *Story) checkRestored(lostCluster string, rows []string) {
 		Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "heir", Kind: "task", Services: services}},
 	})
 	s.Must(err)
-	if balance := s.Commit("payments", Deposit(spawned.Carriers[0], "one")).Receipt.Result; !strings.Contains(string(balance), "300") {
+	balance := s.Commit("payments", Deposit(spawned.Carriers[0], "one")).Receipt.Result
+	if !strings.Contains(string(balance), "300") {
 		s.Fatalf("after two deposits before the loss and one after it, the balance is %s", balance)
 	}
 	s.Until("the lost roots are archived too", func() bool {

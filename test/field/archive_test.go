@@ -19,7 +19,7 @@ import (
 
 // objectsIn returns the paths of an archive's objects that have the part in them.
 func objectsIn(t *testing.T, dir, part string) (paths []string) {
-	must.Do(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	must.Do(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
 		if entry != nil && entry.Type().IsRegular() && entry.Name()[0] != '.' && strings.Contains(path, part) {
 			paths = append(paths, path)
 		}

@@ -118,7 +118,8 @@ func (w *world) startArchive() {
 // haunt does one thing with a revoked root, or with a carrier that it has held.
 func (w *world) haunt(root *history.Root) {
 	held := func(c *history.Carrier) bool { return slices.Contains(c.Roots(), root) }
-	effects := slices.DeleteFunc(slices.Clone(w.history.Effects), func(e *history.Effect) bool { return !held(e.Carrier) })
+	effects := slices.DeleteFunc(slices.Clone(w.history.Effects),
+		func(e *history.Effect) bool { return !held(e.Carrier) })
 	if len(effects) == 0 || w.chance(0.3) {
 		w.certify(root)
 		return
@@ -175,7 +176,8 @@ func (w *world) auditArchive(rows []*apiv1.Receipt) {
 	each(w, w.history.Effects, w.replay)
 	each(w, w.history.Carriers, w.respawn)
 	if again := w.exportLedger(); !sameRows(again, rows) {
-		history.Violate(history.P3, "the archive exports %d rows, and the ledger had %d or others", len(again), len(rows))
+		history.Violate(history.P3, "the archive exports %d rows, and the ledger had %d or others",
+			len(again), len(rows))
 	}
 	w.checkNoAnswers()
 	w.checkRestore(w.objects.clone(), rows, true)
@@ -192,7 +194,8 @@ func (w *world) respawn(parent *history.Carrier) {
 		w.persist(parent, func() bool {
 			_, err := w.spawnChildren(parent, name)
 			if err != nil && !retryable(err) {
-				history.Violate(history.Final, "the child %q of %s exists, and its spawn is refused: %v", name, parent, err)
+				history.Violate(history.Final, "the child %q of %s exists, and its spawn is refused: %v",
+					name, parent, err)
 			}
 			return err == nil
 		})

@@ -35,7 +35,8 @@ func (o *objects) meets(faults ...string) bool {
 // injectFaults runs beside the cluster's own faults, until the storm is over.
 func (o *objects) injectFaults() {
 	for w := o.w; w.stormy; w.sleep(w.between(300*time.Millisecond, 3*time.Second)) {
-		o.fault = oneOf(w.random, "slow", "down", "full", "lost reply", "lost write", "damaged write", "missing", "damaged")
+		o.fault = oneOf(w.random,
+			"slow", "down", "full", "lost reply", "lost write", "damaged write", "missing", "damaged")
 		o.chance, o.faultyUntil = oneOf(w.random, 0.2, 0.6, 1), w.now+w.faultLength()
 	}
 }

@@ -116,7 +116,8 @@ func nodeName(id topology.NodeID) string { return fmt.Sprintf("n%d", id) }
 
 func (p *plan) clusterMap() *apiv1.ClusterMap {
 	m := &apiv1.ClusterMap{
-		ClusterId: clusterID, Generation: 1, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()), ManifestLimit: p.manifestLimit,
+		ClusterId: clusterID, Generation: 1, Version: 1, LeaseMs: uint32(p.lease.Milliseconds()),
+		ManifestLimit:  p.manifestLimit,
 		ClusterVersion: uint32(cmp.Or(p.version, topology.HighestVersion)),
 	}
 	for i := range p.nodes {

@@ -55,8 +55,9 @@ func (w *world) restoreFrom(from *objects) *successor {
 	open := w.machinesWith(config)
 	for _, g := range s.layout.Groups[1:] {
 		past := &archive.Past{
-			Folder: archive.Folder{Store: from, Generation: 1, Group: g.Name}, Trust: w.trust, Signer: archive.SignerOf(g),
-			Loss: &pb.Loss{Cluster: clusterID, Generation: 1, KnownUntilMs: 1}, RestoredMs: 2,
+			Folder: archive.Folder{Store: from, Generation: 1, Group: g.Name}, Trust: w.trust,
+			Signer: archive.SignerOf(g),
+			Loss:   &pb.Loss{Cluster: clusterID, Generation: 1, KnownUntilMs: 1}, RestoredMs: 2,
 		}
 		last, err := past.Newest(w.trust, past.Signer)
 		must(err)
@@ -117,7 +118,8 @@ func (w *world) checkRestore(from *objects, ledger []*apiv1.Receipt, whole bool)
 		})
 		value, _ := s.stores[g.ID].Get([]byte("scount"))
 		if count, _ := binary.Uvarint(value); int(count) > len(committed) || whole && int(count) != len(committed) {
-			history.Violate(history.P3, "the restored state of %s counts %d of %d effects", g.Name, count, len(committed))
+			history.Violate(history.P3, "the restored state of %s counts %d of %d effects",
+				g.Name, count, len(committed))
 		}
 	}
 }
@@ -143,7 +145,8 @@ func (w *world) checkRestoredCertificate(root *history.Root, detail *pb.RootDeta
 	for _, carrier := range c.Carriers {
 		same := func(had certificate.Carrier) bool { return had.ID == carrier.ID && had.Name == carrier.Name }
 		if !slices.ContainsFunc(root.FinalCarriers(), same) {
-			history.Violate(history.P4, "the restored manifest of %s has %+v, which the lost one had not", root, carrier)
+			history.Violate(history.P4, "the restored manifest of %s has %+v, which the lost one had not",
+				root, carrier)
 		}
 	}
 }

@@ -144,7 +144,8 @@ func (w *world) build() {
 	}
 	w.history = history.New(trust, w.longestLease(), func() time.Duration { return w.now })
 	w.trust, w.history.AnswersExpire = trust, w.archives()
-	w.objects, w.garbled, w.refusals = &objects{w: w, data: map[string][]byte{}}, map[string]bool{}, map[topology.NodeID]bool{}
+	w.objects = &objects{w: w, data: map[string][]byte{}}
+	w.garbled, w.refusals = map[string]bool{}, map[topology.NodeID]bool{}
 	for i := range w.plan.nodes {
 		w.nodes = append(w.nodes, &node{w: w, id: topology.NodeID(i + 1), media: w.blankMedia()})
 	}
@@ -164,8 +165,9 @@ func (w *world) build() {
 
 func (w *world) machinesWith(archived *archive.Config) map[string]replica.Open {
 	return map[string]replica.Open{
-		topology.KindControl:   control.Open(w.initial),
-		topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: certificate.Authority, Archive: archived}),
+		topology.KindControl: control.Open(w.initial),
+		topology.KindAuthority: authority.Open(
+			authority.Config{SigningKeyID: certificate.Authority, Archive: archived}),
 		topology.KindSink: sink.Open(sink.Config{
 			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: paymentService{w}},
 			LedgerMemory: w.plan.ledgerMemory, Archive: archived,

@@ -279,7 +279,8 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 	}
 	for _, t := range []*task{&w.move, &w.ship} {
 		if t.failure != nil {
-			a.Failure, a.FailingMs = failureText(t.failure), uint64((w.host.Leader.Now() - t.failingSince).Milliseconds())
+			a.Failure = failureText(t.failure)
+			a.FailingMs = uint64((w.host.Leader.Now() - t.failingSince).Milliseconds())
 		}
 	}
 	if w.config == nil {

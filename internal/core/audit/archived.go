@@ -90,7 +90,8 @@ func (l *Log) Read(from *archive.Worker, request *pb.ListAudit, reply replica.An
 			return
 		}
 		events := block.Events[after%pageSize:]
-		reply(matchesOf(&pb.AuditPage{After: after, Events: events, More: after+uint64(len(events)) < count}, request), nil)
+		page := &pb.AuditPage{After: after, Events: events, More: after+uint64(len(events)) < count}
+		reply(matchesOf(page, request), nil)
 	})
 }
 
@@ -102,7 +103,8 @@ func matchesOf(page *pb.AuditPage, request *pb.ListAudit) *pb.AuditPage {
 	matches := &pb.AuditPage{After: page.After, More: page.More}
 	for i, event := range page.Events {
 		if cmp.Or(request.Actor, event.Actor) == event.Actor && cmp.Or(request.Action, event.Action) == event.Action {
-			matches.Events, matches.Numbers = append(matches.Events, event), append(matches.Numbers, page.After+uint64(i)+1)
+			matches.Events = append(matches.Events, event)
+			matches.Numbers = append(matches.Numbers, page.After+uint64(i)+1)
 		}
 	}
 	if len(matches.Events) == 0 {

@@ -82,7 +82,8 @@ func (a *archivist) consider(c *copying, root ident.Root, waited bool) {
 	record := a.root(root)
 	if hasLeft(record) {
 		if waited && !isTombstone(record) {
-			c.entry.Roots, c.items = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true}), append(c.items, nil)
+			c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true})
+			c.items = append(c.items, nil)
 		}
 		return
 	}

@@ -138,7 +138,9 @@ func (m *machine) trim() {
 
 func (m *machine) Checkpoint() store.Checkpoint {
 	m.reserves.Put(reserveKey, proto.CloneOf(m.reserve))
-	all := store.Checkpoints{m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint()}
+	all := store.Checkpoints{
+		m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint(),
+	}
 	for _, t := range m.tables() {
 		all = append(all, t.Checkpoint())
 	}

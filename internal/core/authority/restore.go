@@ -162,7 +162,8 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past) {
 	if all(record.Services, func(service string) bool { return m.routes.Get(service) != nil }) {
 		_, record.Partitions = m.extent(root, record)
 	}
-	record.Cut = cmp.Or(cut, &pb.CutRecord{Actor: restoreActor, Reason: "its cluster was lost", TimeMs: from.RestoredMs})
+	record.Cut = cmp.Or(cut,
+		&pb.CutRecord{Actor: restoreActor, Reason: "its cluster was lost", TimeMs: from.RestoredMs})
 	record.Cut.Packed, record.Loss = true, cmp.Or(record.Loss, from.Loss)
 	record.Final, record.Forced, record.HasEvidence, record.Version = true, true, true, uint32(m.version)
 	record.Survivors = &pb.Survivors{Indeterminate: record.Carriers}

@@ -37,7 +37,8 @@ func routeOf(m *topology.Map, service string) *pb.Route {
 	route := &pb.Route{Service: service}
 	for _, g := range m.Partitions(service) {
 		if g.Layout == 0 {
-			route.Partitions = append(route.Partitions, &pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)})
+			route.Partitions = append(route.Partitions,
+				&pb.RoutePartition{Group: uint32(g.ID), LastSlot: uint32(g.Last)})
 		}
 	}
 	return route

@@ -24,7 +24,8 @@ type archivist struct {
 func newArchivist(r *role) (a *archivist, err error) {
 	a = &archivist{role: r, begun: map[ident.Root][]*pb.Extent{}}
 	a.Worker, err = archive.NewWorker(r.archiveConfig, archive.Host{
-		Leader: r.leader, Group: r.names.Group, State: r.stored, Stream: r.stream, RootsPrefix: rootsPrefix, Move: a.move,
+		Leader: r.leader, Group: r.names.Group, State: r.stored, Stream: r.stream, RootsPrefix: rootsPrefix,
+		Move: a.move,
 		Propose: func(e *pb.ArchiveEntry, applied func()) {
 			r.leader.Propose(store.AppendEncoded([]byte{entryArchive}, e), func(any) { applied() })
 		},
@@ -90,12 +91,13 @@ func (a *archivist) move(_ archive.Queue, roots []ident.Root, done func(*pb.Arch
 	}
 	var packings []*packing
 	var waiting []int
+	running := func(g *pb.Grants) bool { return !g.Ended }
 	for place, root := range roots {
 		record := a.roots.Get(string(root))
 		switch {
 		case record.GetFenceIndex() == 0 || record.Archived || slices.Contains(roots[:place], root):
 		// Until it has ended, a carrier that gives up a permit gets a row under its birth root.
-		case slices.ContainsFunc(slices.Collect(maps.Values(record.Grants)), func(g *pb.Grants) bool { return !g.Ended }):
+		case slices.ContainsFunc(slices.Collect(maps.Values(record.Grants)), running):
 			waiting = append(waiting, place)
 		default:
 			archived := &pb.ArchivedRoot{
@@ -266,11 +268,16 @@ func (a *archivist) amendments(request *pb.GetAmendments, reply replica.Answer[*
 type rowList []ledger.Row
 
 func (l rowList) Scan(_ uint64, visit func(*ledger.Row) bool) {
-	for i := 0; i < len(l) && visit(&l[i]); i++ {
+	for i := range l {
+		if !visit(&l[i]) {
+			return
+		}
 	}
 }
 
-func (n Names) pageOfPacks(f archive.Folder, request *pb.ListAcceptances, extents []*pb.Extent) (*pb.AcceptancePage, error) {
+func (n Names) pageOfPacks(
+	f archive.Folder, request *pb.ListAcceptances, extents []*pb.Extent,
+) (*pb.AcceptancePage, error) {
 	extent := extents[slices.IndexFunc(extents, func(e *pb.Extent) bool {
 		return e.LastSequence == 0 || e.LastSequence > request.After
 	})]
@@ -294,7 +301,9 @@ const (
 )
 
 // pageOfStream lists the rows of a root that was lost before they were packed.
-func (n Names) pageOfStream(f archive.Folder, request *pb.ListAcceptances, at *pb.ArchivedRows) (*pb.AcceptancePage, error) {
+func (n Names) pageOfStream(
+	f archive.Folder, request *pb.ListAcceptances, at *pb.ArchivedRows,
+) (*pb.AcceptancePage, error) {
 	number, listed := max(request.After>>listedBits, at.FirstBatch), int(request.After&(1<<listedBits-1))
 	var rows rowList
 	for first, bytes := number, 0; len(rows) == 0 && number <= at.LastBatch; number++ {

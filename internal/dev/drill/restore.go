@@ -40,9 +40,10 @@ func (r *run) restore(ctx context.Context, lost time.Time) (err error) {
 	roots := r.rec.Roots.Len()
 	for id := record.RootID(0); id < roots; id += roots/restoredRoots + 1 {
 		if err := r.judgeRestored(ctx, restored, id, knownUntil.Sub(r.rec.Origin)); err != nil {
-			r.rec.Complaints.Add(record.CertificateComplete, "a restored root has the wrong certificate", func() string {
-				return fmt.Sprint(r.rec.RootName(id), ": ", err)
-			})
+			r.rec.Complaints.Add(record.CertificateComplete, "a restored root has the wrong certificate",
+				func() string {
+					return fmt.Sprint(r.rec.RootName(id), ": ", err)
+				})
 		}
 	}
 	return restored.crashes()
@@ -56,7 +57,8 @@ func (r *run) judgeRestored(ctx context.Context, restored *target, id record.Roo
 	}
 	var answer *apiv1.GetCertificateResponse
 	err := r.await(ctx, func() (err error) {
-		answer, err = restored.client.GetCertificate(ctx, &apiv1.RootEpoch{Root: r.rec.RootName(id), Epoch: record.Epoch})
+		answer, err = restored.client.GetCertificate(ctx,
+			&apiv1.RootEpoch{Root: r.rec.RootName(id), Epoch: record.Epoch})
 		return err
 	})
 	if err != nil {

@@ -117,10 +117,11 @@ func Succeed(d Description, old Predecessor) (*Plan, error) {
 			return nil, fmt.Errorf("the archive has no service %q with external set to %t; "+
 				"restore the same services, and add others afterwards", s.Name, s.External)
 		}
-		s.Partitions = len(slices.DeleteFunc(slices.Clone(partitions), func(g *topology.Group) bool { return g.Layout != 0 }))
+		added := func(g *topology.Group) bool { return g.Layout != 0 }
+		s.Partitions = len(slices.DeleteFunc(slices.Clone(partitions), added))
 	}
 	for _, s := range old.Map.Proto.Services {
-		if !slices.ContainsFunc(d.Services, func(described ServiceDescription) bool { return described.Name == s.Name }) {
+		if !slices.ContainsFunc(d.Services, func(ours ServiceDescription) bool { return ours.Name == s.Name }) {
 			return nil, fmt.Errorf("the archive has the service %q, which is not described; add it", s.Name)
 		}
 	}

@@ -81,7 +81,8 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust) (
 		return nil, err
 	}
 	c := &checker{
-		ctx: ctx, store: store, trust: trust, report: Report{Problems: []string{}}, groups: map[uint32]*topology.Group{},
+		ctx: ctx, store: store, trust: trust, report: Report{Problems: []string{}},
+		groups: map[uint32]*topology.Group{},
 		epochs: map[itemKey]*pb.Location{}, blocks: map[itemKey]*pb.Location{}, extents: map[rowsKey][]*pb.Extent{},
 	}
 	for generation := uint32(1); generation <= newest; generation++ {
@@ -215,7 +216,8 @@ func (c *checker) checkBatch(batch *archive.Batch, g *topology.Group, sequence *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.report.Rows += count
-	if err := cmp.Or(err, gap, archive.EachNote(notes, func(n archive.Note) error { return c.take(g, n) })); err != nil {
+	take := func(n archive.Note) error { return c.take(g, n) }
+	if err := cmp.Or(err, gap, archive.EachNote(notes, take)); err != nil {
 		return fmt.Errorf("batch %d of %s: %w", batch.Info.Number, g.Name, err)
 	}
 	return nil

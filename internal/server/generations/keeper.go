@@ -48,8 +48,9 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger
 	}
 	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
 	k.groups = &archive.Config{
-		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust, Signers: map[string]certificate.Signer{},
-		Go: func(job func()) { go job() }, Stop: k.stop,
+		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust,
+		Signers: map[string]certificate.Signer{},
+		Go:      func(job func()) { go job() }, Stop: k.stop,
 	}
 	for owner := range c.Keys.Signing {
 		signers, active := c.Keys.Signers(owner)
@@ -149,7 +150,8 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map) {
 		if m := current().Proto; m.Version != k.mapVersion && own.writeMap(m) == nil {
 			k.mapVersion = m.Version
 		}
-		k.trustSaved = k.trustSaved || own.writeJSON(numbered(trustFolder, k.node.Keys.Revision), k.node.Keys.Trust) == nil
+		k.trustSaved = k.trustSaved ||
+			own.writeJSON(numbered(trustFolder, k.node.Keys.Revision), k.node.Keys.Trust) == nil
 	})
 }
 

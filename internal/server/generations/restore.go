@@ -75,7 +75,9 @@ func (f folder) source(record *Record) (*Source, error) {
 		return nil, err
 	}
 	now := time.Now().UnixMilli()
-	s.Origin = &Origin{Generation: f.generation, Cluster: record.Cluster, RestoredMs: now, Batches: map[string][2]uint64{}}
+	s.Origin = &Origin{
+		Generation: f.generation, Cluster: record.Cluster, RestoredMs: now, Batches: map[string][2]uint64{},
+	}
 	for _, g := range m.Groups {
 		if g.Kind == topology.KindControl {
 			continue

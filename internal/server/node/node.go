@@ -134,8 +134,9 @@ func (n *node) startHost(services Services) (err error) {
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
 		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: n.files.tables},
 		Open: map[string]replica.Open{
-			topology.KindControl:   control.Open(c.State),
-			topology.KindAuthority: authority.Open(authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
+			topology.KindControl: control.Open(c.State),
+			topology.KindAuthority: authority.Open(
+				authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
 			topology.KindSink: sink.Open(sink.Config{
 				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic,
 				LedgerMemory: int64(c.LedgerMemoryMiB) << 20, Archive: n.keeper.Groups(),

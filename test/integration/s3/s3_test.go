@@ -29,8 +29,10 @@ func TestABucketBehavesLikeADirectory(t *testing.T) {
 	for _, location := range []string{startServer(t).location, t.TempDir()} {
 		store := must.Get(objectstore.Open(t.Context(), location))
 		must.Do(t, errors.Join(store.Put("a/b/c", []byte("0123456789")), store.Put("a/d", []byte("x"))))
-		got := fmt.Sprintf("%s %s %q %v %v %v", must.Get(store.Get("a/b/c", 2, 3)), must.Get(store.Get("a/b/c", 8, 100)),
-			must.Get(store.Get("a/b/c", 50, 1)), must.Get(store.List("")), must.Get(store.List("a")), must.Get(store.List("z")))
+		got := fmt.Sprintf("%s %s %q %v %v %v",
+			must.Get(store.Get("a/b/c", 2, 3)), must.Get(store.Get("a/b/c", 8, 100)),
+			must.Get(store.Get("a/b/c", 50, 1)),
+			must.Get(store.List("")), must.Get(store.List("a")), must.Get(store.List("z")))
 		if want := `234 89 "" [a] [b d] []`; got != want {
 			t.Errorf("%s: got %s, want %s", location, got, want)
 		}
