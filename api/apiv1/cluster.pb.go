@@ -2736,7 +2736,7 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1brootfence/v1/webhooks.proto\"\x0f\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/webhooks.proto\"\x0f\n" +
 	"\rGetMapRequest\"\x91\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
@@ -2964,7 +2964,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xad\f\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xab\x0e\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -2990,7 +2990,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"SetWebhook\x12\x1f.rootfence.v1.SetWebhookRequest\x1a\x1b.rootfence.v1.WebhookChange\x12P\n" +
 	"\rRemoveWebhook\x12\".rootfence.v1.RemoveWebhookRequest\x1a\x1b.rootfence.v1.WebhookChange\x12U\n" +
-	"\fListWebhooks\x12!.rootfence.v1.ListWebhooksRequest\x1a\".rootfence.v1.ListWebhooksResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\fListWebhooks\x12!.rootfence.v1.ListWebhooksRequest\x1a\".rootfence.v1.ListWebhooksResponse\x12M\n" +
+	"\vSetProvider\x12 .rootfence.v1.SetProviderRequest\x1a\x1c.rootfence.v1.ProviderChange\x12S\n" +
+	"\x0eRemoveProvider\x12#.rootfence.v1.RemoveProviderRequest\x1a\x1c.rootfence.v1.ProviderChange\x12X\n" +
+	"\rListProviders\x12\".rootfence.v1.ListProvidersRequest\x1a#.rootfence.v1.ListProvidersResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_cluster_proto_rawDescOnce sync.Once
@@ -3049,8 +3052,13 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*SetWebhookRequest)(nil),       // 40: rootfence.v1.SetWebhookRequest
 	(*RemoveWebhookRequest)(nil),    // 41: rootfence.v1.RemoveWebhookRequest
 	(*ListWebhooksRequest)(nil),     // 42: rootfence.v1.ListWebhooksRequest
-	(*WebhookChange)(nil),           // 43: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 44: rootfence.v1.ListWebhooksResponse
+	(*SetProviderRequest)(nil),      // 43: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 44: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 45: rootfence.v1.ListProvidersRequest
+	(*WebhookChange)(nil),           // 46: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 47: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 48: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 49: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
@@ -3098,29 +3106,35 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	40, // 42: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
 	41, // 43: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
 	42, // 44: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	1,  // 45: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 46: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 47: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	19, // 48: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	36, // 49: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 50: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	21, // 51: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	31, // 52: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	31, // 53: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	31, // 54: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	31, // 55: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	31, // 56: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	31, // 57: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	31, // 58: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	31, // 59: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	31, // 60: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	34, // 61: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	34, // 62: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	43, // 63: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	43, // 64: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	44, // 65: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	45, // [45:66] is the sub-list for method output_type
-	24, // [24:45] is the sub-list for method input_type
+	43, // 45: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	44, // 46: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	45, // 47: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	1,  // 48: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 49: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 50: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	19, // 51: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	36, // 52: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 53: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	21, // 54: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	31, // 55: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	31, // 56: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	31, // 57: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	31, // 58: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	31, // 59: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	31, // 60: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	31, // 61: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	31, // 62: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	31, // 63: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	34, // 64: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	34, // 65: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	46, // 66: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	46, // 67: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	47, // 68: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	48, // 69: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	48, // 70: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	49, // 71: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	48, // [48:72] is the sub-list for method output_type
+	24, // [24:48] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -3131,6 +3145,7 @@ func file_rootfence_v1_cluster_proto_init() {
 	if File_rootfence_v1_cluster_proto != nil {
 		return
 	}
+	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

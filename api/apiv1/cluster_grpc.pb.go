@@ -40,6 +40,9 @@ const (
 	Cluster_SetWebhook_FullMethodName      = "/rootfence.v1.Cluster/SetWebhook"
 	Cluster_RemoveWebhook_FullMethodName   = "/rootfence.v1.Cluster/RemoveWebhook"
 	Cluster_ListWebhooks_FullMethodName    = "/rootfence.v1.Cluster/ListWebhooks"
+	Cluster_SetProvider_FullMethodName     = "/rootfence.v1.Cluster/SetProvider"
+	Cluster_RemoveProvider_FullMethodName  = "/rootfence.v1.Cluster/RemoveProvider"
+	Cluster_ListProviders_FullMethodName   = "/rootfence.v1.Cluster/ListProviders"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -77,6 +80,9 @@ type ClusterClient interface {
 	SetWebhook(ctx context.Context, in *SetWebhookRequest, opts ...grpc.CallOption) (*WebhookChange, error)
 	RemoveWebhook(ctx context.Context, in *RemoveWebhookRequest, opts ...grpc.CallOption) (*WebhookChange, error)
 	ListWebhooks(ctx context.Context, in *ListWebhooksRequest, opts ...grpc.CallOption) (*ListWebhooksResponse, error)
+	SetProvider(ctx context.Context, in *SetProviderRequest, opts ...grpc.CallOption) (*ProviderChange, error)
+	RemoveProvider(ctx context.Context, in *RemoveProviderRequest, opts ...grpc.CallOption) (*ProviderChange, error)
+	ListProviders(ctx context.Context, in *ListProvidersRequest, opts ...grpc.CallOption) (*ListProvidersResponse, error)
 }
 
 type clusterClient struct {
@@ -297,6 +303,36 @@ func (c *clusterClient) ListWebhooks(ctx context.Context, in *ListWebhooksReques
 	return out, nil
 }
 
+func (c *clusterClient) SetProvider(ctx context.Context, in *SetProviderRequest, opts ...grpc.CallOption) (*ProviderChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProviderChange)
+	err := c.cc.Invoke(ctx, Cluster_SetProvider_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RemoveProvider(ctx context.Context, in *RemoveProviderRequest, opts ...grpc.CallOption) (*ProviderChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProviderChange)
+	err := c.cc.Invoke(ctx, Cluster_RemoveProvider_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListProviders(ctx context.Context, in *ListProvidersRequest, opts ...grpc.CallOption) (*ListProvidersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListProvidersResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListProviders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -332,6 +368,9 @@ type ClusterServer interface {
 	SetWebhook(context.Context, *SetWebhookRequest) (*WebhookChange, error)
 	RemoveWebhook(context.Context, *RemoveWebhookRequest) (*WebhookChange, error)
 	ListWebhooks(context.Context, *ListWebhooksRequest) (*ListWebhooksResponse, error)
+	SetProvider(context.Context, *SetProviderRequest) (*ProviderChange, error)
+	RemoveProvider(context.Context, *RemoveProviderRequest) (*ProviderChange, error)
+	ListProviders(context.Context, *ListProvidersRequest) (*ListProvidersResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -404,6 +443,15 @@ func (UnimplementedClusterServer) RemoveWebhook(context.Context, *RemoveWebhookR
 }
 func (UnimplementedClusterServer) ListWebhooks(context.Context, *ListWebhooksRequest) (*ListWebhooksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListWebhooks not implemented")
+}
+func (UnimplementedClusterServer) SetProvider(context.Context, *SetProviderRequest) (*ProviderChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetProvider not implemented")
+}
+func (UnimplementedClusterServer) RemoveProvider(context.Context, *RemoveProviderRequest) (*ProviderChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveProvider not implemented")
+}
+func (UnimplementedClusterServer) ListProviders(context.Context, *ListProvidersRequest) (*ListProvidersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListProviders not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -804,6 +852,60 @@ func _Cluster_ListWebhooks_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_SetProvider_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetProviderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetProvider(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetProvider_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetProvider(ctx, req.(*SetProviderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RemoveProvider_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveProviderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RemoveProvider(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RemoveProvider_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RemoveProvider(ctx, req.(*RemoveProviderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListProviders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListProvidersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListProviders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListProviders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListProviders(ctx, req.(*ListProvidersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -894,6 +996,18 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListWebhooks",
 			Handler:    _Cluster_ListWebhooks_Handler,
+		},
+		{
+			MethodName: "SetProvider",
+			Handler:    _Cluster_SetProvider_Handler,
+		},
+		{
+			MethodName: "RemoveProvider",
+			Handler:    _Cluster_RemoveProvider_Handler,
+		},
+		{
+			MethodName: "ListProviders",
+			Handler:    _Cluster_ListProviders_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -89,6 +89,7 @@ func newRootCommand() *cobra.Command {
 		newServiceCommand(),
 		newKeyCommand(),
 		newWebhookCommand(),
+		newProviderCommand(),
 		newAuditCommand(),
 		newRotateCommand(),
 		newArchiveCommand(),

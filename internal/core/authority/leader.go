@@ -110,6 +110,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.notary.takeRevisions(request, replica.AnswerTo(request, reply))
 	case *pb.ListUnsigned:
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
+	case *pb.SignalDone:
+		r.takeSignalDone(request, replica.AnswerTo(request, reply))
 	case *pb.Subscribe:
 		r.announcer.takeSubscribe(request, replica.AnswerTo(request, reply))
 	case *pb.ReadEvents:

@@ -71,6 +71,7 @@ type machine struct {
 	reserves *store.Table[*pb.Reserve]
 	history  historyIndex
 	outbox   outbox
+	signals  signals
 	signatures
 
 	stored store.Reader
@@ -110,6 +111,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		audit:          audit.Open(state),
 		history:        openHistoryIndex(state),
 		outbox:         openOutbox(state),
+		signals:        openSignals(state),
 		signatures:     openSignatures(state),
 	}
 	m.openReserve()
@@ -122,9 +124,9 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [16]table {
+func (m *machine) tables() [17]table {
 	return [...]table{
-		m.outbox.states, m.outbox.events,
+		m.outbox.states, m.outbox.events, m.signals.table,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
 		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing,
 	}
@@ -217,6 +219,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_Archive:
 		m.applyArchive(c.Archive)
+		return result{}
+	case *pb.ShardEntry_SignalDone:
+		m.signals.add(c.SignalDone.Digest, timeMs)
 		return result{}
 	case *pb.ShardEntry_Outbox:
 		m.applyOutbox(c.Outbox, timeMs)

@@ -35,6 +35,10 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 		r.list(replica.Urgent, filter, request.After, reply)
 	case *pb.ListRoots:
 		r.list(replica.Background, request.Filter, request.After, reply)
+	case *pb.SelectSubject:
+		r.selectSubject(request, replica.AnswerTo(request, reply))
+	case *pb.FindSignal:
+		r.findSignal(request, replica.AnswerTo(request, reply))
 	case *pb.ListCuts:
 		r.audit.ReadCuts(r.archivist.Worker, request, replica.AnswerTo(request, reply))
 	case *pb.ListAudit:

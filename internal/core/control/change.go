@@ -81,6 +81,10 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.setWebhook(c.SetWebhook)
 	case *pb.ChangeControl_RemoveWebhook:
 		return d.removeWebhook(c.RemoveWebhook.GetName()), d.needThirdVersion("webhooks")
+	case *pb.ChangeControl_SetProvider:
+		return d.setProvider(c.SetProvider.GetProvider())
+	case *pb.ChangeControl_RemoveProvider:
+		return d.removeProvider(c.RemoveProvider.GetName()), d.needThirdVersion("identity providers")
 	case *pb.ChangeControl_CreateKey:
 		return d.createKey(c.CreateKey)
 	case *pb.ChangeControl_RevokeKey:

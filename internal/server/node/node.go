@@ -30,6 +30,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/front"
 	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/internal/server/providers"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
@@ -56,8 +57,9 @@ type node struct {
 	lock   *guard.Lock
 	keeper *generations.Keeper
 	disk   diskForecast
-	// automation is empty on a node that is no authority.
+	// These are empty on a node that is no authority.
 	automation []automaton
+	providers  *providers.Receiver
 
 	certificates *certificates
 	files        fileBudget

@@ -21,6 +21,9 @@ func (n *node) metrics() *prometheus.Registry {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collector{n}, n.front,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if n.config.Authority {
+		metrics.MustRegister(n.providers)
+	}
 	return metrics
 }
 
@@ -29,6 +32,7 @@ func (n *node) routes(api http.Handler, metrics *prometheus.Registry) http.Handl
 	mux.Handle("/", api)
 	if n.config.Authority {
 		mux.Handle("GET "+console.Path, console.Handler())
+		n.providers.Register(mux)
 	}
 	mux.HandleFunc("GET /readyz", n.serveReadiness)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))

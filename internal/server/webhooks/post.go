@@ -6,11 +6,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -25,9 +23,8 @@ import (
 const (
 	// postTimeout is the least that the specification recommends.
 	postTimeout = 15 * time.Second
-	// maxConnections is for one receiver, and maxAnswer is how much is read so that a connection can be used again.
-	maxConnections = 128
-	maxAnswer      = 16 << 10
+	// maxAnswer is how much of an answer is read, so that its connection can be used again.
+	maxAnswer = 16 << 10
 )
 
 // deliveryError says why a receiver did not accept an event. It has neither the URL nor words of the answer.
@@ -82,16 +79,6 @@ func render(cluster string, encoded []byte) (id string, body []byte, err error) 
 	return fmt.Sprintf("msg_%x", digest[:16]), body, err
 }
 
-func newClient() *http.Client {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
-	return &http.Client{
-		Transport: transport, Timeout: postTimeout,
-		// Following a redirect would drop the body, or send it where the operator did not.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-}
-
 // post makes one attempt, with a signature by each secret.
 func (s *Sender) post(ctx context.Context, to string, secrets []*standard.Webhook, cluster string, event []byte) error {
 	id, body, err := render(cluster, event)
@@ -110,10 +97,8 @@ func (s *Sender) post(ctx context.Context, to string, secrets []*standard.Webhoo
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standard.HeaderWebhookSignature, strings.Join(signatures, " "))
 	answer, err := s.web.Do(request)
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return deliveryError{failure.Err}
-	} else if err != nil {
-		return err
+	if err != nil {
+		return deliveryError{err}
 	}
 	defer answer.Body.Close()
 	_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer)

@@ -12,12 +12,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/jobs"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -46,7 +45,7 @@ type Config struct {
 // Sender is an authority node's part in sending events.
 type Sender struct {
 	config Config
-	web    *http.Client
+	web    *relay.Outside
 	// failures has the last error of each lane whose retries are failing.
 	failures sync.Map
 }
@@ -60,43 +59,25 @@ type lane struct {
 }
 
 // New returns a sender, which needs Run to be called.
-func New(config Config) *Sender { return &Sender{config: config, web: newClient()} }
+func New(config Config) *Sender { return &Sender{config: config, web: relay.NewOutside(postTimeout)} }
 
 // Run sends events until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
-	defer s.web.CloseIdleConnections()
-	var running sync.WaitGroup
-	defer running.Wait()
-	stops, subscribed := map[lane]context.CancelFunc{}, map[topology.GroupID]uint64{}
-	pause.Every(ctx, tick, func() {
+	defer s.web.Close()
+	subscribed := map[topology.GroupID]uint64{}
+	jobs.Keep(ctx, tick, func() (lanes []lane) {
 		state := s.config.State()
-		if state.WebhooksRevision == 0 {
-			return
-		}
-		var wanted []lane
 		for _, shard := range s.config.Caller.Map().Shards {
-			if s.config.Caller.LeaderOf(shard.ID) != s.config.Self {
+			if state.WebhooksRevision == 0 || s.config.Caller.LeaderOf(shard.ID) != s.config.Self {
 				continue
 			}
 			if subscribed[shard.ID] < state.WebhooksRevision && s.subscribe(ctx, shard, state) == nil {
 				subscribed[shard.ID] = state.WebhooksRevision
 			}
-			wanted = append(wanted, lanesOf(shard.ID, state.Webhooks)...)
+			lanes = append(lanes, lanesOf(shard.ID, state.Webhooks)...)
 		}
-		for l, stop := range stops {
-			if !slices.Contains(wanted, l) {
-				stop()
-				delete(stops, l)
-			}
-		}
-		for _, l := range wanted {
-			if stops[l] == nil {
-				life, stop := context.WithCancel(ctx)
-				stops[l] = stop
-				running.Go(func() { s.drain(life, l) })
-			}
-		}
-	})
+		return lanes
+	}, s.drain)
 }
 
 func lanesOf(shard topology.GroupID, hooks []*apiv1.Webhook) (lanes []lane) {

@@ -14,6 +14,7 @@ const (
 	APIKeys              = 10_000
 	RolesPerKey          = 64
 	Webhooks             = 8
+	Providers            = 32
 	// NameSize and Address are in bytes.
 	NameSize = 63
 	Address  = 300

@@ -101,5 +101,8 @@ func NewService(name string) error {
 	return nil
 }
 
+// SignalAge is the age past which an identity provider's event is refused.
+const SignalAge = 24 * time.Hour
+
 // StreamHeartbeat is the longest that a stream of certificates sends nothing.
 const StreamHeartbeat = 250 * time.Millisecond

@@ -32,8 +32,9 @@ type ControlState struct {
 	Map     *apiv1.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
 	Keys    []*StoredKey      `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// From version 3. The revision rises when a webhook is added or removed.
-	Webhooks         []*apiv1.Webhook `protobuf:"bytes,120,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
-	WebhooksRevision uint64           `protobuf:"varint,121,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
+	Webhooks         []*apiv1.Webhook  `protobuf:"bytes,120,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
+	WebhooksRevision uint64            `protobuf:"varint,121,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
+	Providers        []*apiv1.Provider `protobuf:"bytes,122,rep,name=providers,proto3" json:"providers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -108,6 +109,13 @@ func (x *ControlState) GetWebhooksRevision() uint64 {
 		return x.WebhooksRevision
 	}
 	return 0
+}
+
+func (x *ControlState) GetProviders() []*apiv1.Provider {
+	if x != nil {
+		return x.Providers
+	}
+	return nil
 }
 
 type StoredKey struct {
@@ -237,6 +245,8 @@ type ChangeControl struct {
 	//	*ChangeControl_GrowService
 	//	*ChangeControl_SetWebhook
 	//	*ChangeControl_RemoveWebhook
+	//	*ChangeControl_SetProvider
+	//	*ChangeControl_RemoveProvider
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -405,6 +415,24 @@ func (x *ChangeControl) GetRemoveWebhook() *apiv1.RemoveWebhookRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetSetProvider() *apiv1.SetProviderRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetProvider); ok {
+			return x.SetProvider
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetRemoveProvider() *apiv1.RemoveProviderRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_RemoveProvider); ok {
+			return x.RemoveProvider
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -468,6 +496,14 @@ type ChangeControl_RemoveWebhook struct {
 	RemoveWebhook *apiv1.RemoveWebhookRequest `protobuf:"bytes,121,opt,name=remove_webhook,json=removeWebhook,proto3,oneof"`
 }
 
+type ChangeControl_SetProvider struct {
+	SetProvider *apiv1.SetProviderRequest `protobuf:"bytes,122,opt,name=set_provider,json=setProvider,proto3,oneof"`
+}
+
+type ChangeControl_RemoveProvider struct {
+	RemoveProvider *apiv1.RemoveProviderRequest `protobuf:"bytes,123,opt,name=remove_provider,json=removeProvider,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -493,6 +529,10 @@ func (*ChangeControl_GrowService) isChangeControl_Change() {}
 func (*ChangeControl_SetWebhook) isChangeControl_Change() {}
 
 func (*ChangeControl_RemoveWebhook) isChangeControl_Change() {}
+
+func (*ChangeControl_SetProvider) isChangeControl_Change() {}
+
+func (*ChangeControl_RemoveProvider) isChangeControl_Change() {}
 
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
@@ -852,20 +892,21 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a\x1arootfence/v1/cluster.proto\x1a\x1brootfence/v1/webhooks.proto\"\x82\x02\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/webhooks.proto\"\xb8\x02\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
 	"\x03map\x18\x03 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x124\n" +
 	"\x04keys\x18\x04 \x03(\v2 .rootfence.internal.v1.StoredKeyR\x04keys\x121\n" +
 	"\bwebhooks\x18x \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x12+\n" +
-	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\"D\n" +
+	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
+	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\"D\n" +
 	"\tStoredKey\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.rootfence.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xca\a\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xe1\b\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -886,7 +927,9 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fgrow_service\x18F \x01(\v2 .rootfence.v1.GrowServiceRequestH\x00R\vgrowService\x12B\n" +
 	"\vset_webhook\x18x \x01(\v2\x1f.rootfence.v1.SetWebhookRequestH\x00R\n" +
 	"setWebhook\x12K\n" +
-	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12\x1f\n" +
+	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12E\n" +
+	"\fset_provider\x18z \x01(\v2 .rootfence.v1.SetProviderRequestH\x00R\vsetProvider\x12N\n" +
+	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
@@ -931,64 +974,70 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 
 var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
-	(*ControlState)(nil),               // 0: rootfence.internal.v1.ControlState
-	(*StoredKey)(nil),                  // 1: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),               // 2: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),              // 3: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),               // 4: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                    // 5: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                // 6: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),               // 7: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                      // 8: rootfence.internal.v1.Probe
-	(*AuditCursor)(nil),                // 9: rootfence.internal.v1.AuditCursor
-	nil,                                // 10: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),           // 11: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),              // 12: rootfence.v1.Webhook
-	(*apiv1.Key)(nil),                  // 13: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),       // 14: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),   // 15: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),   // 16: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),    // 17: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),    // 18: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),    // 19: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil), // 20: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),     // 21: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),       // 22: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),   // 23: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),    // 24: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil), // 25: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.AuditEvent)(nil),           // 26: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),           // 27: rootfence.v1.NodeStatus
+	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
+	(*StoredKey)(nil),                   // 1: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 2: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 3: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 4: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 5: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 6: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 7: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 8: rootfence.internal.v1.Probe
+	(*AuditCursor)(nil),                 // 9: rootfence.internal.v1.AuditCursor
+	nil,                                 // 10: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 11: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 12: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 13: rootfence.v1.Provider
+	(*apiv1.Key)(nil),                   // 14: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 15: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 16: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 17: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 18: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 19: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 20: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 21: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 22: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 23: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 24: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 25: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 26: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 27: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 28: rootfence.v1.RemoveProviderRequest
+	(*apiv1.AuditEvent)(nil),            // 29: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 30: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	11, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	1,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
 	12, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	13, // 3: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	14, // 4: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	15, // 5: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	16, // 6: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	17, // 7: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	18, // 8: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	19, // 9: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	20, // 10: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	1,  // 11: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	21, // 12: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	22, // 13: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	23, // 14: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	24, // 15: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	25, // 16: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	26, // 17: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 18: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	26, // 19: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 20: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	27, // 21: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	10, // 22: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	14, // 4: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	15, // 5: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	16, // 6: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	17, // 7: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	18, // 8: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	19, // 9: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	20, // 10: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	21, // 11: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	1,  // 12: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	22, // 13: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	23, // 14: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	24, // 15: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	25, // 16: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	26, // 17: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	27, // 18: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	28, // 19: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	29, // 20: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 21: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	29, // 22: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 23: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	30, // 24: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	10, // 25: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1010,6 +1059,8 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_GrowService)(nil),
 		(*ChangeControl_SetWebhook)(nil),
 		(*ChangeControl_RemoveWebhook)(nil),
+		(*ChangeControl_SetProvider)(nil),
+		(*ChangeControl_RemoveProvider)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

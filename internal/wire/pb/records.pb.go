@@ -43,6 +43,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Progress
 	//	*ShardEntry_Pin
 	//	*ShardEntry_Outbox
+	//	*ShardEntry_SignalDone
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
 	//	*ShardEntry_Archive
@@ -201,6 +202,15 @@ func (x *ShardEntry) GetOutbox() *OutboxCommand {
 	return nil
 }
 
+func (x *ShardEntry) GetSignalDone() *SignalDone {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_SignalDone); ok {
+			return x.SignalDone
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetStoreRevisions() *StoreRevisions {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_StoreRevisions); ok {
@@ -290,6 +300,10 @@ type ShardEntry_Outbox struct {
 	Outbox *OutboxCommand `protobuf:"bytes,120,opt,name=outbox,proto3,oneof"`
 }
 
+type ShardEntry_SignalDone struct {
+	SignalDone *SignalDone `protobuf:"bytes,121,opt,name=signal_done,json=signalDone,proto3,oneof"`
+}
+
 type ShardEntry_StoreRevisions struct {
 	StoreRevisions *StoreRevisions `protobuf:"bytes,25,opt,name=store_revisions,json=storeRevisions,proto3,oneof"`
 }
@@ -329,6 +343,8 @@ func (*ShardEntry_Progress) isShardEntry_Command() {}
 func (*ShardEntry_Pin) isShardEntry_Command() {}
 
 func (*ShardEntry_Outbox) isShardEntry_Command() {}
+
+func (*ShardEntry_SignalDone) isShardEntry_Command() {}
 
 func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
@@ -1947,7 +1963,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa4\b\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xea\b\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1963,7 +1979,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bprogress\x18\n" +
 	" \x01(\v2\x1f.rootfence.internal.v1.ProgressH\x00R\bprogress\x12.\n" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12>\n" +
-	"\x06outbox\x18x \x01(\v2$.rootfence.internal.v1.OutboxCommandH\x00R\x06outbox\x12P\n" +
+	"\x06outbox\x18x \x01(\v2$.rootfence.internal.v1.OutboxCommandH\x00R\x06outbox\x12D\n" +
+	"\vsignal_done\x18y \x01(\v2!.rootfence.internal.v1.SignalDoneH\x00R\n" +
+	"signalDone\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
 	"\aarchive\x187 \x01(\v2#.rootfence.internal.v1.ArchiveEntryH\x00R\aarchive\x12H\n" +
@@ -2174,21 +2192,22 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Releases)(nil),          // 34: rootfence.internal.v1.Releases
 	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
 	(*OutboxCommand)(nil),     // 36: rootfence.internal.v1.OutboxCommand
-	(*StoreRevisions)(nil),    // 37: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 38: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 39: rootfence.internal.v1.Empty
-	(*apiv1.CarrierSpec)(nil), // 40: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 41: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 42: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 43: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 44: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 45: rootfence.internal.v1.Location
-	(Residence)(0),            // 46: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 47: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 48: rootfence.v1.Survivor
-	(*Release)(nil),           // 49: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 50: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 51: rootfence.internal.v1.Extent
+	(*SignalDone)(nil),        // 37: rootfence.internal.v1.SignalDone
+	(*StoreRevisions)(nil),    // 38: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 39: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 40: rootfence.internal.v1.Empty
+	(*apiv1.CarrierSpec)(nil), // 41: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 42: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 43: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 44: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),         // 45: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 46: rootfence.internal.v1.Location
+	(Residence)(0),            // 47: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 48: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 49: rootfence.v1.Survivor
+	(*Release)(nil),           // 50: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 51: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 52: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2202,46 +2221,47 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	10, // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
 	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
 	36, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
-	37, // 11: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 12: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	38, // 13: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	39, // 14: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	9,  // 15: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	0,  // 16: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 17: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 18: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 19: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	40, // 20: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 21: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	41, // 22: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	42, // 23: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 24: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 25: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 26: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	43, // 27: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 28: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 29: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	44, // 30: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 31: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	45, // 32: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	46, // 33: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	47, // 34: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	48, // 35: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	42, // 36: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	49, // 37: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	50, // 38: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 39: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 40: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	51, // 41: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	29, // 42: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 43: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 44: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 45: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	37, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
+	38, // 12: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 13: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	39, // 14: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	40, // 15: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	9,  // 16: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	0,  // 17: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 18: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 19: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 20: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	41, // 21: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 22: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	42, // 23: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	43, // 24: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 25: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 26: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 27: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	44, // 28: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 29: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 30: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	45, // 31: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 32: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	46, // 33: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	47, // 34: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	48, // 35: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	49, // 36: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	43, // 37: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	50, // 38: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	51, // 39: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 40: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 41: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	52, // 42: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	29, // 43: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 44: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 45: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 46: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2253,6 +2273,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	file_rootfence_internal_v1_feed_proto_init()
 	file_rootfence_internal_v1_outbox_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
+	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_signatures_proto_init()
 	file_rootfence_internal_v1_records_proto_msgTypes[0].OneofWrappers = []any{
 		(*ShardEntry_Authorize)(nil),
@@ -2265,6 +2286,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Progress)(nil),
 		(*ShardEntry_Pin)(nil),
 		(*ShardEntry_Outbox)(nil),
+		(*ShardEntry_SignalDone)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
 		(*ShardEntry_Archive)(nil),

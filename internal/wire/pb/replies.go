@@ -52,6 +52,12 @@ func (*GetAmendments) ReplyType() *PartitionAmendments { return nil }
 func (*GetActivity) ReplyType() *apiv1.Activity { return nil }
 func (*ListCuts) ReplyType() *CutRuns           { return nil }
 
+// Requests to a shard, for an identity provider's event.
+
+func (*SelectSubject) ReplyType() *SubjectPage { return nil }
+func (*FindSignal) ReplyType() *SignalState    { return nil }
+func (*SignalDone) ReplyType() *Empty          { return nil }
+
 // Requests to a shard, from the node that sends its events.
 
 func (*Subscribe) ReplyType() *Empty      { return nil }

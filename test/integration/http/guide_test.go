@@ -10,3 +10,5 @@ import (
 )
 
 func TestTheGuide(t *testing.T) { guides.Run(t, "docs/guides/http.md") }
+
+func TestTheGuideToProviders(t *testing.T) { guides.Run(t, "docs/providers.md") }

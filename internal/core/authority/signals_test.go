@@ -1,0 +1,56 @@
+package authority
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+func TestASignalIsRememberedWhileItCouldBeAcceptedAndThenForgotten(t *testing.T) {
+	g := newRig(t)
+	digest := func(id string) []byte {
+		sum := sha256.Sum256([]byte(id))
+		return sum[:]
+	}
+	done := func(id string) bool { return g.tell(&pb.FindSignal{Digest: digest(id)}).(*pb.SignalState).Done }
+	for _, step := range []struct {
+		id    string
+		after time.Duration
+		knows bool
+	}{{"first", 0, true}, {"second", limits.SignalAge + time.Hour, true}, {"third", limits.SignalAge, false}} {
+		if g.now += step.after; done(step.id) {
+			t.Fatalf("%s is done before it came", step.id)
+		}
+		g.tell(&pb.SignalDone{Digest: digest(step.id)})
+		if g.restart(); done("first") != step.knows || !done(step.id) {
+			t.Fatalf("after %s, the first is known: %t", step.id, done("first"))
+		}
+	}
+}
+
+func TestASubjectsRootsAreFoundPastTheFirstPage(t *testing.T) {
+	g := newRig(t)
+	want := map[ident.Root]bool{}
+	for i := range pageReads + 2 {
+		root := g.nameIn(fmt.Sprint(i), 0)
+		want[root] = true
+		g.tell(&pb.Authorize{Root: root.Name(), Services: mail, Labels: map[string]string{"user": "alice"}})
+	}
+	for request := (&pb.SelectSubject{Labels: []*pb.SubjectLabel{{Name: "user", Value: "alice"}}}); ; {
+		page := g.tell(request).(*pb.SubjectPage)
+		for _, root := range page.Roots {
+			delete(want, ident.Root(root))
+		}
+		if request.After = page.Next; page.Next == nil {
+			break
+		}
+	}
+	if len(want) > 0 {
+		t.Errorf("it missed %v", want)
+	}
+}

@@ -1,0 +1,168 @@
+package providers
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+)
+
+const (
+	// maxToken bounds a token, and the body of a request.
+	maxToken = 64 << 10
+	// leeway is how far the provider's clock may be from a node's.
+	leeway = time.Minute
+
+	// The types keep an ID token or an access token of the same issuer from passing for an event.
+	eventType      = "secevent+jwt"
+	revocationType = "global-token-revocation+jwt"
+
+	caep = "https://schemas.openid.net/secevent/caep/event-type/"
+	risc = "https://schemas.openid.net/secevent/risc/event-type/"
+)
+
+// defaultEvents revoke, unless the provider's settings list others.
+var defaultEvents = []string{
+	caep + "session-revoked",
+	risc + "sessions-revoked", risc + "account-disabled", risc + "account-purged", risc + "credential-compromise",
+}
+
+var algorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+var errTooLarge = refuse(http.StatusRequestEntityTooLarge, invalidRequest,
+	"the token or the body has over %d bytes; send less", maxToken)
+
+type claims struct {
+	jwt.Claims
+	SubID  *subject                   `json:"sub_id"`
+	Events map[string]json.RawMessage `json:"events"`
+}
+
+// event is what is read of an event that revokes. Providers older than the standard put the subject here.
+type event struct {
+	Subject *subject `json:"subject"`
+	// ReasonAdmin should have a text for each language.
+	ReasonAdmin any `json:"reason_admin"`
+}
+
+func unauthorized(code, format string, args ...any) *refusal {
+	return refuse(http.StatusUnauthorized, code, format, args...)
+}
+
+// verify checks all that the two kinds of token share.
+func (r *Receiver) verify(ctx context.Context, p *apiv1.Provider, text, wantType string) (*claims, error) {
+	if len(text) > maxToken {
+		return nil, errTooLarge
+	}
+	token, err := jose.ParseSignedCompact(strings.TrimSpace(text), algorithms)
+	if err != nil {
+		return nil, unauthorized(invalidRequest, "the token is missing, or is not a JWT that is signed with RSA, "+
+			"ECDSA or EdDSA; send one")
+	}
+	kind, _ := token.Signatures[0].Header.ExtraHeaders[jose.HeaderType].(string)
+	if strings.TrimPrefix(strings.ToLower(kind), "application/") != wantType {
+		return nil, unauthorized(invalidRequest, "the token's typ is %.60q; send one whose typ is %s", kind, wantType)
+	}
+	payload, err := r.keys.verify(ctx, p.KeysUrl, token)
+	if err != nil {
+		return nil, err
+	}
+	c := &claims{}
+	if err := json.Unmarshal(payload, c); err != nil {
+		return nil, unauthorized(invalidRequest, "the token's claims are malformed: %.200s", err.Error())
+	}
+	return c, c.check(p, time.Now())
+}
+
+func (c *claims) check(p *apiv1.Provider, now time.Time) error {
+	switch {
+	case c.Issuer != p.Issuer:
+		return unauthorized(invalidIssuer, "the token's iss is %.200q, which is not the provider's issuer", c.Issuer)
+	case !slices.ContainsFunc(p.Audiences, c.Audience.Contains):
+		return unauthorized(invalidAudience, "the token's aud is %.200q, which has none of the provider's audiences",
+			strings.Join(c.Audience, " "))
+	case c.ID == "" || c.IssuedAt == nil:
+		return unauthorized(invalidRequest, "the token lacks jti or iat; send both")
+	case now.Sub(c.IssuedAt.Time()) > limits.SignalAge:
+		return unauthorized(invalidRequest, "the token has expired: its iat is over %.0f hours ago; send a new one",
+			limits.SignalAge.Hours())
+	}
+	if err := c.ValidateWithLeeway(jwt.Expected{Time: now}, leeway); err != nil {
+		return unauthorized(invalidRequest, "the token has expired, or is not valid yet; send a new one, "+
+			"and check the clocks (%v)", err)
+	}
+	return nil
+}
+
+// readEvent verifies a Security Event Token. It returns nil for one that has no event that revokes.
+func (r *Receiver) readEvent(ctx context.Context, p *apiv1.Provider, text string) (*signal, error) {
+	c, err := r.verify(ctx, p, text, eventType)
+	if err != nil {
+		return nil, err
+	}
+	if len(c.Events) == 0 {
+		return nil, refuse(http.StatusBadRequest, invalidRequest, "the token has no events; send one")
+	}
+	revoking := p.Events
+	if len(revoking) == 0 {
+		revoking = defaultEvents
+	}
+	for _, uri := range revoking {
+		if c.Events[uri] == nil {
+			continue
+		}
+		var e event
+		if err := json.Unmarshal(c.Events[uri], &e); err != nil {
+			return nil, refuse(http.StatusBadRequest, invalidRequest, "the event is malformed: %.200s", err.Error())
+		}
+		labels, err := cmp.Or(c.SubID, e.Subject).labels(p)
+		return &signal{id: c.ID, kind: path.Base(uri), note: e.note(), labels: labels}, err
+	}
+	return nil, nil //nolint:nilnil // It is accepted, and there is nothing to do.
+}
+
+// note prefers English, and else takes the first language.
+func (e *event) note() string {
+	texts, _ := e.ReasonAdmin.(map[string]any)
+	for _, language := range append([]string{"en"}, slices.Sorted(maps.Keys(texts))...) {
+		if text, _ := texts[language].(string); text != "" {
+			return text
+		}
+	}
+	return ""
+}
+
+// readRevocation verifies a request of Global Token Revocation.
+func (r *Receiver) readRevocation(ctx context.Context, p *apiv1.Provider, bearer string, body []byte) (*signal, error) {
+	c, err := r.verify(ctx, p, bearer, revocationType)
+	if err != nil {
+		return nil, err
+	}
+	if c.Expiry == nil {
+		// The token does not cover the body, so whoever finds an unused one can name anybody.
+		return nil, unauthorized(invalidRequest, "the token has no exp; send one that expires")
+	}
+	var request struct {
+		SubID *subject `json:"sub_id"`
+		// Subject is its name in earlier drafts.
+		Subject *subject `json:"subject"`
+	}
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, refuse(http.StatusBadRequest, invalidRequest, "the body is malformed: %.200s", err.Error())
+	}
+	labels, err := cmp.Or(request.SubID, request.Subject).labels(p)
+	return &signal{id: c.ID, kind: "global-token-revocation", labels: labels}, err
+}

@@ -1,0 +1,195 @@
+package automation
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/server/providers"
+	"github.com/rootfence/rootfence/test/fleet"
+)
+
+const revokeAlice = `{"sub_id": {"format": "email", "email": "alice@example.com"}}`
+
+func TestABadEventIsRefusedAndChangesNothing(t *testing.T) {
+	p := newProvider(t)
+	p.root("run", "owner", "alice@example.com", "user", "u1")
+	alice, now := about(email("alice@example.com")), time.Now().Unix()
+	stranger := newKey(p.Fleet, "1", 2048)
+	for _, kind := range []string{eventType, revocationType} {
+		with := func(claims object) string { return p.sign(kind, alice, claims) }
+		parts := strings.Split(with(nil), ".")
+		unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none","typ":"` + kind + `"}`))
+		for _, c := range []struct{ token, says string }{
+			{"", "is not a JWT"},
+			{unsigned + "." + parts[1] + ".", "is not a JWT"},
+			{p.signWith(jose.HS256, make([]byte, 32), kind, alice), "is not a JWT"},
+			{p.signWith(jose.RS256, stranger, kind, alice), "invalid_key"},
+			{parts[0] + "." + strings.Split(with(nil), ".")[1] + "." + parts[2], "invalid_key"},
+			{p.sign("JWT", alice, object{"exp": now + 300}), "typ"},
+			{with(object{"iss": "https://other.example.com"}), "invalid_issuer"},
+			{with(object{"aud": []string{"other", "another"}}), "invalid_audience"},
+			{with(object{"aud": nil}), "invalid_audience"},
+			{with(object{"jti": nil}), "lacks jti or iat"},
+			{with(object{"iat": nil}), "lacks jti or iat"},
+			{with(object{"iat": "today"}), "malformed"},
+			{with(object{"iat": now - 25*3600}), "expired"},
+			{with(object{"exp": now - 120}), "expired"},
+			{with(object{"iat": now + 3600}), "not valid yet"},
+		} {
+			if kind == eventType {
+				p.deliver(0, "events", "", c.token, http.StatusBadRequest, c.says)
+			} else {
+				p.deliver(1, "revoke", c.token, revokeAlice, http.StatusUnauthorized, c.says)
+			}
+		}
+	}
+	bearer, padding := p.sign(revocationType), strings.Repeat(" ", 64<<10)
+	foreign := `{"sub_id": {"format": "iss_sub", "iss": "https://other.example.com", "sub": "u1"}}`
+	p.deliver(0, "events", "", p.sign(eventType, alice, object{"pad": padding}), 413, "send less")
+	p.deliver(0, "events", "", p.sign(eventType, about(email(""))), 400, "cannot be matched")
+	p.deliver(0, "events", "", p.sign(eventType, about(nil)), 400, "no sub_id")
+	p.deliver(0, "revoke", p.sign(revocationType, object{"exp": nil}), revokeAlice, 401, "no exp")
+	p.deliver(0, "revoke", bearer, revokeAlice+padding, 413, "send less")
+	p.deliver(0, "revoke", bearer, strings.Repeat("[", 20_000), 400, "malformed")
+	p.deliver(0, "revoke", bearer, foreign, 422, "cannot be matched")
+	p.deliver(0, "events", "", p.sign(eventType, alice, object{"events": object{"urn:other": object{}}}), 202, "")
+	p.wantLive("run")
+
+	// No refusal has used the token up.
+	p.deliver(2, "revoke", bearer, revokeAlice, 204, "")
+	p.wantLive("")
+	_, err := cluster(p.Fleet).RemoveProvider(p.Ctx, &apiv1.RemoveProviderRequest{Name: "corp"})
+	p.Must(err)
+	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, 404, "no provider")
+}
+
+func TestASubjectRevokesItsOwnRootsAndNoOthers(t *testing.T) {
+	p := newProvider(t)
+	carrier := p.root("a", "owner", "Alice@Example.com")
+	p.root("b1", "user", "bob", "session", "s1")
+	p.root("b2", "user", "bob", "session", "s2")
+	p.root("b3", "user", "bob")
+	p.root("c", "user", "carol")
+	p.root("d", "user", "dave", "session", "s3")
+	p.root("z", "user", "BOB", "team", "bob")
+	user := func(id string) object { return object{"format": "iss_sub", "iss": p.url, "sub": id} }
+	opaque := func(id string) object { return object{"format": "opaque", "id": id} }
+	note := object{"en": "a stolen\nlaptop " + strings.Repeat("é", 2000)}
+	for _, step := range []struct {
+		claims object
+		live   string
+	}{
+		{about(email("nobody@example.com")), "a b1 b2 b3 c d z"},
+		{object{"events": object{sessionRevoked: object{
+			"subject": object{"user": email("alice@example.com")}, "reason_admin": note,
+		}}}, "b1 b2 b3 c d z"},
+		{about(object{"format": "complex", "user": user("bob"), "session": opaque("s1")}), "b2 c d z"},
+		{about(opaque("s3")), "b2 c z"},
+		{about(object{"format": "aliases", "identifiers": []any{email("c@example.com"), user("carol")}}), "b2 z"},
+		{about(user("bob")), "z"},
+	} {
+		p.deliver(0, "events", "", p.sign(eventType, step.claims), http.StatusAccepted, "")
+		p.wantLive(step.live)
+	}
+	p.Until("the certificate is final", func() bool { return p.Certificate("a").Final })
+	p.RefusedEverywhere("tickets", fleet.Effect(carrier, "k"))
+	c := p.Certificate("a")
+	if c.RevokedBy != "provider:corp" || !strings.HasPrefix(c.Reason, "session-revoked of alice@example.com") ||
+		!strings.Contains(c.Reason, "a stolen laptop") {
+		t.Errorf("%s revoked it for %q", c.RevokedBy, c.Reason)
+	}
+}
+
+func TestARepeatIsRefusedByAnyNodeAfterAFailover(t *testing.T) {
+	p := newProvider(t)
+	event, bearer := p.sign(eventType, about(email("bob@example.com"))), p.sign(revocationType)
+	p.root("before", "owner", "alice@example.com")
+	p.deliver(0, "revoke", bearer, revokeAlice, http.StatusNoContent, "")
+	p.deliver(0, "events", "", event, http.StatusAccepted, "")
+	p.root("alice", "owner", "alice@example.com")
+	p.root("bob", "owner", "bob@example.com")
+	for i, node := range p.Nodes("authority") {
+		p.Must(p.Cluster.Kill(node))
+		p.deliver((i+1)%3, "revoke", bearer, revokeAlice, http.StatusUnauthorized, "acted on already")
+		p.deliver((i+2)%3, "events", "", event, http.StatusBadRequest, "acted on already")
+		p.Must(p.Cluster.Restart(node))
+		p.Must(p.Cluster.WaitReady(p.Ctx))
+	}
+	p.wantLive("alice bob")
+}
+
+func TestKeysThatChangeOrAreOutOfReachLoseNoEvent(t *testing.T) {
+	p := newProvider(t)
+	push := func() string { return p.sign(eventType, about(email("alice@example.com"))) }
+	p.deliver(0, "events", "", push(), http.StatusAccepted, "")
+	old := push()
+	p.locked(func() { p.down = true })
+	p.deliver(0, "events", "", push(), http.StatusAccepted, "")
+
+	p.root("run", "owner", "alice@example.com")
+	p.locked(func() { p.key = newKey(p.Fleet, "2", 2048) })
+	event := push()
+	if status, text := p.post(0, "events", "", event); status != http.StatusServiceUnavailable {
+		t.Errorf("while the new key was out of reach, it got %d %s", status, text)
+	}
+	awaitProblem(p.Fleet, "cannot fetch the keys of provider corp")
+	p.wantLive("run")
+	p.locked(func() { p.down = false })
+	p.deliver(0, "events", "", event, http.StatusAccepted, "")
+	p.wantLive("")
+	p.deliver(0, "events", "", old, http.StatusBadRequest, "invalid_key")
+
+	p.locked(func() { p.key = newKey(p.Fleet, "3", 1024) })
+	if status, text := p.post(0, "events", "", push()); status == http.StatusAccepted {
+		t.Errorf("a weak key got %d %s", status, text)
+	}
+}
+
+// Each node is killed in turn, just as events are queued.
+func TestPollingGoesOnAcrossFailovers(t *testing.T) {
+	p := newProvider(t)
+	p.settings.PollUrl = p.url + "/poll"
+	p.set()
+	awaitProblem(p.Fleet, "cannot poll provider corp")
+	writeOnAuthorities(p.Fleet, providers.TokenPath, "corp", "for-polls\r\n")
+	queue := func(id string, claims ...object) {
+		p.locked(func() { p.queued[id] = p.sign(eventType, append(claims, object{"jti": id})...) })
+	}
+	drain := func() {
+		p.Until("every event is answered", func() (empty bool) {
+			p.locked(func() { empty = len(p.queued) == 0 })
+			return empty
+		})
+	}
+	p.root("spared", "owner", "bob@example.com")
+	bob := about(email("bob@example.com"))
+	queue("good", about(email("nobody@example.com")))
+	queue("misdirected", bob, object{"aud": "other"})
+	queue("large", bob, object{"pad": strings.Repeat("x", 1<<20)})
+	drain()
+	p.locked(func() {
+		if got := fmt.Sprint(p.answers); got != "map[good:ack large:invalid_request misdirected:invalid_audience]" {
+			t.Errorf("the answers are %s", got)
+		}
+	})
+	for _, node := range p.Nodes("authority") {
+		for i := range 40 {
+			p.root(fmt.Sprint(node, i), "owner", fmt.Sprint(node, i))
+		}
+		for i := range 40 {
+			queue(fmt.Sprint(node, i), about(email(fmt.Sprint(node, i))))
+		}
+		p.Must(p.Cluster.Kill(node))
+		drain()
+		p.wantLive("spared")
+		p.Must(p.Cluster.Restart(node))
+		p.Must(p.Cluster.WaitReady(p.Ctx))
+	}
+}
