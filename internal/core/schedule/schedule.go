@@ -75,6 +75,9 @@ func (s *Scheduler[T]) Add(root ident.Root, cost int, arrived time.Duration, wor
 	return s.live.add(root, item[T]{cost: cost, arrived: arrived, work: work})
 }
 
+// Overloaded reports that work which is in no backlog has been running late.
+func (s *Scheduler[T]) Overloaded() bool { return s.live.limit > 0 }
+
 // HasBacklog reports whether the root has more waiting than it may put in the common queue.
 func (s *Scheduler[T]) HasBacklog(root ident.Root) bool { return s.live.backlogs[root] != nil }
 

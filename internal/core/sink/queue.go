@@ -65,13 +65,16 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 	checks := false
 	for i := range work {
 		w, op := &work[i], &r.cursor.ops[0]
-		if w.root != "" && !r.scheduler.HasBacklog(w.root) && r.scheduler.Add(w.root, w.cost(), request.arrived, *w) {
+		if w.root != "" && !r.scheduler.HasBacklog(w.root) {
+			if !r.scheduler.Add(w.root, w.cost(), request.arrived, *w) {
+				r.answerNow(w, r.whyNoRoom(false))
+			}
 			continue
 		}
 		w.decode(op)
 		checks = checks || op.Kind == Check
 		if r.divert(op, w, r.screen(op, w, at)) && !r.enqueue(op, w, at.now) {
-			r.answerNow(w, r.whyNoRoom(op, w))
+			r.answerNow(w, r.whyNoRoom(w.root == op.Carrier.Birth))
 		}
 	}
 	clear(work)
@@ -150,9 +153,14 @@ func (r *role) enqueue(op *Op, w *waitingOp, now replica.Instant) bool {
 	return r.scheduler.AddUrgent(cost, *w)
 }
 
-func (r *role) whyNoRoom(op *Op, w *waitingOp) Status {
-	if w.root == op.Carrier.Birth && r.scheduler.HasBacklog(w.root) && r.leader.Version() >= topology.ThirdVersion {
-		return Excess
+// whyNoRoom tells the Sink API what it may refuse by itself for a moment.
+func (r *role) whyNoRoom(birthRootHasBacklog bool) Status {
+	switch {
+	case r.leader.Version() < topology.ThirdVersion:
+	case birthRootHasBacklog:
+		return RootFull
+	case r.scheduler.Overloaded():
+		return PartitionFull
 	}
 	return overloaded
 }

@@ -40,8 +40,10 @@ const (
 
 	// Fenced is no refusal. It answers Check as Stop does, and says that a fence is the cause.
 	Fenced
-	// Excess refuses an effect because its birth root has too many waiting. From version 3.
-	Excess
+	// RootFull refuses an effect because its birth root has too many waiting. From version 3.
+	RootFull
+	// PartitionFull refuses one because the partition is overloaded as a whole. From version 3.
+	PartitionFull
 
 	// inArchive is the refusal of an operation whose key the archive has not answered for.
 	inArchive
@@ -105,9 +107,6 @@ func (r *Result) Decode(in *codec.Reader) {
 	}
 }
 
-// ErrExcess explains the status Excess.
-var ErrExcess = reason.Overloaded.Errorf("too many effects of this root are waiting; slow down and try again")
-
 var refusals = map[Status]error{
 	inArchive: reason.Unavailable.Errorf("this carrier has ended, and the archive has not said whether this key " +
 		"was used; try again, or have an operator run `rootfence archive check`"),
@@ -118,7 +117,8 @@ var refusals = map[Status]error{
 		"this carrier's roots are fenced, and a rebind may still be under way; try again"),
 	overloaded: reason.Overloaded.Errorf(
 		"too many effects are waiting, for this root or in all; slow down and try again"),
-	Excess: ErrExcess,
+	RootFull:      reason.Overloaded.Errorf("too many effects of this root are waiting; slow down and try again"),
+	PartitionFull: reason.Overloaded.Errorf("this sink has more effects than it can take; slow down and try again"),
 	lowOnDisk: reason.Overloaded.Errorf(
 		"a disk of this sink is nearly full; try again once an operator has freed space"),
 	inProgress: reason.InProgress.Errorf(

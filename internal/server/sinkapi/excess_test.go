@@ -1,27 +1,39 @@
 package sinkapi
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
-func TestOnlyARootWithAFullBacklogIsRefusedAndOnlyForAMoment(t *testing.T) {
+func TestOnlyWhatAPartitionHadNoRoomForIsRefusedAndOnlyForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var e excess
 		flooder, other := ident.NewRoot("flooder", 1), ident.NewRoot("other", 1)
-		e.note(flooder)
-		time.Sleep(excessPause / 2)
-		e.note(flooder)
-		if !e.refuses(flooder) || e.refuses(other) {
-			t.Errorf("the flooder is refused: %v; the other root: %v", e.refuses(flooder), e.refuses(other))
+		full, calm := &topology.Group{}, &topology.Group{}
+		refused := func(root ident.Root, partition *topology.Group) bool {
+			return errors.Is(e.refusal(root, func() *topology.Group { return partition }), reason.Overloaded)
 		}
-		time.Sleep(excessPause / 2)
-		e.note(other)
-		if e.refuses(flooder) || len(*e.until.Load()) != 1 {
-			t.Error("the pause has not ended")
+		e.note(sink.Recorded, other, calm)
+		e.note(sink.RootFull, flooder, calm)
+		e.note(sink.PartitionFull, other, full)
+		if !refused(flooder, calm) || !refused(other, full) || refused(other, calm) {
+			t.Error("the wrong effects are refused")
+		}
+		time.Sleep(partitionPause)
+		e.note(sink.RootFull, flooder, calm)
+		if refused(other, full) || !refused(flooder, calm) {
+			t.Error("the partition's pause has not ended, or the root's has")
+		}
+		time.Sleep(rootPause - partitionPause)
+		if refused(flooder, calm) || e.roots.current.Load() != nil {
+			t.Error("the root's pause has not ended")
 		}
 	})
 }

@@ -92,8 +92,12 @@ func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error
 		return err
 	}
 	if !h.verified {
-		if (kind == sink.Commit || kind == sink.Admit) && h.excess.refuses(t.Carrier.Birth) {
-			return sink.ErrExcess
+		partition := func() *topology.Group {
+			return h.server.config.Caller.Map().PartitionIn(t.Layout(h.name), h.name, t.Carrier.Home())
+		}
+		creates := kind == sink.Commit || kind == sink.Admit
+		if err := h.excess.refusal(t.Carrier.Birth, partition); err != nil && creates {
+			return err
 		}
 		if err := h.server.config.Keyring.Verify(t, h.name); err != nil {
 			return err

@@ -144,8 +144,8 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 	if err == nil {
 		err = result.Err()
 	}
-	if result.Status == sink.Excess {
-		r.server.hosted[r.partition.Service].excess.note(op.carrier.Birth)
+	if result.Status == sink.RootFull || result.Status == sink.PartitionFull {
+		r.server.hosted[r.partition.Service].excess.note(result.Status, op.carrier.Birth, r.partition)
 	}
 	switch {
 	case err != nil:

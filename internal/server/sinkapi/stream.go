@@ -2,7 +2,6 @@ package sinkapi
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -18,14 +17,6 @@ const usualAnswerSize = 256
 func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 	ctx := calls.Context()
 	key, service := rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader)
-	var budget relay.WaitBudget
-	enter := func(batch []*apiv1.SinkCall) error {
-		// A revoke may be waiting for a settlement.
-		if slices.ContainsFunc(batch, func(c *apiv1.SinkCall) bool { return c.Settle != nil }) {
-			return s.config.Workers.Enter(ctx)
-		}
-		return budget.Enter(ctx, s.config.Workers)
-	}
 	return relay.Stream[*apiv1.SinkBatch, *apiv1.SinkAnswer]{
 		Conn:    connlimit.FromContext(ctx),
 		Receive: calls.Recv,
@@ -36,7 +27,7 @@ func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 			g.checkKey(received.Calls)
 			b := batch{server: s, routes: s.config.Caller.Map(), out: out, serviceOf: g.pass}
 			b.arrived = time.Now()
-			if err := enter(received.Calls); err != nil {
+			if err := s.config.Workers.Enter(ctx); err != nil {
 				b.serviceOf = func(*apiv1.SinkCall) (*hosted, error) { return nil, err }
 				b.start(received.Calls)
 				return
