@@ -24,8 +24,9 @@ const (
 // keyFilters answers most reads of absent keys from memory. Nearly every first effect of a root makes
 // several, and Pebble asks each table that a recent checkpoint wrote.
 //
-// There is one Bloom filter for each first byte of a key. It is built in the background from the
-// stored keys, and has every key that was set since. A full one is dropped, and so built again, larger.
+// There is one Bloom filter for each first byte of a key. It is built in the background from the stored keys, and
+// has every key that was set since. A full one gets a larger part beside it until it has been built again.
+// Going without meanwhile would stall a busy group, since a build waits for the checkpoint that filled it.
 type keyFilters struct {
 	db *pebble.DB
 	// commits is held during a commit and during a build, so that a filter misses no key.
@@ -76,12 +77,18 @@ func (f *keyFilters) add(key []byte) {
 	if len(key) == 0 {
 		return
 	}
-	prefix := &f.prefixes[key[0]]
-	if filter := prefix.filter.Load(); filter != nil {
-		filter.add(hashKey(key))
-		if filter.full() {
-			prefix.filter.Store(nil)
-			prefix.misses.Store(0)
+	first := key[0]
+	prefix := &f.prefixes[first]
+	filter := prefix.filter.Load()
+	if filter == nil {
+		return
+	}
+	if filter.add(hashKey(key)); filter.full() {
+		larger := newKeyFilter(4 * filter.keys)
+		larger.earlier = filter
+		prefix.filter.Store(larger)
+		if filter.earlier == nil {
+			f.building.Go(func() { f.build(first) })
 		}
 	}
 }
@@ -90,6 +97,8 @@ func (f *keyFilters) add(key []byte) {
 func (f *keyFilters) build(prefix byte) {
 	f.commits.Lock()
 	defer f.commits.Unlock()
+	var filter *keyFilter
+	defer func() { f.prefixes[prefix].filter.Store(filter) }()
 	it, err := f.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}})
 	if err != nil {
 		return
@@ -104,11 +113,10 @@ func (f *keyFilters) build(prefix byte) {
 	if it.Close() != nil || !complete {
 		return
 	}
-	filter := newKeyFilter(max(2*len(hashes), minFilterKeys))
+	filter = newKeyFilter(max(2*len(hashes), minFilterKeys))
 	for _, hash := range hashes {
 		filter.add(hash)
 	}
-	f.prefixes[prefix].filter.Store(filter)
 }
 
 var keySeed = maphash.MakeSeed()
@@ -120,6 +128,8 @@ type keyFilter struct {
 	words []atomic.Uint64
 	// keys counts those that set a new bit, so writing a key again does not fill the filter.
 	keys int
+	// earlier has the keys that came before, or is nil.
+	earlier *keyFilter
 }
 
 func newKeyFilter(keys int) *keyFilter {
@@ -133,7 +143,7 @@ func (f *keyFilter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
 
 func (f *keyFilter) mayHave(hash uint64) bool {
 	word, mask := f.locate(hash)
-	return word.Load()&mask == mask
+	return word.Load()&mask == mask || f.earlier != nil && f.earlier.mayHave(hash)
 }
 
 func (f *keyFilter) add(hash uint64) {

@@ -57,3 +57,30 @@ func TestKeyFiltersHideNoKeyAndAnswerMostMisses(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilterThatACommitFillsGoesOnAnswering(t *testing.T) {
+	const keys = 10 * minFilterKeys
+	db := must.Get(must.Get(OpenVolume("/stores", Options{FS: vfs.NewMem()})).Open("s")).(*pebbleDB)
+	defer db.Close()
+	for n := range missesBeforeFilter {
+		db.Get(fmt.Append(nil, "k-", n))
+	}
+	db.filters.building.Wait()
+	answered := 0
+	err := db.Commit(func(w Writer) {
+		for n := range keys {
+			w.Set(fmt.Append(nil, "k", n), nil)
+		}
+		for n := range keys {
+			if !db.MayHave(fmt.Append(nil, "k", n)) {
+				t.Fatalf("the filter hides key %d", n)
+			}
+			if !db.MayHave(fmt.Append(nil, "k-", n)) {
+				answered++
+			}
+		}
+	})
+	if err != nil || answered < keys*9/10 {
+		t.Errorf("the filter answered %d of %d misses during the commit: %v", answered, keys, err)
+	}
+}
