@@ -51,6 +51,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [A start takes seconds, whatever the rate was](bounded-restart.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)
+- [A partition's leader decides ahead of its log](deciding-ahead.md)
+- [Frequent fences share the effects' rounds, and nodes share the machine](sharing-rounds.md)
 
 ## Services, agents and operators
 
