@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,15 +26,35 @@ func (s *site) cutPower(ctx context.Context) error {
 	return nil
 }
 
+// These stories are played after the faults.
+const storyWithoutStore, lastStory = 1 << 20, 1<<20 + 1
+
 // audit holds one story's ledger for each worker.
 func (s *site) audit(ctx context.Context, stories []*story) error {
-	if err := s.cutPower(ctx); err != nil {
+	alone := s.newStory(storyWithoutStore)
+	err := s.withoutStore(func() error {
+		if err := s.cutPower(ctx); err != nil {
+			return err
+		}
+		alone.runOnce(ctx, alone.create(ctx, "a", "first"))
+		return ctx.Err()
+	})
+	if err != nil {
 		return err
 	}
-	return errors.Join(
+	stories = append(stories, alone)
+	due := 0
+	for _, st := range stories {
+		due += st.markLeaving()
+	}
+	s.awaitArchive(ctx, due)
+	var mu sync.Mutex
+	var kept []keepsake
+	err = errors.Join(
 		each(stories, func(st *story) error {
 			st.rebindLate(ctx)
 			st.probe(ctx)
+			st.countOn(ctx)
 			return nil
 		}),
 		s.readUpstream(ctx, stories),
@@ -42,10 +63,47 @@ func (s *site) audit(ctx context.Context, stories []*story) error {
 				return err
 			}
 			judge(&st.history, s.outages, s.findings)
+			if k := st.keep(); st == alone || st.random.below(len(stories)) < restoredStories {
+				for _, e := range k.epochs {
+					e.ledger = nil
+				}
+				mu.Lock()
+				kept = append(kept, k)
+				mu.Unlock()
+			}
 			st.history = history{}
 			return nil
 		}),
 	)
+	if err != nil || s.archive == nil {
+		return err
+	}
+	return s.checkRestore(ctx, kept)
+}
+
+// countOn gives each root of the story one more epoch. The services' counts then show what became of the last effects
+// before it, and of those that a fence overtook.
+func (s *story) countOn(ctx context.Context) {
+	newest := map[string]*epoch{}
+	for _, e := range s.epochs {
+		newest[e.root] = e
+	}
+	for _, e := range newest {
+		s.runOnce(ctx, s.reauthorize(ctx, e))
+	}
+}
+
+// runOnce has an epoch make one effect at each service that counts, and ends it.
+func (s *story) runOnce(ctx context.Context, e *epoch) {
+	if c := s.spawn(ctx, s.plan(e, nil)); c != nil {
+		for _, l := range []*route{c.route(tickets), c.route(payments)} {
+			if r := s.commit(ctx, l, s.newKey(l), 0); r == nil && ctx.Err() == nil {
+				s.flag(progressAfterHealing, "%s was refused under a live epoch", l)
+			}
+		}
+	}
+	s.revoke(ctx, s.orderExactly(e))
+	s.finalCertificate(ctx, e)
 }
 
 func each[T any](stories []T, do func(T) error) error {
@@ -108,5 +166,8 @@ func (s *story) exportLedger(ctx context.Context, e *epoch) {
 			}
 			return err
 		})
+	}
+	if ctx.Err() == nil {
+		e.exports = append(e.exports, summarize(e.ledger))
 	}
 }

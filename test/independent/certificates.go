@@ -28,6 +28,38 @@ func (s *story) fetchCertificate(ctx context.Context, e *epoch, method string, r
 	if err := s.askAuthority(ctx, method, request, reply); err != nil {
 		return "", err
 	}
+	return s.noteCertificate(e, sent, reply)
+}
+
+// streamCertificates asks until all the epochs are cut, and returns when all are final.
+func (s *story) streamCertificates(ctx context.Context, epochs []*epoch) {
+	s.persist(ctx, "streaming the certificates of "+s.name, func() (bool, error) {
+		sent, taken := now(), map[*epoch]bool{}
+		err := s.client.Certificates(ctx, s.orderExactly(epochs...).request.Roots, func(c *apiv1.StreamedCertificate) error {
+			var e *epoch
+			s.locked(func() {
+				if e = s.epoch(c.Root, c.Epoch); taken[e] || !slices.Contains(epochs, e) {
+					s.flag(streamsAreExact, "a stream of %v had %s/%d, after %v", epochs, c.Root, c.Epoch, taken)
+					e = nil
+				}
+				taken[e] = true
+			})
+			if e == nil {
+				return nil
+			}
+			s.count(streamedCount, 1)
+			_, err := s.noteCertificate(e, sent,
+				&apiv1.GetCertificateResponse{Envelope: string(c.Envelope), Final: true, Revision: c.Revision})
+			return err
+		})
+		if err == nil && len(taken) < len(epochs) {
+			s.flag(streamsAreExact, "a stream of %v ended after %v", epochs, taken)
+		}
+		return err == nil, err
+	})
+}
+
+func (s *story) noteCertificate(e *epoch, sent instant, reply *apiv1.GetCertificateResponse) (string, error) {
 	got := now()
 	// A rotation adds keys to the file.
 	var keys trust

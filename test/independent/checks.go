@@ -48,6 +48,11 @@ const (
 	survivorsAreShown
 	rotatedKeysEnd
 	issuersStayApart
+	exportsAreStable
+	archiveIsSound
+	restoreKeepsHistory
+	rootsStayInPlace
+	streamsAreExact
 	enoughTraffic
 	checkCount
 )
@@ -98,7 +103,13 @@ var promises = [checkCount]string{
 	survivorsAreShown:      "a final revoke's answer has the certificate's rebound and indeterminate carriers",
 	rotatedKeysEnd:         "a token or key works until it is retired or revoked, and never afterwards",
 	issuersStayApart:       "an issuer can use only its own roots, and those of the key that it replaces",
-	enoughTraffic:          "the run has exercised each kind of result, settlement and rotation",
+	exportsAreStable:       "a final epoch's export has the same rows on the nodes, on its way and in the archive",
+	archiveIsSound:         "`rootfence archive check` passes the archive after all faults, and finds a changed bit",
+	restoreKeepsHistory: "a restored cluster has the same certificates, rows and state, ends live roots as forced, and " +
+		"takes no old token",
+	rootsStayInPlace: "a root's id stays at one partition of a service that grows",
+	streamsAreExact:  "a stream has each final certificate that was asked for, once, and no other",
+	enoughTraffic:    "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash"
+	"maps"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -146,6 +147,15 @@ func manifestDigest(s *statement) []byte {
 		}
 	}
 	sum := sha256.Sum256(b)
+	if len(s.Layouts) > 0 {
+		b = append([]byte("rootfence layouts v1\n"), sum[:]...)
+		for _, id := range slices.Sorted(maps.Keys(s.Layouts)) {
+			for _, service := range slices.Sorted(maps.Keys(s.Layouts[id])) {
+				b = binary.BigEndian.AppendUint32(appendField(appendField(b, id), service), s.Layouts[id][service])
+			}
+		}
+		sum = sha256.Sum256(b)
+	}
 	return sum[:]
 }
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -52,17 +51,7 @@ func (b *blow) wipe() error {
 	return b.damage(os.RemoveAll)
 }
 
-func (b *blow) rollBack() error {
-	backup := b.victim.dataDir + ".backup"
-	b.signal(syscall.SIGSTOP, b.victim)
-	err := copyDisk(b.victim.dataDir, backup)
-	b.signal(syscall.SIGCONT, b.victim)
-	if err != nil {
-		return err
-	}
-	sleep(b.ctx, b.moment())
-	return b.damage(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)) })
-}
+func (b *blow) rollBack() error { return b.rollBackOver(func() { sleep(b.ctx, b.moment()) }) }
 
 // eachFile passes over files that vanish, since a signal does not stop a process at once.
 func eachFile(dir string, visit func(path string) error) error {

@@ -65,6 +65,7 @@ var nodeFaults = []faultKind{
 // sinkFaults strike only the clusters whose clients call the sinks themselves.
 var sinkFaults = []faultKind{
 	{"replace a node", 1, (*blow).replace},
+	growth,
 	{"pause the upstream", 1, (*blow).pauseUpstream},
 }
 
@@ -73,8 +74,10 @@ const overLease = time.Duration(lease) + time.Second
 // deck deals every kind of fault before it repeats the pack.
 type deck struct {
 	kinds []faultKind
-	mu    sync.Mutex
-	cards []faultKind
+	// second, if set, is each tier's second fault, so that a short run has it too.
+	second *faultKind
+	mu     sync.Mutex
+	cards  []faultKind
 }
 
 func (d *deck) deal(random *dice) faultKind {
@@ -107,11 +110,13 @@ func (s *site) injectFaults(ctx context.Context, cards *deck, log func(string, .
 		}
 		tiers.Go(func() {
 			var kind faultKind
-			for keys := int32(0); errs[i] == nil && s.rest(limit, random); {
+			for keys, struck := int32(0), 0; errs[i] == nil && s.rest(limit, random); struck++ {
 				turn := everywhere.RLocker()
 				// Another fault comes between two steps of a rotation.
 				if steps := s.rotation.stepsTaken(); steps > keys && kind.name != newKeys.name {
 					kind, keys = newKeys, steps
+				} else if struck == 1 && cards.second != nil {
+					kind = *cards.second
 				} else {
 					kind = cards.deal(random)
 				}

@@ -56,6 +56,8 @@ type history struct {
 	// spawns and holders are by name and nonce, which are unique in a story.
 	spawns  map[string]*spawn
 	holders map[string]*holder
+	// archived says that the cluster has an archive, where upstreams' answers expire.
+	archived bool
 }
 
 type epoch struct {
@@ -73,6 +75,10 @@ type epoch struct {
 	// certificates has those without amendments, and revisions the others.
 	certificates, revisions []*statement
 	ledger                  []*apiv1.Receipt
+	// exports has each export that was read after its end.
+	exports []export
+	// leaves says that it was due in the archive before its cluster was lost.
+	leaves bool
 }
 
 func (e *epoch) String() string { return fmt.Sprintf("%s/%d", e.root, e.number) }
@@ -245,6 +251,8 @@ type call struct {
 	declined  bool
 	// altered calls carry another payload, under a key that already has its receipt.
 	altered bool
+	// bare says that the receipt is an external effect's, and has no answer of the upstream.
+	bare bool
 }
 
 var receiptSeed = maphash.MakeSeed()
@@ -258,6 +266,11 @@ func fingerprint(r *apiv1.Receipt) uint64 {
 	}
 	named := fields{r.Id, r.Root, r.Outcome, r.AttemptId, r.ExternalRef, r.Epoch, r.TimeMs}
 	return maphash.Comparable(receiptSeed, named) ^ maphash.Bytes(receiptSeed, r.Result)>>32
+}
+
+func (c call) with(r *apiv1.Receipt) call {
+	c.receipt, c.declined, c.bare = fingerprint(r), r.Outcome == declined, r.AttemptId != "" && len(r.Result) == 0
+	return c
 }
 
 // isRowOf holds an exported row against a receipt's fingerprint. An external effect's must lack the upstream's answer.

@@ -51,6 +51,7 @@ func judge(h *history, outages []outage, f *findings) {
 		}
 	}
 	j.judgeServiceState(rows)
+	j.judgePlaces(rows)
 	j.judgeHolders()
 	j.judgeAuthority()
 }
@@ -66,6 +67,9 @@ func (j *judgement) judgeAuthority() {
 	for _, e := range j.epochs {
 		j.judgeSightings(e)
 		j.judgeCertificates(e)
+		if slices.ContainsFunc(e.exports, func(other export) bool { return other != e.exports[0] }) {
+			j.flag(exportsAreStable, "%s had the exports %v", e, e.exports)
+		}
 	}
 }
 
@@ -142,6 +146,8 @@ type keyStory struct {
 	receipt           uint64
 	firsts, acts      int
 	declined, revoked bool
+	// bare says that the receipt had no upstream's answer.
+	bare bool
 }
 
 func (j *judgement) judgeRoute(l *route, rows []row) {
@@ -198,11 +204,14 @@ func (j *judgement) sumCalls(l *route) (keys []keyStory, revokedAt instant) {
 			continue
 		}
 		if c.answer.isReceipt() {
-			if k.confirmed != never && k.receipt != c.receipt {
+			if k.confirmed != never && k.receipt != c.receipt && !j.answerExpired(l.carrier, k, c) {
 				j.flag(replaysGetFirstAnswer, "%s, key %d got different receipts at %s and %s",
 					l, c.key, clock(k.confirmed), clock(c.got))
 			}
-			k.receipt, k.declined, k.confirmed = c.receipt, c.declined, min(k.confirmed, c.got)
+			if k.confirmed == never || !c.bare {
+				k.receipt, k.declined, k.bare = c.receipt, c.declined, c.bare
+			}
+			k.confirmed = min(k.confirmed, c.got)
 		}
 		switch c.answer {
 		case gotFirst:
@@ -218,6 +227,22 @@ func (j *judgement) sumCalls(l *route) (keys []keyStory, revokedAt instant) {
 		j.count("answers: "+answerNames[a], n)
 	}
 	return keys, revokedAt
+}
+
+// answerExpired reports whether two receipts differ only in that the archive has given one without the upstream's
+// answer. No row of a carrier leaves the nodes before all of its roots are cut.
+func (j *judgement) answerExpired(owner *carrier, k *keyStory, c call) bool {
+	bareAt := c.got
+	if k.bare {
+		bareAt = k.confirmed
+	}
+	live := func(e *epoch) bool { return e.cutSent > bareAt }
+	if !j.archived || k.bare == c.bare || k.receipt>>32 != c.receipt>>32 ||
+		live(owner.birth) || slices.ContainsFunc(owner.holds, live) {
+		return false
+	}
+	j.count(expiredAnswersCount, 1)
+	return true
 }
 
 func (j *judgement) judgeRow(l *route, k *keyStory, r row, revokedAt instant) {

@@ -143,7 +143,8 @@ func (j *judgement) judgeSettlements(h *holder) {
 	first := h.settlements[0]
 	j.count("permits settled as "+first.Outcome, 1)
 	for _, r := range h.settlements {
-		if fingerprint(r) != fingerprint(first) || !slices.Contains(h.proposed, r.Outcome) {
+		// The calls of its key show whether the upstream's answer was kept.
+		if fingerprint(r)>>32 != fingerprint(first)>>32 || !slices.Contains(h.proposed, r.Outcome) {
 			j.flag(settlementsAreFinal, "%s asked for %v, and got %v and %v", h.route, h.proposed, first, r)
 		}
 	}

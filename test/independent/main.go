@@ -55,7 +55,7 @@ func main() {
 	flag.IntVar(&s.clusters, "clusters", 2, "run at least this many clusters without adapters")
 	flag.IntVar(&s.adapters, "adapters", 2, "run this many clusters with adapters, which need PostgreSQL")
 	flag.Uint64Var(&s.seed, "seed", 1, "the seed of the first cluster of each kind. It rises by one for each, "+
-		"and a cluster with an even seed is colocated")
+		"a cluster with an even seed is colocated, and one whose seed is a multiple of 3 has no archive")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
 	flag.Parse()
 	var err error
@@ -134,7 +134,7 @@ func (r *run) checkAll() error {
 	}
 	// Each layout has its own deck, so that it meets every kind of fault.
 	all := slices.Concat(nodeFaults, sinkFaults)
-	decks := [2]deck{{kinds: all}, {kinds: all}}
+	decks := [2]deck{{kinds: all, second: &growth}, {kinds: all, second: &growth}}
 	faults := r.found.counted(faultsCount) + r.faults
 	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults ||
 		r.found.counted(effectsCount) < r.effects; i++ {
@@ -145,6 +145,9 @@ func (r *run) checkAll() error {
 		if err != nil {
 			return err
 		}
+	}
+	if r.clusters >= 2 {
+		r.found.requireSinkTraffic()
 	}
 	if r.found.broken[enoughTraffic] > 0 {
 		return errors.New("the run was too thin; give a longer -duration")
@@ -163,7 +166,13 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 	at := &site{findings: &findings{whole: r.found}, binary: r.binary, seed: seed, closing: make(chan struct{})}
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
 	began := time.Now()
-	err := errors.Join(check(at, ctx), at.stop())
+	var err error
+	if kind == "sinks" && seed%3 != 0 {
+		if at.archive, err = newArchive(at.dir + "-archive"); err != nil {
+			return err
+		}
+	}
+	err = errors.Join(check(at, ctx), at.stop())
 	at.count(clustersCount, 1)
 	fmt.Printf("%s, seed %d, %d nodes: %d faults and %d effects in %.0f s\n", kind, seed, len(at.allNodes()),
 		at.counted(faultsCount), at.counted(effectsCount), time.Since(began).Seconds())
@@ -171,7 +180,7 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 		kept := fmt.Errorf("the cluster, its logs and faults.log are kept in %s; repeat it with -seed %d", at.dir, seed)
 		return errors.Join(err, kept)
 	}
-	return os.RemoveAll(at.dir)
+	return errors.Join(os.RemoveAll(at.dir), os.RemoveAll(at.dir+"-archive"))
 }
 
 func (s *site) openFaultLog() (printf func(string, ...any), err error) {
@@ -184,7 +193,7 @@ func (s *site) openFaultLog() (printf func(string, ...any), err error) {
 }
 
 func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
-	spec := local.Spec{Shards: 3, Partitions: 3, Colocate: s.seed%2 == 0}
+	spec := local.Spec{Shards: 3, Partitions: firstPartitions, Colocate: s.seed%2 == 0}
 	for _, name := range services {
 		spec.Services = append(spec.Services, local.StandIn(name))
 	}
@@ -198,11 +207,13 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	time.AfterFunc(given.duration, func() { close(s.closing) })
 	injected := make(chan error)
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
+	go func() { injected <- s.injectStoreFaults(ctx, log) }()
 	atOnce := min(max(given.rate/2500, 24), 160)
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		st.play(ctx, given.rate/atOnce, handOver)
+		st.revisit(ctx)
 	})
-	if err := errors.Join(<-injected, ctx.Err()); err != nil {
+	if err := errors.Join(<-injected, <-injected, ctx.Err()); err != nil {
 		return err
 	}
 	auditing, cancel := context.WithTimeout(context.Background(), patience)

@@ -17,6 +17,12 @@ const (
 	retiredTokenCount    = "retired tokens that were refused"
 	oldIdentityCount     = "nodes that were shown a certificate of the old CA"
 	oldSignerCount       = "certificates by an old key, read again after it was retired"
+	archivedLedgersCount = "ledgers that an offline check found in the archive"
+	expiredAnswersCount  = "replays from the archive, whose upstream's answer had expired"
+	restoredCount        = "certificates that a restore kept"
+	lostCount            = "epochs that a restore ended as forced"
+	addedRowsCount       = "rows at added partitions"
+	streamedCount        = "certificates from a stream"
 	newSignerCount       = "certificates by new keys"
 )
 
@@ -50,7 +56,16 @@ func (f *findings) requireTraffic() {
 			}
 		}
 	}
-	for _, what := range required {
+	f.require(required...)
+}
+
+// requireSinkTraffic is for two or more clusters without adapters. At least one of those has an archive.
+func (f *findings) requireSinkTraffic() {
+	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount)
+}
+
+func (f *findings) require(counts ...string) {
+	for _, what := range counts {
 		if n := f.counted(what); n < leastOfEach {
 			f.flag(enoughTraffic, "only %d %s", n, what)
 		}

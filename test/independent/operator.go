@@ -180,6 +180,14 @@ func (s *story) order(epochs ...*epoch) *order {
 	return &order{request, epochs}
 }
 
+func (s *story) orderExactly(epochs ...*epoch) *order {
+	o := &order{&apiv1.RevokeRequest{Reason: revokeReason}, slices.Compact(epochs)}
+	for _, e := range o.epochs {
+		o.request.Roots = append(o.request.Roots, e.ref())
+	}
+	return o
+}
+
 // revoke asks any node, until the answer is success or FORCED.
 func (s *story) revoke(ctx context.Context, o *order) {
 	s.persist(ctx, "revoking "+o.epochs[0].String(), func() (bool, error) {
@@ -256,7 +264,8 @@ func (e *epoch) noteState(sent instant, state *apiv1.Revocation) {
 		return
 	}
 	e.sightings = append(e.sightings, sighting{sent, now(), stageOf(state)})
-	if stageOf(state) >= stageAcknowledged {
+	// An entry that is brief names no survivors.
+	if stageOf(state) >= stageAcknowledged && !state.Brief {
 		e.shown = append(e.shown, state)
 	}
 }
@@ -265,10 +274,7 @@ func (e *epoch) noteState(sent instant, state *apiv1.Revocation) {
 func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 	s.revoke(ctx, o)
 	for _, e := range o.epochs {
-		if err := s.askAuthority(ctx, "CreateRoot", &apiv1.CreateRootRequest{Root: e.root, Services: services},
-			&apiv1.RootGrant{}); err == nil {
-			s.flag(revokesHitTheirSet, "a late CreateRoot of %s succeeded", e)
-		}
+		s.createLate(ctx, e)
 	}
 	if id := o.request.RequestId; id != "" {
 		other := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: second.root}}, RequestId: id,
@@ -280,6 +286,13 @@ func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 		s.revoke(ctx, &order{exact, o.epochs[:1]})
 	}
 	s.look(ctx, second)
+}
+
+func (s *story) createLate(ctx context.Context, e *epoch) {
+	request := &apiv1.CreateRootRequest{Root: e.root, Services: services}
+	if s.askAuthority(ctx, "CreateRoot", request, &apiv1.RootGrant{}) == nil {
+		s.flag(revokesHitTheirSet, "a late CreateRoot of %s succeeded", e)
+	}
 }
 
 // reauthorizeLate repeats the call that started an epoch which has since ended.

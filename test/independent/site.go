@@ -29,9 +29,11 @@ type site struct {
 	seed        uint64
 	services    []string
 	// rotation is nil where no key is rotated.
-	rotation   *rotation
-	cluster    *local.Cluster
-	network    *network
+	rotation *rotation
+	cluster  *local.Cluster
+	network  *network
+	// archive is nil where history stays on the nodes.
+	archive    *archive
 	mailServer *standin.Control
 	web        *http.Client
 	clients    []*client.Client
@@ -43,6 +45,7 @@ type site struct {
 	closing chan struct{}
 	// replacing is held while the set of nodes changes, or must not.
 	replacing sync.Mutex
+	stopped   bool
 
 	mu      sync.Mutex
 	outages []outage
@@ -57,6 +60,8 @@ type tier struct {
 	spoiled *node
 	// damaged is when a node's disk was last emptied, rolled back or corrupted.
 	damaged atomic.Int64
+	// added counts the partitions that each service has grown by.
+	added map[string]int
 }
 
 func (t *tier) members() []*node { return *t.nodes.Load() }
@@ -86,6 +91,9 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	}
 	s.held = append(s.held, s.network.listener)
 	spec.Dir, spec.Binary, spec.PeerProxy = s.dir, s.binary, s.network.listener.Addr().String()
+	if s.archive != nil {
+		spec.Archive, spec.ArchiveAfter = s.archive.link, archiveAfter
+	}
 	for _, service := range spec.Services {
 		s.services = append(s.services, service.Name)
 	}
@@ -224,6 +232,10 @@ func (s *site) awaitReady(ctx context.Context, nodes []*node) {
 }
 
 func (s *site) stop() (err error) {
+	if s.stopped {
+		return nil
+	}
+	s.stopped = true
 	if s.cluster != nil {
 		s.kill(s.allNodes()...)
 		if crashes := s.cluster.Crashes(); crashes != nil {

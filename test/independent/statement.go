@@ -53,6 +53,7 @@ type statement struct {
 	Grounds                            []countedGround
 	Amendments                         []amendment
 	Services                           []string
+	Layouts                            map[string]map[string]uint32
 	Scopes                             [][]string
 	Carriers                           []entry
 	Leaves, SignedAmendments           []signedBody

@@ -53,7 +53,7 @@ func (s *site) newStory(number int) *story {
 	return &story{
 		site: s, began: now(), name: fmt.Sprintf("s%d", number), client: pick(random, s.clients), random: random,
 		sloppy: random.oneIn(5), impatient: random.oneIn(8),
-		history: history{spawns: map[string]*spawn{}, holders: map[string]*holder{}},
+		history: history{spawns: map[string]*spawn{}, holders: map[string]*holder{}, archived: s.archive != nil},
 	}
 }
 
@@ -155,6 +155,9 @@ func (s *story) end(ctx context.Context, resolve func(context.Context, *epoch), 
 	for range min(4, len(carriers)) {
 		mover, to, parent := pick(s.random, carriers), pick(s.random, targets), pick(s.random, carriers)
 		race(func() { s.rebind(ctx, mover, to) })
+		if l := mover.route(vault); l != nil {
+			race(func() { s.hold(ctx, l, s.newKey(l)) })
+		}
 		child := s.plan(nil, pick(s.random, []*carrier{mover, parent}))
 		race(func() { _, _ = s.spawnOnce(ctx, child) })
 		if !s.random.oneIn(3) {
@@ -170,9 +173,18 @@ func (s *story) end(ctx context.Context, resolve func(context.Context, *epoch), 
 		})
 		racers.Go(func() { s.every(following, 300*time.Millisecond, func() { resolve(ctx, e) }) })
 	}
+	if s.random.oneIn(2) {
+		racers.Go(func() { s.streamCertificates(ctx, o.epochs) })
+	}
 	time.Sleep(spread / 3)
 	s.revoke(ctx, o)
 	stopFollowing()
+	// A shard's next leader must not take back what this one has just said.
+	s.open.Go(func() {
+		watching, stop := context.WithTimeout(ctx, 2*time.Second)
+		defer stop()
+		s.every(watching, 500*time.Millisecond, func() { s.look(ctx, pick(s.random, o.epochs)) })
+	})
 	for _, e := range o.epochs {
 		s.finalCertificate(ctx, e)
 	}

@@ -122,7 +122,7 @@ func (s *story) anyMember(service string) string {
 func (s *story) note(t shot, sent instant, reply *apiv1.CommitResponse, err error) {
 	c, l := call{sent: sent, got: now(), key: t.key, altered: t.altered, answer: answerTo(err)}, t.route
 	if err == nil {
-		c.receipt, c.declined = fingerprint(reply.Receipt), reply.Receipt.Outcome == declined
+		c = c.with(reply.Receipt)
 		if reply.Replayed && t.options.Once {
 			c.answer = gotReplay
 		} else if reply.Replayed {

@@ -70,7 +70,8 @@ func (s *story) admit(ctx context.Context, h *holder, request *apiv1.AdmitReques
 		s.noteSettlement(h, r)
 		return reply, nil
 	default:
-		c.answer, c.receipt = gotReplay, fingerprint(r)
+		c = c.with(r)
+		c.answer = gotReplay
 	}
 	h.route.calls = append(h.route.calls, c)
 	return reply, err
@@ -91,7 +92,7 @@ func (s *story) propose(h *holder, outcome string) {
 func (s *story) noteSettlement(h *holder, r *apiv1.Receipt) {
 	h.settlements, h.closed = append(h.settlements, r), min(h.closed, now())
 	if r.Outcome != failed {
-		h.route.calls = append(h.route.calls, call{got: now(), key: h.key, answer: gotReplay, receipt: fingerprint(r)})
+		h.route.calls = append(h.route.calls, call{got: now(), key: h.key, answer: gotReplay}.with(r))
 	} else if len(h.settlements) == 1 && !h.route.ended {
 		h.route.again = append(h.route.again, h.key)
 	}
@@ -121,6 +122,9 @@ func (s *story) use(ctx context.Context, h *holder, permit *apiv1.AdmitResponse)
 		s.locked(func() { h.noteOpen(permit.AttemptId, sent) })
 		if s.random.oneIn(12) {
 			sleep(ctx, s.random.upTo(2*time.Second))
+		} else if s.random.oneIn(4) {
+			// A fence that meets this permit is confirmed late, or just too late.
+			sleep(ctx, s.random.upTo(300*time.Millisecond))
 		}
 		if !s.random.oneIn(12) && s.act(h, permit.AttemptId) {
 			outcome = committed
@@ -147,9 +151,12 @@ func (s *story) act(h *holder, attempt string) bool {
 
 func (s *story) settle(ctx context.Context, h *holder, permit, outcome string) {
 	s.propose(h, outcome)
+	request := &apiv1.SettleRequest{Permit: permit, Outcome: outcome, UpstreamFinished: outcome == unknown}
+	if outcome == committed {
+		request.Result = []byte(answerPrefix + keyText(h.key))
+	}
 	s.insist(ctx, "settling at "+h.route.String(), func() error {
-		reply, err := s.sink().Settle(ctx,
-			&apiv1.SettleRequest{Permit: permit, Outcome: outcome, UpstreamFinished: outcome == unknown})
+		reply, err := s.sink().Settle(ctx, request)
 		if err == nil {
 			s.locked(func() { s.noteSettlement(h, reply.Receipt) })
 		}
