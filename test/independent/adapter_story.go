@@ -34,9 +34,10 @@ func (s *site) checkAdapters(ctx context.Context, duration time.Duration, cards 
 		return err
 	}
 	var background sync.WaitGroup
-	var errs [3]error
+	var errs [4]error
 	background.Go(func() { errs[0] = s.injectFaults(ctx, cards, log) })
 	background.Go(func() { errs[1] = a.injectFaults(ctx, s, log) })
+	background.Go(func() { errs[3] = s.injectStoreFaults(ctx, log) })
 	background.Go(func() {
 		// The first tokens are made before the rotation begins.
 		sleep(ctx, duration/10)
@@ -133,6 +134,7 @@ func (a *adapters) audit(ctx context.Context, s *site, stories []*adapterStory) 
 	if err := s.cutPower(ctx); err != nil {
 		return err
 	}
+	s.awaitArchive(ctx, 0)
 	err := each(stories, func(st *adapterStory) error {
 		st.rebindLate(ctx)
 		st.replay(ctx)

@@ -136,6 +136,7 @@ func (s *story) readEvidence(ctx context.Context, verifyOneIn int) error {
 	for _, e := range s.epochs {
 		envelope := s.finalCertificate(ctx, e)
 		s.readRevisions(ctx, e)
+		s.awaitEvents(ctx, e)
 		s.exportLedger(ctx, e)
 		e.lastShown = &apiv1.Revocation{}
 		s.insist(ctx, "looking at "+e.String(), func() error {

@@ -53,6 +53,7 @@ const (
 	restoreKeepsHistory
 	rootsStayInPlace
 	streamsAreExact
+	webhooksArrive
 	enoughTraffic
 	checkCount
 )
@@ -109,7 +110,9 @@ var promises = [checkCount]string{
 		"takes no old token",
 	rootsStayInPlace: "a root's id stays at one partition of a service that grows",
 	streamsAreExact:  "a stream has each final certificate that was asked for, once, and no other",
-	enoughTraffic:    "the run has exercised each kind of result, settlement and rotation",
+	webhooksArrive: "each certificate has one signed event, which is true, comes until it is accepted, and never " +
+		"changes",
+	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

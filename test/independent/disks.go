@@ -169,5 +169,5 @@ func (b *blow) addNode() (*node, error) {
 	})
 	n := &node{name: name, url: added.URL, argv: b.serve(added.Config)}
 	n.dataDir = filepath.Join(filepath.Dir(b.victim.dataDir), name)
-	return n, b.run(n)
+	return n, errors.Join(b.giveSecret(added.Config), b.run(n))
 }

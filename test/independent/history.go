@@ -75,6 +75,8 @@ type epoch struct {
 	// certificates has those without amendments, and revisions the others.
 	certificates, revisions []*statement
 	ledger                  []*apiv1.Receipt
+	// events has the webhooks about it.
+	events []event
 	// exports has each export that was read after its end.
 	exports []export
 	// leaves says that it was due in the archive before its cluster was lost.

@@ -67,6 +67,7 @@ func (j *judgement) judgeAuthority() {
 	for _, e := range j.epochs {
 		j.judgeSightings(e)
 		j.judgeCertificates(e)
+		j.judgeEvents(e)
 		if slices.ContainsFunc(e.exports, func(other export) bool { return other != e.exports[0] }) {
 			j.flag(exportsAreStable, "%s had the exports %v", e, e.exports)
 		}
@@ -230,19 +231,23 @@ func (j *judgement) sumCalls(l *route) (keys []keyStory, revokedAt instant) {
 }
 
 // answerExpired reports whether two receipts differ only in that the archive has given one without the upstream's
-// answer. No row of a carrier leaves the nodes before all of its roots are cut.
+// answer.
 func (j *judgement) answerExpired(owner *carrier, k *keyStory, c call) bool {
 	bareAt := c.got
 	if k.bare {
 		bareAt = k.confirmed
 	}
-	live := func(e *epoch) bool { return e.cutSent > bareAt }
-	if !j.archived || k.bare == c.bare || k.receipt>>32 != c.receipt>>32 ||
-		live(owner.birth) || slices.ContainsFunc(owner.holds, live) {
+	if k.bare == c.bare || k.receipt>>32 != c.receipt>>32 || !j.mayBeArchived(owner, bareAt) {
 		return false
 	}
 	j.count(expiredAnswersCount, 1)
 	return true
+}
+
+// mayBeArchived goes by the rule that no row of a carrier leaves the nodes before all of its roots are cut.
+func (j *judgement) mayBeArchived(c *carrier, at instant) bool {
+	live := func(e *epoch) bool { return e.cutSent > at }
+	return j.archived && !live(c.birth) && !slices.ContainsFunc(c.holds, live)
 }
 
 func (j *judgement) judgeRow(l *route, k *keyStory, r row, revokedAt instant) {

@@ -118,6 +118,10 @@ func (j *adapterJudgement) judgeRepeat(r *request, c *agentCall, own *visit) {
 			continue
 		}
 		noAnswerYet := c.reason.Temporary() || c.reason == reason.OutcomeUnknown || c.reason == reason.Unauthenticated
+		if c.reason == reason.AnswerUnavailable && c.receipt == earlier.receipt && j.mayBeArchived(r.carrier, c.got) {
+			j.count(expiredAnswersCount, 1)
+			continue
+		}
 		if !noAnswerYet && (c.answer != earlier.answer || c.status != earlier.status || c.receipt != earlier.receipt) {
 			j.flag(replaysGetFirstAnswer, "%s got %+v, and later %+v", r, *earlier, *c)
 		}

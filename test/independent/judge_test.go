@@ -100,6 +100,22 @@ func certify(e *epoch, entries ...entry) {
 	}
 }
 
+// replayBare replays the vault's effect, without the upstream's answer that its first receipt had.
+func (s *sample) replayBare(second int64) *call {
+	bare := call{sent: at(second), got: at(second + 1), answer: gotReplay, receipt: s.safe.calls[0].receipt, bare: true}
+	s.safe.calls[0].receipt ^= 1
+	s.safe.calls = append(s.safe.calls, bare)
+	return &s.safe.calls[1]
+}
+
+// announce adds a true event about the second epoch.
+func (s *sample) announce() *event {
+	v := event{Type: eventFinal, got: at(210)}
+	v.Data.State, v.Data.Carriers = "acknowledged", 1
+	s.second.events = append(s.second.events, v)
+	return &s.second.events[len(s.second.events)-1]
+}
+
 func (s *sample) judge() *findings {
 	found := &findings{}
 	judge(&s.history, s.outages, found)
@@ -107,7 +123,11 @@ func (s *sample) judge() *findings {
 }
 
 func TestATrueHistoryPasses(t *testing.T) {
-	if found := newSample().judge(); found.violations() > 0 || found.counted(effectsCount) != 3 {
+	s := newSample()
+	s.archived = true
+	s.replayBare(220)
+	s.announce()
+	if found := s.judge(); found.violations() > 0 || found.counted(effectsCount) != 3 {
 		var report strings.Builder
 		found.write(&report)
 		t.Fatal(report.String())
@@ -247,6 +267,24 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		}},
 		"a forgotten revoke": {revocationsOnlyAdvance, func(s *sample) {
 			s.first.sightings[0] = sighting{at(300), at(301), stageLive}
+		}},
+		"an answer that is lost with no archive": {replaysGetFirstAnswer, func(s *sample) { s.replayBare(220) }},
+		"an answer that is lost while a root holds its carrier": {replaysGetFirstAnswer, func(s *sample) {
+			s.archived = true
+			s.replayBare(150)
+		}},
+		"another receipt from the archive": {replaysGetFirstAnswer, func(s *sample) {
+			s.archived = true
+			s.replayBare(220).receipt ^= 1 << 40
+		}},
+		"an export that the archive shortens": {exportsAreStable, func(s *sample) {
+			s.first.exports = []export{summarize(s.first.ledger), summarize(s.first.ledger[1:])}
+		}},
+		"a root at two partitions": {rootsStayInPlace, func(s *sample) { s.second.ledger[0].Id = "tickets.3-1" }},
+		"an event with the wrong state": {webhooksArrive, func(s *sample) { s.announce().Data.State = "forced" }},
+		"two events for one certificate": {webhooksArrive, func(s *sample) {
+			s.announce()
+			s.announce()
 		}},
 		"a revoke that never ends": {progressAfterHealing, func(s *sample) {
 			s.first.certificates = s.first.certificates[1:]

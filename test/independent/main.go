@@ -167,7 +167,7 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
 	began := time.Now()
 	var err error
-	if kind == "sinks" && seed%3 != 0 {
+	if kind != "size" && seed%3 != 0 {
 		if at.archive, err = newArchive(at.dir + "-archive"); err != nil {
 			return err
 		}

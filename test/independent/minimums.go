@@ -2,28 +2,29 @@ package main
 
 // Names of counts that a run must reach.
 const (
-	reboundChildCount    = "revoked parents that were refused a rebound child"
-	survivorsCount       = "final answers to a revoke that named survivors"
-	changedFieldsCount   = "changed fields given to rootfence verify"
-	aliveRefusalCount    = "settlements as failed that were refused while the holder might be alive"
-	failedOnWordCount    = "attempts that a person settled as failed"
-	landedInRevokeCount  = "requests that landed after their revoke began"
-	unavailableCount     = "requests that could not be sent"
-	ranAgainCount        = "keys that ran again after not_processed"
-	inProgressCount      = "keys that got IN_PROGRESS"
-	revisionsCount       = "revisions of certificates"
-	amendedCarriersCount = "carriers that amendments settled"
-	rotationCount        = "steps of rotations"
-	retiredTokenCount    = "retired tokens that were refused"
-	oldIdentityCount     = "nodes that were shown a certificate of the old CA"
-	oldSignerCount       = "certificates by an old key, read again after it was retired"
-	archivedLedgersCount = "ledgers that an offline check found in the archive"
-	expiredAnswersCount  = "replays from the archive, whose upstream's answer had expired"
-	restoredCount        = "certificates that a restore kept"
-	lostCount            = "epochs that a restore ended as forced"
-	addedRowsCount       = "rows at added partitions"
-	streamedCount        = "certificates from a stream"
-	newSignerCount       = "certificates by new keys"
+	reboundChildCount     = "revoked parents that were refused a rebound child"
+	survivorsCount        = "final answers to a revoke that named survivors"
+	changedFieldsCount    = "changed fields given to rootfence verify"
+	aliveRefusalCount     = "settlements as failed that were refused while the holder might be alive"
+	failedOnWordCount     = "attempts that a person settled as failed"
+	landedInRevokeCount   = "requests that landed after their revoke began"
+	unavailableCount      = "requests that could not be sent"
+	ranAgainCount         = "keys that ran again after not_processed"
+	inProgressCount       = "keys that got IN_PROGRESS"
+	revisionsCount        = "revisions of certificates"
+	amendedCarriersCount  = "carriers that amendments settled"
+	rotationCount         = "steps of rotations"
+	retiredTokenCount     = "retired tokens that were refused"
+	oldIdentityCount      = "nodes that were shown a certificate of the old CA"
+	oldSignerCount        = "certificates by an old key, read again after it was retired"
+	archivedLedgersCount  = "ledgers that an offline check found in the archive"
+	expiredAnswersCount   = "replays from the archive, whose upstream's answer had expired"
+	restoredCount         = "certificates that a restore kept"
+	lostCount             = "epochs that a restore ended as forced"
+	addedRowsCount        = "rows at added partitions"
+	streamedCount         = "certificates from a stream"
+	repeatedWebhooksCount = "webhooks that came again"
+	newSignerCount        = "certificates by new keys"
 )
 
 func resultCount(service string, b behaviour) string { return "results at " + service + ": " + b.name }
@@ -61,7 +62,8 @@ func (f *findings) requireTraffic() {
 
 // requireSinkTraffic is for two or more clusters without adapters. At least one of those has an archive.
 func (f *findings) requireSinkTraffic() {
-	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount)
+	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
+		repeatedWebhooksCount)
 }
 
 func (f *findings) require(counts ...string) {

@@ -34,6 +34,7 @@ type site struct {
 	network  *network
 	// archive is nil where history stays on the nodes.
 	archive    *archive
+	receiver   *receiver
 	mailServer *standin.Control
 	web        *http.Client
 	clients    []*client.Client
@@ -91,6 +92,9 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	}
 	s.held = append(s.held, s.network.listener)
 	spec.Dir, spec.Binary, spec.PeerProxy = s.dir, s.binary, s.network.listener.Addr().String()
+	if spec.RestoreFrom == "" {
+		spec.Webhook = s.listenForWebhooks()
+	}
 	if s.archive != nil {
 		spec.Archive, spec.ArchiveAfter = s.archive.link, archiveAfter
 	}
@@ -99,6 +103,9 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	}
 	if s.cluster, err = local.Start(ctx, spec); err != nil {
 		return err
+	}
+	if s.receiver != nil {
+		s.receiver.secret.Store(&s.cluster.File.WebhookSecret)
 	}
 	s.web = &http.Client{Timeout: callTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 512}}
 	if err := s.takeOver(); err != nil {

@@ -77,6 +77,8 @@ func (s *story) admit(ctx context.Context, h *holder, request *apiv1.AdmitReques
 	return reply, err
 }
 
+func (h *holder) answer() []byte { return []byte(answerPrefix + keyText(h.key)) }
+
 func (h *holder) noteOpen(attempt string, sent instant) {
 	addOnce(&h.attempts, attempt)
 	h.lastOpen = max(h.lastOpen, sent)
@@ -153,7 +155,7 @@ func (s *story) settle(ctx context.Context, h *holder, permit, outcome string) {
 	s.propose(h, outcome)
 	request := &apiv1.SettleRequest{Permit: permit, Outcome: outcome, UpstreamFinished: outcome == unknown}
 	if outcome == committed {
-		request.Result = []byte(answerPrefix + keyText(h.key))
+		request.Result = h.answer()
 	}
 	s.insist(ctx, "settling at "+h.route.String(), func() error {
 		reply, err := s.sink().Settle(ctx, request)
@@ -169,10 +171,18 @@ func (s *story) abandon(ctx context.Context, h *holder, permit string) {
 	s.insist(ctx, "abandoning at "+h.route.String(), func() error {
 		reply, err := s.client.AbandonPermits(ctx,
 			&apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: revokeReason})
-		if err == nil {
-			s.locked(func() { s.noteSettlement(h, reply.Receipts[0]) })
+		if err != nil {
+			return err
 		}
-		return err
+		r := reply.Receipts[0]
+		if len(r.Result) > 0 {
+			s.flag(exportsAreCovered, "an operator was given the upstream's answer: %v", r)
+		} else if r.Outcome == committed {
+			// The holder was first. The rest of the receipt must be what it got.
+			r.Result = h.answer()
+		}
+		s.locked(func() { s.noteSettlement(h, r) })
+		return nil
 	})
 }
 
