@@ -35,7 +35,8 @@ func (s *story) fetchCertificate(ctx context.Context, e *epoch, method string, r
 func (s *story) streamCertificates(ctx context.Context, epochs []*epoch) {
 	s.persist(ctx, "streaming the certificates of "+s.name, func() (bool, error) {
 		sent, taken := now(), map[*epoch]bool{}
-		err := s.client.Certificates(ctx, s.orderExactly(epochs...).request.Roots, func(c *apiv1.StreamedCertificate) error {
+		refs := s.orderExactly(epochs...).request.Roots
+		err := s.client.Certificates(ctx, refs, func(c *apiv1.StreamedCertificate) error {
 			var e *epoch
 			s.locked(func() {
 				if e = s.epoch(c.Root, c.Epoch); taken[e] || !slices.Contains(epochs, e) {

@@ -106,8 +106,8 @@ var promises = [checkCount]string{
 	issuersStayApart:       "an issuer can use only its own roots, and those of the key that it replaces",
 	exportsAreStable:       "a final epoch's export has the same rows on the nodes, on its way and in the archive",
 	archiveIsSound:         "`rootfence archive check` passes the archive after all faults, and finds a changed bit",
-	restoreKeepsHistory: "a restored cluster has the same certificates, rows and state, ends live roots as forced, and " +
-		"takes no old token",
+	restoreKeepsHistory: "a restored cluster has the same certificates, rows and state, ends live roots as " +
+		"forced, and takes no old token",
 	rootsStayInPlace: "a root's id stays at one partition of a service that grows",
 	streamsAreExact:  "a stream has each final certificate that was asked for, once, and no other",
 	webhooksArrive: "each certificate has one signed event, which is true, comes until it is accepted, and never " +

@@ -280,7 +280,7 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		"an export that the archive shortens": {exportsAreStable, func(s *sample) {
 			s.first.exports = []export{summarize(s.first.ledger), summarize(s.first.ledger[1:])}
 		}},
-		"a root at two partitions": {rootsStayInPlace, func(s *sample) { s.second.ledger[0].Id = "tickets.3-1" }},
+		"a root at two partitions":      {rootsStayInPlace, func(s *sample) { s.second.ledger[0].Id = "tickets.3-1" }},
 		"an event with the wrong state": {webhooksArrive, func(s *sample) { s.announce().Data.State = "forced" }},
 		"two events for one certificate": {webhooksArrive, func(s *sample) {
 			s.announce()

@@ -103,7 +103,9 @@ func (s *story) checkRestored(ctx context.Context, k keepsake) error {
 			return err
 		}
 		state, final := &apiv1.Revocation{}, e.final()
-		s.insist(ctx, "looking at "+e.String(), func() error { return s.askAuthority(ctx, "GetRevocation", e.ref(), state) })
+		s.insist(ctx, "looking at "+e.String(), func() error {
+			return s.askAuthority(ctx, "GetRevocation", e.ref(), state)
+		})
 		switch same := final != nil && final.bytes == sha256.Sum256([]byte(reply.Envelope)); {
 		case same && status != 1 && state.Forced == final.Forced:
 			s.count(restoredCount, 1)
@@ -118,7 +120,8 @@ func (s *story) checkRestored(ctx context.Context, k keepsake) error {
 		}
 	}
 	s.insist(ctx, "using an old token", func() error {
-		_, err := s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, &apiv1.CommitRequest{Token: k.token, Key: "0"})
+		old := &apiv1.CommitRequest{Token: k.token, Key: "0"}
+		_, err := s.commitJSON(ctx, pick(s.random, s.nodesOf(tickets)), tickets, old)
 		if !answerTo(err).isFinal() {
 			return err
 		} else if reason.Of(err) != reason.Unauthenticated {

@@ -157,8 +157,10 @@ func (j *judgement) judgeEvents(e *epoch) {
 	for _, v := range e.events {
 		kinds[fmt.Sprint(v.Type, v.Data.Revision)]++
 		announced := e.final()
-		if at := slices.IndexFunc(e.revisions, func(s *statement) bool { return s.Revision == v.Data.Revision }); at >= 0 {
-			announced = e.revisions[at]
+		for _, s := range e.revisions {
+			if s.Revision == v.Data.Revision {
+				announced = s
+			}
 		}
 		if announced == nil {
 			continue // That is flagged as a revoke that never finished.
