@@ -18,6 +18,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The certificate's format](certificate-format.md)
 - [The certificate's second format](second-format.md)
 - [The control group, and how a revoked API key stays revoked](control-group.md)
+- [A revoke is one state machine](revoke-states.md)
+- [Growing a service without moving anything](growing.md)
 
 ## Replication and storage
 
@@ -32,6 +34,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A version in each group's log](versions.md)
 - [The disk's reserve covers revoking all that is live](disk-reserve.md)
 - [Reads of recent things read no history](reads-and-history.md)
+- [Three costs that grew with history](history-and-amendments.md)
 
 ## Speed
 
@@ -63,6 +66,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
 - [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)
+- [The proxy without guesses](the-proxy-without-guesses.md)
+- [A fence evicts the root](a-fence-evicts-the-root.md)
+- [The MCP gateway closes on proof, and evicts a fenced root](mcp-proof-and-eviction.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
 - [Lists, running again, and the speed of evidence](incident-commands.md)
 - [Reading a list of roots without guessing](lists-without-guesses.md)
@@ -75,4 +81,6 @@ One entry for each design decision: the problem, the options with their figures,
 
 - [The simulator, and what it found](simulator.md)
 - [How the drill judges a run](drill-checker.md)
+- [Mending the drill](mending-the-drill.md)
+- [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)

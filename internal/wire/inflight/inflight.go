@@ -11,6 +11,9 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// maxOfRoot keeps the share of a runaway root small, however many places there are.
+const maxOfRoot = 1 << 12
+
 var (
 	errFull = reason.Overloaded.Errorf(
 		"too many effects are waiting for this service's upstream, for this root or in all; slow down and try again")
@@ -38,7 +41,7 @@ func (p *Places) Enter(carrier ident.Carrier) error {
 	switch own := p.byRoot[carrier.Birth]; {
 	case p.closed:
 		return errClosed
-	case own >= p.limit/4 || !share.Fits(1, own, p.taken, p.limit):
+	case own >= min(p.limit/4, maxOfRoot) || !share.Fits(1, own, p.taken, p.limit):
 		return errFull
 	}
 	p.taken++
