@@ -84,7 +84,7 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 	group := call.route.group
 	if a.to == c.node.self {
 		c.node.offer(group, &request{
-			message: call.request, term: term, priority: call.priority, deadline: call.deadline,
+			message: call.request, term: term, priority: call.priority, arrived: now, deadline: call.deadline,
 			reply:  func(message proto.Message, err error) { c.answer(a, message, err) },
 			refuse: func() { c.refused(a) },
 		})
@@ -117,9 +117,9 @@ func (n *Node) offer(group topology.GroupID, q *request) {
 
 func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body *codec.Reader) {
 	run, sequence := body.Uvarint(), body.Uvarint()
-	q := &request{term: body.Uvarint()}
+	q := &request{term: body.Uvarint(), arrived: n.shell.Now()}
 	q.priority = Priority(min(max(body.Uvarint(), uint64(Urgent)), uint64(Background)))
-	q.deadline = n.shell.Now() + time.Duration(body.Uvarint())
+	q.deadline = q.arrived + time.Duration(body.Uvarint())
 	message, err := readNamedMessage(body, store.Decode)
 	if body.Failed || !n.seen.first(from, run, sequence) {
 		return

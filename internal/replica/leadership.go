@@ -30,8 +30,8 @@ type leadership struct {
 	role Role
 	// requests holds each *request that the Role has not answered.
 	requests list.List
-	// inBackground is set while the Role takes a request of that class.
-	inBackground bool
+	// taking is the request that the Role is being given, or nil.
+	taking *request
 
 	unsent []*raftpb.Entry
 	// hurried says that a revoke waits for one of them.
@@ -63,10 +63,10 @@ type confirmedReads struct {
 type request struct {
 	message proto.Message
 	// term is the leadership that it is meant for.
-	term     uint64
-	priority Priority
-	deadline Instant
-	reply    Reply
+	term              uint64
+	priority          Priority
+	arrived, deadline Instant
+	reply             Reply
 	// refuse says that the request was not taken and may be sent elsewhere.
 	refuse func()
 }
@@ -109,9 +109,9 @@ func (r *replica) onRequest(q *request) {
 			reason.Overloaded.Errorf("%s cannot write as fast as it is asked to; try again later", r.group().Name))
 	default:
 		place := l.requests.PushBack(q)
-		l.inBackground = q.priority == Background
+		l.taking = q
 		l.role.Request(q.message, func(message proto.Message, err error) { l.answer(place, message, err) })
-		l.inBackground = false
+		l.taking = nil
 	}
 }
 
@@ -216,6 +216,13 @@ func (l *leadership) Now() Instant        { return l.r.node.shell.Now() }
 func (l *leadership) WallTime() time.Time { return l.r.node.shell.WallTime() }
 func (l *leadership) Map() *topology.Map  { return l.r.node.Map() }
 
+func (l *leadership) Arrived() Instant {
+	if l.taking == nil {
+		return l.Now()
+	}
+	return l.taking.arrived
+}
+
 func (l *leadership) Version() topology.Version { return l.r.version }
 
 func (l *leadership) LowOnDisk() bool {
@@ -236,7 +243,7 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 func (l *leadership) Hurry() { l.hurried = len(l.unsent) > 0 }
 
 func (l *leadership) Read(ready func()) {
-	if !l.inBackground {
+	if l.taking == nil || l.taking.priority != Background {
 		l.gathering = append(l.gathering, ready)
 		return
 	}

@@ -70,6 +70,8 @@ type Instant = time.Duration
 type Leader interface {
 	// Now reads the clock afresh.
 	Now() Instant
+	// Arrived is when the request that the Role is taking reached this node. At other times it is Now.
+	Arrived() Instant
 	// WallTime may be wrong and may jump. It is only for people to read.
 	WallTime() time.Time
 	// Map returns the node's newest cluster map.

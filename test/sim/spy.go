@@ -130,6 +130,7 @@ func (reader) Offload(_ replica.Priority, job, done func()) {
 	job()
 	done()
 }
+func (r reader) Arrived() replica.Instant                                               { return r.Now() }
 func (reader) Hurry()                                                                   {}
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}

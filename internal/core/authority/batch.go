@@ -65,7 +65,7 @@ var errTooManySpawns = reason.Overloaded.Errorf(
 
 // submitLive queues a spawn or a new root. These take turns by root, and are refused when they wait too long.
 func (r *batcher) submitLive(root ident.Root, cost int, c command) {
-	if !r.scheduler.Add(root, cost, r.proposer.Now(), c) {
+	if !r.scheduler.Add(root, cost, r.proposer.Arrived(), c) {
 		shedCommands([]command{c})
 	}
 }

@@ -97,6 +97,7 @@ func (s *shard) Scan(from, to []byte, visit func(key, value []byte) bool) {
 }
 
 func (s *shard) Now() replica.Instant      { return s.rig.now }
+func (s *shard) Arrived() replica.Instant  { return s.rig.now }
 func (s *shard) WallTime() time.Time       { return time.Unix(1_800_000_000, 0).Add(s.rig.now) }
 func (s *shard) Map() *topology.Map        { return s.rig.layout }
 func (s *shard) Version() topology.Version { return s.rig.version }

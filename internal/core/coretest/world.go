@@ -245,6 +245,9 @@ func (g *Group) later(do func()) {
 // Now implements replica.Leader.
 func (g *Group) Now() replica.Instant { return g.w.Now }
 
+// Arrived implements replica.Leader.
+func (g *Group) Arrived() replica.Instant { return g.w.Now }
+
 // WallTime implements replica.Leader.
 func (g *Group) WallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(g.w.Now + g.w.WallStep) }
 

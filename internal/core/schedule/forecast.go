@@ -25,7 +25,7 @@ type forecast struct {
 }
 
 func (f *forecast) noteLive(now time.Duration) {
-	if now != f.lastLive {
+	if now > f.lastLive {
 		f.lastLive, f.steady = now, now-f.lastLive < steadyGap
 	}
 	if f.awaited {

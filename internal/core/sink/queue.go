@@ -61,7 +61,7 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 	}
 	request.results, request.unanswered = make([][]byte, len(work)), len(work)
 	at := r.conditions()
-	request.arrived = at.now - time.Duration(ops.WaitedMicros)*time.Microsecond
+	request.arrived = r.leader.Arrived() - time.Duration(ops.WaitedMicros)*time.Microsecond
 	checks := false
 	for i := range work {
 		w, op := &work[i], &r.cursor.ops[0]
@@ -275,7 +275,7 @@ func decrement[K comparable](counts map[K]int, key K) {
 }
 
 func (r *role) shedOps(work []waitingOp) {
-	refusal := (&Result{Status: overloaded}).append(nil)
+	refusal := (&Result{Status: r.whyNoRoom(false)}).append(nil)
 	r.answerOps(work, func(int) []byte { return refusal })
 }
 
