@@ -165,6 +165,9 @@ func (s *fakeSink) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer))
 			answer.Permit, answer.AttemptId = admitted.GetPermit(), admitted.GetAttemptId()
 			answer.Proceed, answer.Receipt, answer.Error = admitted.GetProceed(), admitted.GetReceipt(),
 				reason.ToProto(err)
+		} else if call.Check != nil {
+			checked, err := s.CheckPermit(context.Background(), call.Check)
+			answer.Proceed, answer.Fenced, answer.Error = checked.GetProceed(), checked.GetFenced(), reason.ToProto(err)
 		} else if settled, err := s.Settle(context.Background(), call.Settle); err != nil {
 			answer.Error = reason.ToProto(err)
 		} else {

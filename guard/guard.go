@@ -104,7 +104,7 @@ func (e *Effect) digest() []byte {
 // What the sink still has to be told when Do returns is sent in the background, until Close.
 func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv1.CommitResponse, error) {
 	var t task
-	if err := t.prepare(effect, upstream); err != nil {
+	if err := t.prepare(effect, upstream, g.sink); err != nil {
 		return nil, err
 	}
 	return g.run(ctx, &t, nil, nil, nil)
@@ -115,15 +115,16 @@ type task struct {
 	effect   Effect
 	carrier  ident.Carrier
 	upstream Upstream
+	sink     permitSink
 }
 
-func (t *task) prepare(effect Effect, upstream Upstream) error {
+func (t *task) prepare(effect Effect, upstream Upstream, sink permitSink) error {
 	parsed, err := token.Parse(effect.Token)
 	if err != nil {
 		return err
 	}
 	effect.PayloadDigest = effect.digest()
-	*t = task{effect: effect.For(upstream), carrier: parsed.Carrier, upstream: upstream}
+	*t = task{effect: effect.For(upstream), carrier: parsed.Carrier, upstream: upstream, sink: sink}
 	return nil
 }
 
@@ -159,10 +160,10 @@ func (g *Guard) run(
 				return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
 			}
 			request = t.admission(g.lock.newHolder())
-			admitted, err = g.sink.Admit(ctx, request)
+			admitted, err = t.sink.Admit(ctx, request)
 		}
 		if reason.Of(err) == reason.OutcomeUnknown {
-			admitted, err = g.admitAgain(ctx, request, err)
+			admitted, err = g.admitAgain(ctx, t.sink, request, err)
 		}
 		if err != nil {
 			return nil, err
@@ -170,11 +171,11 @@ func (g *Guard) run(
 		identifyCaller(ctx, t.carrier)
 		receipt := admitted.Receipt
 		if receipt == nil {
-			proceed, checkErr := g.check(ctx, admitted)
+			proceed, checkErr := check(ctx, t.sink, admitted)
 			if proceed {
 				return g.actAndSettle(ctx, t, admitted)
 			}
-			if receipt, err = g.release(ctx, admitted.Permit, checkErr); err != nil {
+			if receipt, err = g.release(ctx, t.sink, admitted.Permit, checkErr); err != nil {
 				return nil, err
 			}
 		}
@@ -206,10 +207,12 @@ func responseOf(receipt *apiv1.Receipt, replayed bool) (response *apiv1.CommitRe
 
 // admitAgain follows an admission that got no answer. It asks until it knows whether the holder has a permit.
 // If it never learns, it gives up, so that a permit that nobody holds cannot delay a revoke.
-func (g *Guard) admitAgain(ctx context.Context, request *apiv1.AdmitRequest, err error) (*apiv1.AdmitResponse, error) {
+func (g *Guard) admitAgain(
+	ctx context.Context, sink permitSink, request *apiv1.AdmitRequest, err error,
+) (*apiv1.AdmitResponse, error) {
 	var admitted *apiv1.AdmitResponse
 	err = retry(ctx, err, func(ctx context.Context) (err error) {
-		admitted, err = g.sink.Admit(ctx, request)
+		admitted, err = sink.Admit(ctx, request)
 		return err
 	})
 	if err == nil || reason.Of(err) == reason.Revoked {
@@ -218,7 +221,7 @@ func (g *Guard) admitAgain(ctx context.Context, request *apiv1.AdmitRequest, err
 	// Even after a refusal, the copy that got no answer may be on its way.
 	request.GiveUp = true
 	g.finishLater("give up a permit", func(ctx context.Context) error {
-		_, err := g.sink.Admit(ctx, request)
+		_, err := sink.Admit(ctx, request)
 		return err
 	})
 	if r := reason.Of(err); r == reason.InProgress || r == reason.KeyReused {
@@ -234,13 +237,13 @@ func mayActAtOnce(ctx context.Context, admitted *apiv1.AdmitResponse) bool {
 }
 
 // check asks whether to act. A stale view is an answer, and is not waited out with a permit in hand.
-func (g *Guard) check(ctx context.Context, admitted *apiv1.AdmitResponse) (proceed bool, err error) {
+func check(ctx context.Context, sink permitSink, admitted *apiv1.AdmitResponse) (proceed bool, err error) {
 	if mayActAtOnce(ctx, admitted) {
 		return true, nil
 	}
 	request := &apiv1.CheckPermitRequest{Permit: admitted.Permit}
 	ask := func(ctx context.Context) error {
-		answer, err := g.sink.CheckPermit(ctx, request)
+		answer, err := sink.CheckPermit(ctx, request)
 		if reason.Of(err) == reason.StaleView {
 			return nil
 		}
@@ -256,7 +259,7 @@ func (g *Guard) actAndSettle(
 ) (*apiv1.CommitResponse, error) {
 	result, actErr := g.act(ctx, t, admitted)
 	end := g.endAct(t, admitted, result, actErr)
-	receipt, err := g.settle(ctx, end.request)
+	receipt, err := g.settle(ctx, t.sink, end.request)
 	return g.conclude(&end, receipt, err)
 }
 
@@ -272,8 +275,8 @@ func (g *Guard) act(ctx context.Context, t *task, admitted *apiv1.AdmitResponse)
 }
 
 // release fails a permit that was not used. checkErr is why the check got no answer, if it got none.
-func (g *Guard) release(ctx context.Context, permit string, checkErr error) (*apiv1.Receipt, error) {
-	receipt, err := g.settle(ctx, g.settlement(permit, ident.Failed, Result{}))
+func (g *Guard) release(ctx context.Context, sink permitSink, permit string, checkErr error) (*apiv1.Receipt, error) {
+	receipt, err := g.settle(ctx, sink, g.settlement(permit, ident.Failed, Result{}))
 	if err != nil {
 		return nil, failed(reason.OutcomeUnknown, "the sink did not confirm that it took back an unused permit", err)
 	}

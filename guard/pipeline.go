@@ -48,9 +48,10 @@ type Finished struct {
 // Pipeline does what Guard.Do does, for many effects at a time. They are admitted, started and settled in batches.
 // One that must wait or try again leaves its batch, and takes the rest of Do's steps on a goroutine of its own.
 type Pipeline struct {
-	guard    *Guard
-	sink     BatchSink
-	upstream Upstream
+	guard      *Guard
+	sink       BatchSink
+	upstream   Upstream
+	stragglers stragglers
 
 	mu sync.Mutex
 	// ended has the acts that have ended and are not yet being settled.
@@ -59,7 +60,10 @@ type Pipeline struct {
 
 // NewPipeline returns a pipeline on a guard and the guard's own sink. The upstream may be a BatchUpstream.
 func NewPipeline(g *Guard, sink BatchSink, upstream Upstream) *Pipeline {
-	return &Pipeline{guard: g, sink: sink, upstream: upstream}
+	return &Pipeline{
+		guard: g, sink: sink, upstream: upstream,
+		stragglers: stragglers{opening: lane{sink: sink}, ending: lane{sink: sink}},
+	}
 }
 
 // batch is what the effects of one call of Start share.
@@ -89,7 +93,7 @@ func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Fi
 	var refused reports
 	for i := range effects {
 		j := &job{batch: b, index: i}
-		if err := j.prepare(effects[i], p.upstream); err != nil {
+		if err := j.prepare(effects[i], p.upstream, &p.stragglers); err != nil {
 			refused.add(j, nil, err)
 			continue
 		}
@@ -176,7 +180,7 @@ func (p *Pipeline) settleEnded() {
 				continue
 			}
 			go j.finish(func() (*apiv1.CommitResponse, error) {
-				receipt, err := g.settle(j.batch.ctx, end.request)
+				receipt, err := g.settle(j.batch.ctx, j.sink, end.request)
 				return g.conclude(end, receipt, err)
 			})
 		}

@@ -36,10 +36,10 @@ func (g *Guard) settlement(permit string, outcome ident.Outcome, result Result) 
 }
 
 // settle outlives its caller: this process may be the only one that knows the outcome.
-func (g *Guard) settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1.Receipt, error) {
+func (g *Guard) settle(ctx context.Context, sink permitSink, request *apiv1.SettleRequest) (*apiv1.Receipt, error) {
 	var receipt *apiv1.Receipt
 	send := func(ctx context.Context) error {
-		settled, err := g.sink.Settle(ctx, request)
+		settled, err := sink.Settle(ctx, request)
 		receipt = settled.GetReceipt()
 		if err == nil && receipt == nil {
 			return errNoReceipt
@@ -51,7 +51,7 @@ func (g *Guard) settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv
 		// The caller may reuse the result's memory once Do has returned.
 		request.Result = append([]byte(nil), request.Result...)
 		g.finishLater("settle a permit as "+request.Outcome, func(ctx context.Context) error {
-			_, err := g.sink.Settle(ctx, request)
+			_, err := sink.Settle(ctx, request)
 			return err
 		})
 	}
