@@ -18,6 +18,9 @@ const (
 	retryDelay  = 25 * time.Millisecond
 )
 
+// timeoutFor gives a call about many items longer. A busy group that is given up on only gets the same work again.
+func timeoutFor(items int) time.Duration { return callTimeout + time.Duration(items)*time.Millisecond }
+
 // leadership is what all the jobs of a shard's leader share.
 type leadership struct {
 	*machine

@@ -18,8 +18,12 @@ const (
 	// While at most fewLeaves are wanted, they come back with the confirmations of their fences.
 	// More are fetched by calls of their own, which no acknowledgement waits for.
 	fewLeaves      = 8
-	leavesPerFetch = 64
+	leavesPerFetch = 128
 	maxFetches     = 2
+	// While more than manyRevokes wait for their acknowledgements, a fetch of many leaves waits too, until the
+	// first has been wanted for maxYield. That bounds the delay of evidence, and never its rate.
+	manyRevokes = 256
+	maxYield    = 1500 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
@@ -53,6 +57,8 @@ type wantedLeaf struct {
 	revoke *revoke
 	// fenced is a length of the feed that includes the root's fence.
 	fenced uint64
+	// yieldsUntil is 0 for a leaf that an acknowledgement needs.
+	yieldsUntil replica.Instant
 }
 
 // watcher is a rebind that waits for the feed to be applied up to a length.
@@ -71,7 +77,9 @@ func (r *links) to(partition uint32) *link {
 	return l
 }
 
-func (l *link) want(v *revoke) { l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length()}) }
+func (l *link) want(v *revoke, yieldsUntil replica.Instant) {
+	l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length(), yieldsUntil})
+}
 
 // groupOf names a group, also one that this node's map does not have yet.
 func (r *leadership) groupOf(id uint32) *topology.Group {
@@ -102,10 +110,10 @@ func (r *links) step(now replica.Instant) replica.Instant {
 		for r.deliveryDue(l) <= now {
 			r.sendItems(l, now)
 		}
-		for l.fetchDue() <= now {
+		for r.fetchDue(l) <= now {
 			r.fetchLeaves(l, now)
 		}
-		wake = min(wake, r.deliveryDue(l), l.fetchDue())
+		wake = min(wake, r.deliveryDue(l), r.fetchDue(l))
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -125,9 +133,12 @@ func (r *links) deliveryDue(l *link) replica.Instant {
 	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.cutsExpectedUntil))
 }
 
-func (l *link) fetchDue() replica.Instant {
-	if len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches {
+func (r *links) fetchDue(l *link) replica.Instant {
+	switch {
+	case len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches:
 		return replica.Never
+	case r.revoker.unanswered > manyRevokes && len(l.wanted) > fewLeaves:
+		return max(l.retryAt, l.wanted[0].yieldsUntil)
 	}
 	return l.retryAt
 }
@@ -176,13 +187,13 @@ func (r *links) sendItems(l *link, now replica.Instant) {
 
 // needUnconfirmed puts first the leaves of applied fences that are not confirmed, as when a reply was lost.
 func (r *links) needUnconfirmed(l *link, items []*pb.FeedItem) {
-	if len(l.wanted) <= leavesPerFetch {
+	if len(l.wanted) <= fewLeaves {
 		return
 	}
 	var needed []wantedLeaf
 	for _, item := range items {
 		if v := r.revoker.revokes[ident.Root(item.Fence.GetRoot())]; v != nil && !v.fenced(l.partition) {
-			needed = append(needed, wantedLeaf{v, l.applied})
+			needed = append(needed, wantedLeaf{revoke: v, fenced: l.applied})
 		}
 	}
 	l.wanted = slices.Insert(l.wanted, 0, needed...)
@@ -213,7 +224,7 @@ func (r *links) call(
 		request.Wanted = append(request.Wanted, []byte(w.revoke.root))
 	}
 	// Giving up on a large delivery would lose its confirmations.
-	options.Timeout = callTimeout + time.Duration(len(request.Items))*time.Millisecond
+	options.Timeout = timeoutFor(len(request.Items) + len(wanted))
 	replica.Call(r.leader, topology.GroupID(l.partition), request, options, func(delivered *pb.Delivered, _ error) {
 		// A deposed leader of the partition may answer with less than is known, and a
 		// partition may have had more from this shard's successor.

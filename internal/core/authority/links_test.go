@@ -19,7 +19,17 @@ func TestALeafThatAnAcknowledgementNeedsComesFirst(t *testing.T) {
 	}
 	links := g.shardOf(last).role.(*role).links
 	l := links.all[0]
+	links.revoker.unanswered, l.retryAt = manyRevokes+1, 0
+	for i := range l.wanted {
+		l.wanted[i].yieldsUntil = g.now + maxYield
+	}
+	if due := links.fetchDue(l); due != g.now+maxYield {
+		t.Errorf("other leaves do not give way to a mass revoke, or do so for good: they are due at %v", due)
+	}
 	links.needUnconfirmed(l, []*pb.FeedItem{{Grant: &pb.Grant{}}, {Fence: &pb.Fence{Root: []byte(last)}}})
+	if due := links.fetchDue(l); due > g.now {
+		t.Errorf("the needed leaf waits until %v", due)
+	}
 	if first := l.takeWanted(l.applied)[0].revoke.root; first != last {
 		t.Errorf("%s comes first", first)
 	}

@@ -84,9 +84,9 @@ func (r *leadership) sendQuestions() {
 }
 
 func (r *leadership) ask(shard topology.GroupID, all []stateQuestion) {
-	// Another shard may be waiting for the result, for callTimeout.
-	options := replica.CallOptions{Timeout: callTimeout * 3 / 4, Urgent: true}
 	for questions := range slices.Chunk(all, itemsPerCall) {
+		// Another shard may be waiting for the result.
+		options := replica.CallOptions{Timeout: timeoutFor(len(questions)) * 3 / 4, Urgent: true}
 		request := &pb.GetEnded{}
 		for _, q := range questions {
 			request.Carriers = append(request.Carriers, q.carrier.Key())

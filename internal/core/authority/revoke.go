@@ -23,6 +23,8 @@ type revoker struct {
 	links *links
 	// revokes has every root that is cut and not final.
 	revokes map[ident.Root]*revoke
+	// unanswered counts those that are not acknowledged.
+	unanswered int
 	// changed has the revokes with news that step has yet to act on.
 	changed  []*revoke
 	waiters  map[ident.Root][]*waiter
@@ -114,8 +116,15 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 		r.enter(v, confirming)
 	}
 	r.revokes[root] = v
+	if !hasAnswer(v.state) {
+		r.unanswered++
+	}
+	yieldsUntil := r.leader.Now() + maxYield
+	if inherited { // Its fences may be applied, and then only its leaves can say so.
+		yieldsUntil = 0
+	}
 	for _, partition := range v.partitions {
-		r.links.to(partition).want(v)
+		r.links.to(partition).want(v, yieldsUntil)
 	}
 	// Among many revokes, an answer would be too old by the time that the root has drained.
 	if len(v.shared) > len(v.Releases) && len(r.revokes) <= maxNaming {

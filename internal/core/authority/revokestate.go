@@ -78,8 +78,11 @@ func (r *revoker) become(v *revoke, next revokeState) {
 	if next != final && !slices.Contains(revokeStates[v.state].next, next) {
 		panic(fmt.Sprintf("authority: the revoke of %s goes from %s to %s", v.root, v.state, next))
 	}
+	if hasAnswer(next) && !hasAnswer(v.state) {
+		r.unanswered--
+	}
 	r.enter(v, next)
-	if next.acknowledged() || next == final {
+	if hasAnswer(next) {
 		r.wake(v)
 	}
 }

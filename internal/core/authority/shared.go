@@ -41,7 +41,7 @@ const (
 type liveHolders struct {
 	roots  [][]byte
 	asking bool
-	// until is when they are too old to use.
+	// until is when they are too old to use. It is set at their first use, since a busy leader may come to that late.
 	until replica.Instant
 }
 
@@ -81,7 +81,7 @@ func (r *revoker) refreshLiveHolders(v *revoke, then func()) {
 	}
 	v.holders.asking = true
 	r.askLiveHolders(born, func(live [][]byte) {
-		v.holders = liveHolders{roots: live, until: r.leader.Now() + liveHoldersLife}
+		v.holders = liveHolders{roots: live, until: replica.Never}
 		then()
 		r.touch(v)
 	})
@@ -107,7 +107,7 @@ func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 	if len(v.shared) == 0 {
 		return true
 	}
-	answered = true
+	answered, v.holders.until = true, min(v.holders.until, r.leader.Now()+liveHoldersLife)
 	isNamed := v.state != draining && r.root(v.root).HoldersNamed
 	var own []*pb.RootRelease
 	var ownCarriers []*sharedCarrier
@@ -184,7 +184,7 @@ func (r *revoker) sendReleases(shard topology.GroupID, n *releaseQueue, now repl
 		request.Releases = append(request.Releases, due.request)
 	}
 	n.releasing = true
-	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
+	options := replica.CallOptions{Timeout: timeoutFor(len(sent)), Urgent: true}
 	replica.Call(r.leader, shard, request, options, func(reply *pb.Releases, err error) {
 		n.releasing = false
 		if err != nil {
