@@ -34,7 +34,7 @@ func asCarriers(roots [][]byte) []ident.Carrier {
 }
 
 func (m *machine) carrierEnded(carrier ident.Carrier) bool {
-	birth := m.root(carrier.Birth)
+	birth := m.peek(carrier.Birth)
 	return birth != nil && ended(birth, holdingOf(birth, carrier.Ordinal))
 }
 

@@ -232,27 +232,27 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 	panic(fmt.Sprintf("authority: entry %d has a command that is newer than this program", entry.Index))
 }
 
-func (m *machine) root(root ident.Root) *pb.RootRecord { return m.roots.Get(string(root)) }
+// root returns a record that may be changed, if save follows. That of a root whose manifest is
+// open is kept with the manifest, and so is never read from the store twice.
+func (m *machine) root(root ident.Root) *pb.RootRecord {
+	return m.roots.GetOr(string(root), func() (*pb.RootRecord, bool) {
+		record := m.manifests.open.record(root)
+		return record, record != nil
+	})
+}
 
-// peek returns a record that must not be changed. That of a live root is kept with its manifest, and never read twice.
+// peek is root for a record that will not be changed. It is quicker, and fills no cache.
 func (m *machine) peek(root ident.Root) *pb.RootRecord {
-	f := m.manifests.open.get(root)
-	if f != nil && f.live != nil {
-		return f.live
+	if record := m.manifests.open.record(root); record != nil {
+		return record
 	}
-	record := m.root(root)
-	if f != nil && isLive(record) {
-		f.live = record
-	}
-	return record
+	return m.root(root)
 }
 
 func (m *machine) save(root ident.Root, record *pb.RootRecord) {
 	m.roots.Put(string(root), record)
 	if f := m.manifests.open.get(root); f != nil {
-		if f.live = record; !isLive(record) {
-			f.live = nil
-		}
+		f.record = record
 	}
 }
 

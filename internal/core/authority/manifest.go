@@ -85,9 +85,9 @@ func (e entry) spec(ofRoot []string) *apiv1.CarrierSpec {
 // manifest holds the carriers that were born under one root, in order. Millions
 // of them live in memory, so it has no pointer for any of them.
 type manifest struct {
-	// root is set for an open manifest, and live is then its record until the cut, once that has been read.
-	root ident.Root
-	live *pb.RootRecord
+	// root and record are set for an open manifest.
+	root   ident.Root
+	record *pb.RootRecord
 	// data only grows, so a slice of it is a snapshot.
 	data    []byte
 	offsets []uint32

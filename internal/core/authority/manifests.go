@@ -63,6 +63,7 @@ func (ms *manifests) keep(root ident.Root, record *pb.RootRecord, f *manifest) {
 		f.weight += adoptionWeight(a)
 	}
 	if !record.Final {
+		f.record = record
 		ms.open.add(root, f)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
 // openManifests finds the manifest of a root that is not final. A spawn mostly waits for memory: the table,
@@ -41,6 +42,13 @@ func (t *openManifests) get(root ident.Root) *manifest {
 		return nil
 	}
 	return t.slots[t.find(root, hashRoot(root))].of
+}
+
+func (t *openManifests) record(root ident.Root) *pb.RootRecord {
+	if f := t.get(root); f != nil {
+		return f.record
+	}
+	return nil
 }
 
 // add takes the manifest of a root that has none here.
@@ -107,10 +115,11 @@ func (t *openManifests) warm(keys []warmKey) {
 		}
 	}
 	for i, f := range found {
-		if f != nil && f.live != nil && f.len() > 0 {
+		if f != nil && f.record != nil && f.len() > 0 {
 			sum += int(f.root[0]) + int(f.data[len(f.data)-1]) + int(f.offsets[f.len()-1]) +
-				int(f.index[keys[i].identity&uint64(len(f.index)-1)]) +
-				len(f.live.Services) + len(f.live.Holdings) + len(f.live.Layouts) + int(f.live.Version+f.live.Carriers)
+				int(f.index[keys[i].identity&uint64(len(f.index)-1)])
+			r := f.record
+			sum += len(r.Services) + len(r.Holdings) + len(r.Layouts) + int(r.Version+r.Carriers)
 		}
 	}
 	t.touched += sum

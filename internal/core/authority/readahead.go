@@ -31,7 +31,7 @@ func (r *leadership) readAhead(priority replica.Priority, fetches []store.Fetch,
 func (m *machine) fetchRecords(roots ...ident.Root) []store.Fetch {
 	var keys []string
 	for _, root := range roots {
-		if f := m.manifests.open.get(root); f == nil || f.live == nil {
+		if m.manifests.open.record(root) == nil {
 			keys = append(keys, string(root))
 		}
 	}
@@ -49,8 +49,7 @@ func (r *leadership) loadLiveRoots(after ident.Root) {
 	fetches := r.fetchRecords(roots...)
 	for _, root := range roots {
 		fetches = r.manifests.fetch(fetches, root, func(f *manifest) {
-			if record := r.root(root); isLive(record) && r.manifests.open.get(root) == nil {
-				f.live = record
+			if record := r.root(root); !record.Final && r.manifests.open.get(root) == nil {
 				r.manifests.keep(root, record, f)
 			}
 		})

@@ -137,7 +137,7 @@ func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
 }
 
 func (m *machine) knows(carrier ident.Carrier) bool {
-	birth := m.root(carrier.Birth)
+	birth := m.peek(carrier.Birth)
 	return isTombstone(birth) ||
 		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.get(carrier.Birth, birth).len()
 }
@@ -212,7 +212,7 @@ func (r *rebinder) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adop
 	if !r.knows(carrier) {
 		return nil, reason.NotFound.Errorf("there is no carrier %s; send an id that Spawn returned", carrier)
 	}
-	birth := r.root(carrier.Birth)
+	birth := r.peek(carrier.Birth)
 	if err := r.mayUse(request, carrier.Birth, birth); err != nil {
 		return nil, err
 	}

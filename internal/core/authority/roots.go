@@ -157,7 +157,6 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 	var fresh []ident.Root
 	for _, key := range c.Roots {
 		root := ident.Root(key)
-		m.roots.Offer(string(root), m.peek(root))
 		record := m.root(root)
 		if record.Cut != nil {
 			continue

@@ -41,13 +41,19 @@ func (t *Table[V]) Fetch(fetches []Fetch, keys ...string) []Fetch {
 	})
 }
 
-// Offer caches a value that the caller knows to be the key's, unless the key is in memory. It spares a read.
-func (t *Table[V]) Offer(key string, value V) {
-	if t.cached(key) == nil {
-		c := &cell[V]{key: strings.Clone(key), value: value, present: true}
-		c.weight = t.weightOf(c)
-		t.remember(c)
+// GetOr is Get for a caller that may have a stored value at hand. Known returns it, or false to have it read.
+func (t *Table[V]) GetOr(key string, known func() (V, bool)) V {
+	if c := t.cached(key); c != nil {
+		return c.value
 	}
+	value, isKnown := known()
+	if !isKnown {
+		return t.Get(key)
+	}
+	c := &cell[V]{key: strings.Clone(key), value: value, present: true}
+	c.weight = t.weightOf(c)
+	t.remember(c)
+	return value
 }
 
 // Keys returns a function for any goroutine, under the rule of a Fetch. That returns, without the prefix
