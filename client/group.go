@@ -246,7 +246,8 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 		g.retries.noteServed()
 	}
 	c.uncertain = c.uncertain || r.Uncertain()
-	if (r.Temporary() || r.Uncertain()) && !c.options.Once && !c.ended(now) && g.client.life.Err() == nil {
+	passes := r.Temporary() && r != reason.Suspended || r.Uncertain()
+	if passes && !c.options.Once && !c.ended(now) && g.client.life.Err() == nil {
 		g.register(c, nil)
 		c.failures++
 		delay := backoff.Delay

@@ -35,8 +35,8 @@ func (f *failure) As(target any) bool {
 	return errors.As(f.cause, target)
 }
 
-// transient reports whether the same call to the sink may succeed later.
+// transient reports whether the same call to the sink may succeed soon.
 func transient(err error) bool {
 	r := reason.Of(err)
-	return r.Temporary() || r == reason.OutcomeUnknown
+	return r.Temporary() && r != reason.Suspended || r == reason.OutcomeUnknown
 }

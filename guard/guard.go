@@ -183,7 +183,7 @@ func (g *Guard) run(
 			return responseOf(receipt, true)
 		}
 		// The permit ended unused. Only a new Admit tells why: the carrier is
-		// revoked, the view is stale, or it runs on under another root.
+		// revoked or suspended, the view is stale, or it runs on under another root.
 	}
 	return nil, reason.Unavailable.Errorf("the sink withdrew %d permits in a row before they were used; try again",
 		maxRounds)
@@ -224,7 +224,7 @@ func (g *Guard) admitAgain(
 		_, err := sink.Admit(ctx, request)
 		return err
 	})
-	if r := reason.Of(err); r == reason.InProgress || r == reason.KeyReused {
+	if r := reason.Of(err); r == reason.InProgress || r == reason.KeyReused || r == reason.Suspended {
 		return nil, err
 	}
 	return nil, failed(reason.OutcomeUnknown, "the sink did not say whether it admitted the effect",

@@ -26,6 +26,8 @@ const (
 	StaleView   Reason = "STALE_VIEW"
 	Overloaded  Reason = "OVERLOADED"
 	Unavailable Reason = "UNAVAILABLE"
+	// Suspended: this attempt did nothing; try again later. Clients return it at once, since a person must end it.
+	Suspended Reason = "SUSPENDED"
 
 	// OutcomeUnknown and InProgress: it may have happened; try again with the same key.
 	OutcomeUnknown Reason = "OUTCOME_UNKNOWN"
@@ -51,7 +53,9 @@ const (
 func (r Reason) Error() string { return string(r) }
 
 // Temporary reports that the attempt did nothing and may be made again.
-func (r Reason) Temporary() bool { return r == StaleView || r == Overloaded || r == Unavailable }
+func (r Reason) Temporary() bool {
+	return r == StaleView || r == Overloaded || r == Unavailable || r == Suspended
+}
 
 // Uncertain reports that the call may have taken effect, and may be made again with the same key.
 func (r Reason) Uncertain() bool { return r == OutcomeUnknown || r == InProgress }

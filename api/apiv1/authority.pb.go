@@ -23,10 +23,12 @@ const (
 )
 
 type CreateRootRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Services      []string               `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Root     string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Services []string               `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	Labels   map[string]string      `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If set, each epoch is revoked this long after it began, unless it is renewed.
+	TtlMs         uint32 `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *CreateRootRequest) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *CreateRootRequest) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
 }
 
 type ReauthorizeRequest struct {
@@ -869,7 +878,9 @@ type RevokeRequest struct {
 	WaitMs *uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
 	DryRun bool    `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// A dry run also asks the services about the permits that it waits for, which a real revoke always does.
-	ExplainWaits  bool `protobuf:"varint,45,opt,name=explain_waits,json=explainWaits,proto3" json:"explain_waits,omitempty"`
+	ExplainWaits bool `protobuf:"varint,45,opt,name=explain_waits,json=explainWaits,proto3" json:"explain_waits,omitempty"`
+	// With labels alone: also refuse every new root and epoch that has them, until Unblock. No root need match yet.
+	Block         bool `protobuf:"varint,100,opt,name=block,proto3" json:"block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,6 +967,13 @@ func (x *RevokeRequest) GetDryRun() bool {
 func (x *RevokeRequest) GetExplainWaits() bool {
 	if x != nil {
 		return x.ExplainWaits
+	}
+	return false
+}
+
+func (x *RevokeRequest) GetBlock() bool {
+	if x != nil {
+		return x.Block
 	}
 	return false
 }
@@ -1734,9 +1752,12 @@ type Root struct {
 	Services []string               `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
 	Labels   map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The name of the key that created this epoch.
-	Issuer        string               `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	CreatedAt     string               `protobuf:"bytes,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	Revocation    *commonv1.Revocation `protobuf:"bytes,7,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	Issuer     string               `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	CreatedAt  string               `protobuf:"bytes,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Revocation *commonv1.Revocation `protobuf:"bytes,7,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	// As in CreateRootRequest, and when a live epoch with one expires.
+	TtlMs         uint32 `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresAt     string `protobuf:"bytes,101,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1818,6 +1839,20 @@ func (x *Root) GetRevocation() *commonv1.Revocation {
 		return x.Revocation
 	}
 	return nil
+}
+
+func (x *Root) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Root) GetExpiresAt() string {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return ""
 }
 
 type ListRootsRequest struct {
@@ -2111,11 +2146,12 @@ var File_rootfence_v1_authority_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/v1/authority.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/oversight.proto\"\xc3\x01\n" +
+	"\x1crootfence/v1/authority.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/lifecycle.proto\x1a\x1crootfence/v1/oversight.proto\"\xda\x01\n" +
 	"\x11CreateRootRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12C\n" +
-	"\x06labels\x18\x03 \x03(\v2+.rootfence.v1.CreateRootRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x03 \x03(\v2+.rootfence.v1.CreateRootRequest.LabelsEntryR\x06labels\x12\x15\n" +
+	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
@@ -2166,7 +2202,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x13RebindBatchResponse\x124\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1a.rootfence.v1.RebindAnswerR\aanswers\"9\n" +
 	"\fRebindAnswer\x12)\n" +
-	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\xf1\x02\n" +
+	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\x87\x03\n" +
 	"\rRevokeRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.rootfence.v1.RevokeRequest.LabelsEntryR\x06labels\x12\x16\n" +
@@ -2176,7 +2212,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1c\n" +
 	"\await_ms\x18\x06 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\x17\n" +
 	"\adry_run\x18\a \x01(\bR\x06dryRun\x12#\n" +
-	"\rexplain_waits\x18- \x01(\bR\fexplainWaits\x1a9\n" +
+	"\rexplain_waits\x18- \x01(\bR\fexplainWaits\x12\x14\n" +
+	"\x05block\x18d \x01(\bR\x05block\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
@@ -2230,7 +2267,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"z\n" +
 	"\x17ListAcceptancesResponse\x127\n" +
 	"\vacceptances\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\vacceptances\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb0\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe6\x02\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2241,7 +2278,10 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"created_at\x18\x06 \x01(\tR\tcreatedAt\x128\n" +
 	"\n" +
 	"revocation\x18\a \x01(\v2\x18.rootfence.v1.RevocationR\n" +
-	"revocation\x1a9\n" +
+	"revocation\x12\x15\n" +
+	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18e \x01(\tR\texpiresAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x02\n" +
@@ -2270,16 +2310,21 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf7\x0e\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xa4\x12\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
 	"\vReauthorize\x12 .rootfence.v1.ReauthorizeRequest\x1a\x17.rootfence.v1.RootGrant\x12@\n" +
+	"\x05Renew\x12\x1a.rootfence.v1.RenewRequest\x1a\x1b.rootfence.v1.RenewResponse\x12C\n" +
+	"\x06Finish\x12\x1b.rootfence.v1.FinishRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12@\n" +
 	"\x05Spawn\x12\x1a.rootfence.v1.SpawnRequest\x1a\x1b.rootfence.v1.SpawnResponse\x12G\n" +
 	"\vSpawnStream\x12\x18.rootfence.v1.SpawnBatch\x1a\x1a.rootfence.v1.SpawnAnswers(\x010\x01\x12C\n" +
 	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12R\n" +
 	"\vRebindBatch\x12 .rootfence.v1.RebindBatchRequest\x1a!.rootfence.v1.RebindBatchResponse\x12C\n" +
-	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12[\n" +
+	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12F\n" +
+	"\aUnblock\x12\x1c.rootfence.v1.UnblockRequest\x1a\x1d.rootfence.v1.UnblockResponse\x12F\n" +
+	"\aSuspend\x12\x1c.rootfence.v1.SuspendRequest\x1a\x1d.rootfence.v1.SuspendResponse\x12C\n" +
+	"\x06Resume\x12\x1b.rootfence.v1.ResumeRequest\x1a\x1c.rootfence.v1.ResumeResponse\x12[\n" +
 	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12H\n" +
 	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12H\n" +
 	"\fAmendOutcome\x12!.rootfence.v1.AmendOutcomeRequest\x1a\x15.rootfence.v1.Receipt\x12B\n" +
@@ -2290,7 +2335,9 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\tSignIndex\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.SignIndexResponse\x12^\n" +
 	"\x0fListAcceptances\x12$.rootfence.v1.ListAcceptancesRequest\x1a%.rootfence.v1.ListAcceptancesResponse\x126\n" +
 	"\aGetRoot\x12\x17.rootfence.v1.RootEpoch\x1a\x12.rootfence.v1.Root\x12L\n" +
-	"\tListRoots\x12\x1e.rootfence.v1.ListRootsRequest\x1a\x1f.rootfence.v1.ListRootsResponse\x12K\n" +
+	"\tListRoots\x12\x1e.rootfence.v1.ListRootsRequest\x1a\x1f.rootfence.v1.ListRootsResponse\x12O\n" +
+	"\n" +
+	"ListBlocks\x12\x1f.rootfence.v1.ListBlocksRequest\x1a .rootfence.v1.ListBlocksResponse\x12K\n" +
 	"\fListCarriers\x12\x17.rootfence.v1.RootEpoch\x1a\".rootfence.v1.ListCarriersResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12G\n" +
 	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12X\n" +
@@ -2356,15 +2403,26 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*commonv1.RootEpoch)(nil),            // 41: rootfence.v1.RootEpoch
 	(*commonv1.Revocation)(nil),           // 42: rootfence.v1.Revocation
 	(*commonv1.Receipt)(nil),              // 43: rootfence.v1.Receipt
-	(*commonv1.ListPermitsRequest)(nil),   // 44: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 45: rootfence.v1.GetActivityRequest
-	(*ListIncidentsRequest)(nil),          // 46: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 47: rootfence.v1.GetIncidentRequest
-	(*commonv1.ListPermitsResponse)(nil),  // 48: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 49: rootfence.v1.Activity
-	(*ListIncidentsResponse)(nil),         // 50: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 51: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 52: rootfence.v1.GetBundleResponse
+	(*RenewRequest)(nil),                  // 44: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 45: rootfence.v1.FinishRequest
+	(*UnblockRequest)(nil),                // 46: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 47: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 48: rootfence.v1.ResumeRequest
+	(*ListBlocksRequest)(nil),             // 49: rootfence.v1.ListBlocksRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 50: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 51: rootfence.v1.GetActivityRequest
+	(*ListIncidentsRequest)(nil),          // 52: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 53: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 54: rootfence.v1.RenewResponse
+	(*UnblockResponse)(nil),               // 55: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 56: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 57: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 58: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 59: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 60: rootfence.v1.Activity
+	(*ListIncidentsResponse)(nil),         // 61: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 62: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 63: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2393,54 +2451,66 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	33, // 23: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
 	0,  // 24: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
 	1,  // 25: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	4,  // 26: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 27: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 28: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 29: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	16, // 30: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	20, // 31: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	18, // 32: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	19, // 33: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	41, // 34: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	41, // 35: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	23, // 36: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	24, // 37: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	26, // 38: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	28, // 39: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	41, // 40: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	31, // 41: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	41, // 42: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	44, // 43: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	45, // 44: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	46, // 45: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	47, // 46: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	26, // 47: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 48: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 49: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	6,  // 50: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 51: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 52: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 53: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 54: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	21, // 55: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 56: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 57: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 58: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 59: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 60: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 61: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 62: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 63: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 64: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 65: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	34, // 66: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	48, // 67: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	49, // 68: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	50, // 69: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	51, // 70: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	52, // 71: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	48, // [48:72] is the sub-list for method output_type
-	24, // [24:48] is the sub-list for method input_type
+	44, // 26: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	45, // 27: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	4,  // 28: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	8,  // 29: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	11, // 30: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	13, // 31: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	16, // 32: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	46, // 33: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	47, // 34: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	48, // 35: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	20, // 36: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	18, // 37: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	19, // 38: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	41, // 39: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	41, // 40: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	23, // 41: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	24, // 42: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	26, // 43: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	28, // 44: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	41, // 45: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	31, // 46: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	49, // 47: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	41, // 48: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	50, // 49: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	51, // 50: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	52, // 51: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	53, // 52: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	26, // 53: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 54: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 55: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	54, // 56: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 57: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 58: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 59: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 60: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 61: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 62: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	55, // 63: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	56, // 64: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	57, // 65: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	21, // 66: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 67: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 68: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 69: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 70: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 71: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 72: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 73: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 74: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 75: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 76: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	58, // 77: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	34, // 78: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	59, // 79: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	60, // 80: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	61, // 81: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	62, // 82: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	63, // 83: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	54, // [54:84] is the sub-list for method output_type
+	24, // [24:54] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2451,6 +2521,7 @@ func file_rootfence_v1_authority_proto_init() {
 	if File_rootfence_v1_authority_proto != nil {
 		return
 	}
+	file_rootfence_v1_lifecycle_proto_init()
 	file_rootfence_v1_oversight_proto_init()
 	file_rootfence_v1_authority_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}

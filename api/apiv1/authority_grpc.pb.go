@@ -22,11 +22,16 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Authority_CreateRoot_FullMethodName             = "/rootfence.v1.Authority/CreateRoot"
 	Authority_Reauthorize_FullMethodName            = "/rootfence.v1.Authority/Reauthorize"
+	Authority_Renew_FullMethodName                  = "/rootfence.v1.Authority/Renew"
+	Authority_Finish_FullMethodName                 = "/rootfence.v1.Authority/Finish"
 	Authority_Spawn_FullMethodName                  = "/rootfence.v1.Authority/Spawn"
 	Authority_SpawnStream_FullMethodName            = "/rootfence.v1.Authority/SpawnStream"
 	Authority_Rebind_FullMethodName                 = "/rootfence.v1.Authority/Rebind"
 	Authority_RebindBatch_FullMethodName            = "/rootfence.v1.Authority/RebindBatch"
 	Authority_Revoke_FullMethodName                 = "/rootfence.v1.Authority/Revoke"
+	Authority_Unblock_FullMethodName                = "/rootfence.v1.Authority/Unblock"
+	Authority_Suspend_FullMethodName                = "/rootfence.v1.Authority/Suspend"
+	Authority_Resume_FullMethodName                 = "/rootfence.v1.Authority/Resume"
 	Authority_AbandonPermits_FullMethodName         = "/rootfence.v1.Authority/AbandonPermits"
 	Authority_SettlePermit_FullMethodName           = "/rootfence.v1.Authority/SettlePermit"
 	Authority_AmendOutcome_FullMethodName           = "/rootfence.v1.Authority/AmendOutcome"
@@ -38,6 +43,7 @@ const (
 	Authority_ListAcceptances_FullMethodName        = "/rootfence.v1.Authority/ListAcceptances"
 	Authority_GetRoot_FullMethodName                = "/rootfence.v1.Authority/GetRoot"
 	Authority_ListRoots_FullMethodName              = "/rootfence.v1.Authority/ListRoots"
+	Authority_ListBlocks_FullMethodName             = "/rootfence.v1.Authority/ListBlocks"
 	Authority_ListCarriers_FullMethodName           = "/rootfence.v1.Authority/ListCarriers"
 	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
 	Authority_GetActivity_FullMethodName            = "/rootfence.v1.Authority/GetActivity"
@@ -56,6 +62,10 @@ type AuthorityClient interface {
 	CreateRoot(ctx context.Context, in *CreateRootRequest, opts ...grpc.CallOption) (*RootGrant, error)
 	// Starts the epoch after a revoked one. Needs the issuer role.
 	Reauthorize(ctx context.Context, in *ReauthorizeRequest, opts ...grpc.CallOption) (*RootGrant, error)
+	// Puts off the expiry of a root that was created with a ttl_ms. Needs the issuer role.
+	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
+	// Revokes the root whose own token it is given, and needs no key. It does not tell of a key's revoke or reason.
+	Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	Spawn(ctx context.Context, in *SpawnRequest, opts ...grpc.CallOption) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SpawnBatch, SpawnAnswers], error)
@@ -65,6 +75,12 @@ type AuthorityClient interface {
 	RebindBatch(ctx context.Context, in *RebindBatchRequest, opts ...grpc.CallOption) (*RebindBatchResponse, error)
 	// Needs the revoker role.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
+	// Lifts a block that a Revoke has set. Needs the revoker role.
+	Unblock(ctx context.Context, in *UnblockRequest, opts ...grpc.CallOption) (*UnblockResponse, error)
+	// Succeeds once nothing can commit under the roots until they are resumed. Needs the revoker role.
+	Suspend(ctx context.Context, in *SuspendRequest, opts ...grpc.CallOption) (*SuspendResponse, error)
+	// Succeeds once the same tokens work again. It never undoes a revoke. Needs the revoker role.
+	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error)
 	// Needs the revoker role.
 	AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
@@ -83,6 +99,7 @@ type AuthorityClient interface {
 	ListAcceptances(ctx context.Context, in *ListAcceptancesRequest, opts ...grpc.CallOption) (*ListAcceptancesResponse, error)
 	GetRoot(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*Root, error)
 	ListRoots(ctx context.Context, in *ListRootsRequest, opts ...grpc.CallOption) (*ListRootsResponse, error)
+	ListBlocks(ctx context.Context, in *ListBlocksRequest, opts ...grpc.CallOption) (*ListBlocksResponse, error)
 	ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error)
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
@@ -116,6 +133,26 @@ func (c *authorityClient) Reauthorize(ctx context.Context, in *ReauthorizeReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RootGrant)
 	err := c.cc.Invoke(ctx, Authority_Reauthorize_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RenewResponse)
+	err := c.cc.Invoke(ctx, Authority_Renew_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeResponse)
+	err := c.cc.Invoke(ctx, Authority_Finish_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +206,36 @@ func (c *authorityClient) Revoke(ctx context.Context, in *RevokeRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeResponse)
 	err := c.cc.Invoke(ctx, Authority_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) Unblock(ctx context.Context, in *UnblockRequest, opts ...grpc.CallOption) (*UnblockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UnblockResponse)
+	err := c.cc.Invoke(ctx, Authority_Unblock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) Suspend(ctx context.Context, in *SuspendRequest, opts ...grpc.CallOption) (*SuspendResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SuspendResponse)
+	err := c.cc.Invoke(ctx, Authority_Suspend_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResumeResponse)
+	err := c.cc.Invoke(ctx, Authority_Resume_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -294,6 +361,16 @@ func (c *authorityClient) ListRoots(ctx context.Context, in *ListRootsRequest, o
 	return out, nil
 }
 
+func (c *authorityClient) ListBlocks(ctx context.Context, in *ListBlocksRequest, opts ...grpc.CallOption) (*ListBlocksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListBlocksResponse)
+	err := c.cc.Invoke(ctx, Authority_ListBlocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListCarriersResponse)
@@ -364,6 +441,10 @@ type AuthorityServer interface {
 	CreateRoot(context.Context, *CreateRootRequest) (*RootGrant, error)
 	// Starts the epoch after a revoked one. Needs the issuer role.
 	Reauthorize(context.Context, *ReauthorizeRequest) (*RootGrant, error)
+	// Puts off the expiry of a root that was created with a ttl_ms. Needs the issuer role.
+	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
+	// Revokes the root whose own token it is given, and needs no key. It does not tell of a key's revoke or reason.
+	Finish(context.Context, *FinishRequest) (*RevokeResponse, error)
 	Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(grpc.BidiStreamingServer[SpawnBatch, SpawnAnswers]) error
@@ -373,6 +454,12 @@ type AuthorityServer interface {
 	RebindBatch(context.Context, *RebindBatchRequest) (*RebindBatchResponse, error)
 	// Needs the revoker role.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Lifts a block that a Revoke has set. Needs the revoker role.
+	Unblock(context.Context, *UnblockRequest) (*UnblockResponse, error)
+	// Succeeds once nothing can commit under the roots until they are resumed. Needs the revoker role.
+	Suspend(context.Context, *SuspendRequest) (*SuspendResponse, error)
+	// Succeeds once the same tokens work again. It never undoes a revoke. Needs the revoker role.
+	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
 	// Needs the revoker role.
 	AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
@@ -391,6 +478,7 @@ type AuthorityServer interface {
 	ListAcceptances(context.Context, *ListAcceptancesRequest) (*ListAcceptancesResponse, error)
 	GetRoot(context.Context, *commonv1.RootEpoch) (*Root, error)
 	ListRoots(context.Context, *ListRootsRequest) (*ListRootsResponse, error)
+	ListBlocks(context.Context, *ListBlocksRequest) (*ListBlocksResponse, error)
 	ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error)
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
@@ -416,6 +504,12 @@ func (UnimplementedAuthorityServer) CreateRoot(context.Context, *CreateRootReque
 func (UnimplementedAuthorityServer) Reauthorize(context.Context, *ReauthorizeRequest) (*RootGrant, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reauthorize not implemented")
 }
+func (UnimplementedAuthorityServer) Renew(context.Context, *RenewRequest) (*RenewResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
+}
+func (UnimplementedAuthorityServer) Finish(context.Context, *FinishRequest) (*RevokeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Finish not implemented")
+}
 func (UnimplementedAuthorityServer) Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Spawn not implemented")
 }
@@ -430,6 +524,15 @@ func (UnimplementedAuthorityServer) RebindBatch(context.Context, *RebindBatchReq
 }
 func (UnimplementedAuthorityServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedAuthorityServer) Unblock(context.Context, *UnblockRequest) (*UnblockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Unblock not implemented")
+}
+func (UnimplementedAuthorityServer) Suspend(context.Context, *SuspendRequest) (*SuspendResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Suspend not implemented")
+}
+func (UnimplementedAuthorityServer) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
 }
 func (UnimplementedAuthorityServer) AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonPermits not implemented")
@@ -463,6 +566,9 @@ func (UnimplementedAuthorityServer) GetRoot(context.Context, *commonv1.RootEpoch
 }
 func (UnimplementedAuthorityServer) ListRoots(context.Context, *ListRootsRequest) (*ListRootsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRoots not implemented")
+}
+func (UnimplementedAuthorityServer) ListBlocks(context.Context, *ListBlocksRequest) (*ListBlocksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListBlocks not implemented")
 }
 func (UnimplementedAuthorityServer) ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCarriers not implemented")
@@ -535,6 +641,42 @@ func _Authority_Reauthorize_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).Reauthorize(ctx, req.(*ReauthorizeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_Renew_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).Renew(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_Renew_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).Renew(ctx, req.(*RenewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_Finish_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).Finish(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_Finish_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).Finish(ctx, req.(*FinishRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -614,6 +756,60 @@ func _Authority_Revoke_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_Unblock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnblockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).Unblock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_Unblock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).Unblock(ctx, req.(*UnblockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_Suspend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspendRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).Suspend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_Suspend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).Suspend(ctx, req.(*SuspendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).Resume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_Resume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).Resume(ctx, req.(*ResumeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -809,6 +1005,24 @@ func _Authority_ListRoots_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_ListBlocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListBlocksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).ListBlocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_ListBlocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).ListBlocks(ctx, req.(*ListBlocksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_ListCarriers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(commonv1.RootEpoch)
 	if err := dec(in); err != nil {
@@ -933,6 +1147,14 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Authority_Reauthorize_Handler,
 		},
 		{
+			MethodName: "Renew",
+			Handler:    _Authority_Renew_Handler,
+		},
+		{
+			MethodName: "Finish",
+			Handler:    _Authority_Finish_Handler,
+		},
+		{
 			MethodName: "Spawn",
 			Handler:    _Authority_Spawn_Handler,
 		},
@@ -947,6 +1169,18 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Authority_Revoke_Handler,
+		},
+		{
+			MethodName: "Unblock",
+			Handler:    _Authority_Unblock_Handler,
+		},
+		{
+			MethodName: "Suspend",
+			Handler:    _Authority_Suspend_Handler,
+		},
+		{
+			MethodName: "Resume",
+			Handler:    _Authority_Resume_Handler,
 		},
 		{
 			MethodName: "AbandonPermits",
@@ -987,6 +1221,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRoots",
 			Handler:    _Authority_ListRoots_Handler,
+		},
+		{
+			MethodName: "ListBlocks",
+			Handler:    _Authority_ListBlocks_Handler,
 		},
 		{
 			MethodName: "ListCarriers",

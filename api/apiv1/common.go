@@ -10,6 +10,7 @@ type (
 	RootEpoch           = commonv1.RootEpoch
 	Error               = commonv1.Error
 	Revocation          = commonv1.Revocation
+	Suspension          = commonv1.Suspension
 	Survivor            = commonv1.Survivor
 	Wait                = commonv1.Wait
 	Declarations        = commonv1.Declarations

@@ -185,7 +185,9 @@ type Revocation struct {
 	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so.
 	Brief bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
 	// It is forced because its cluster was lost, and a restore ended it.
-	Incomplete    bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Set while a live epoch is suspended. Only the answer to Suspend says whether that has taken hold everywhere.
+	Suspension    *Suspension `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,99 @@ func (x *Revocation) GetIncomplete() bool {
 	return false
 }
 
+func (x *Revocation) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+// A pause of one epoch.
+type Suspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// It counts the epoch's suspensions from 1. A new one takes the place of one that still stands.
+	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	SuspendedBy   string `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	SuspendedAt   string `protobuf:"bytes,6,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Suspension) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Suspension) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Suspension) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Suspension) GetSuspendedBy() string {
+	if x != nil {
+		return x.SuspendedBy
+	}
+	return ""
+}
+
+func (x *Suspension) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Suspension) GetSuspendedAt() string {
+	if x != nil {
+		return x.SuspendedAt
+	}
+	return ""
+}
+
 // A carrier that a revoke has not stopped, or not provably.
 type Survivor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +473,7 @@ type Survivor struct {
 
 func (x *Survivor) Reset() {
 	*x = Survivor{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +485,7 @@ func (x *Survivor) String() string {
 func (*Survivor) ProtoMessage() {}
 
 func (x *Survivor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +498,7 @@ func (x *Survivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
 func (*Survivor) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Survivor) GetCarrier() string {
@@ -471,7 +566,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +578,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +591,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Wait) GetStep() string {
@@ -584,7 +679,7 @@ type Declarations struct {
 
 func (x *Declarations) Reset() {
 	*x = Declarations{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +691,7 @@ func (x *Declarations) String() string {
 func (*Declarations) ProtoMessage() {}
 
 func (x *Declarations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +704,7 @@ func (x *Declarations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declarations.ProtoReflect.Descriptor instead.
 func (*Declarations) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Declarations) GetFinalStatuses() []int32 {
@@ -670,7 +765,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +777,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +790,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetId() string {
@@ -851,7 +946,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +958,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +971,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Permit) GetPermit() string {
@@ -1033,7 +1128,7 @@ type ListPermitsRequest struct {
 
 func (x *ListPermitsRequest) Reset() {
 	*x = ListPermitsRequest{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[8]
+	mi := &file_rootfence_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1140,7 @@ func (x *ListPermitsRequest) String() string {
 func (*ListPermitsRequest) ProtoMessage() {}
 
 func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[8]
+	mi := &file_rootfence_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1153,7 @@ func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsRequest.ProtoReflect.Descriptor instead.
 func (*ListPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPermitsRequest) GetService() string {
@@ -1122,7 +1217,7 @@ type ListPermitsResponse struct {
 
 func (x *ListPermitsResponse) Reset() {
 	*x = ListPermitsResponse{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[9]
+	mi := &file_rootfence_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1229,7 @@ func (x *ListPermitsResponse) String() string {
 func (*ListPermitsResponse) ProtoMessage() {}
 
 func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[9]
+	mi := &file_rootfence_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1242,7 @@ func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsResponse.ProtoReflect.Descriptor instead.
 func (*ListPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPermitsResponse) GetPermits() []*Permit {
@@ -1183,7 +1278,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xfb\x04\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xb5\x05\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1211,7 +1306,18 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x05brief\x187 \x01(\bR\x05brief\x12\x1e\n" +
 	"\n" +
 	"incomplete\x188 \x01(\bR\n" +
-	"incomplete\"\xab\x01\n" +
+	"incomplete\x128\n" +
+	"\n" +
+	"suspension\x18d \x01(\v2\x18.rootfence.v1.SuspensionR\n" +
+	"suspension\"\xac\x01\n" +
+	"\n" +
+	"Suspension\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\x12!\n" +
+	"\fsuspended_by\x18\x04 \x01(\tR\vsuspendedBy\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
+	"\fsuspended_at\x18\x06 \x01(\tR\vsuspendedAt\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1309,29 +1415,31 @@ func file_rootfence_v1_common_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_common_proto_rawDescData
 }
 
-var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rootfence_v1_common_proto_goTypes = []any{
 	(*RootEpoch)(nil),           // 0: rootfence.v1.RootEpoch
 	(*Error)(nil),               // 1: rootfence.v1.Error
 	(*Revocation)(nil),          // 2: rootfence.v1.Revocation
-	(*Survivor)(nil),            // 3: rootfence.v1.Survivor
-	(*Wait)(nil),                // 4: rootfence.v1.Wait
-	(*Declarations)(nil),        // 5: rootfence.v1.Declarations
-	(*Receipt)(nil),             // 6: rootfence.v1.Receipt
-	(*Permit)(nil),              // 7: rootfence.v1.Permit
-	(*ListPermitsRequest)(nil),  // 8: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 9: rootfence.v1.ListPermitsResponse
+	(*Suspension)(nil),          // 3: rootfence.v1.Suspension
+	(*Survivor)(nil),            // 4: rootfence.v1.Survivor
+	(*Wait)(nil),                // 5: rootfence.v1.Wait
+	(*Declarations)(nil),        // 6: rootfence.v1.Declarations
+	(*Receipt)(nil),             // 7: rootfence.v1.Receipt
+	(*Permit)(nil),              // 8: rootfence.v1.Permit
+	(*ListPermitsRequest)(nil),  // 9: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil), // 10: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_common_proto_depIdxs = []int32{
 	2, // 0: rootfence.v1.Error.revocations:type_name -> rootfence.v1.Revocation
-	4, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
-	3, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
-	7, // 3: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
+	4, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
+	3, // 3: rootfence.v1.Revocation.suspension:type_name -> rootfence.v1.Suspension
+	8, // 4: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }
@@ -1345,7 +1453,7 @@ func file_rootfence_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_common_proto_rawDesc), len(file_rootfence_v1_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

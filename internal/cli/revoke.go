@@ -19,6 +19,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -35,9 +36,12 @@ type revokeCommand struct {
 
 	reason              string
 	yes, dryRun, afresh bool
-	wait                time.Duration
-	trust               *string
-	folder              incident.Folder
+	block               bool
+	// cutByBlock, if set, takes the place of the selection.
+	cutByBlock *incident.List
+	wait       time.Duration
+	trust      *string
+	folder     incident.Folder
 }
 
 func newRevokeCommand() *cobra.Command {
@@ -74,12 +78,16 @@ Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending o
 	flags.StringVar(&r.folder.Dir, "out", "", "write the certificates into this `directory`")
 	flags.DurationVar(&r.wait, "wait", time.Minute, "stop waiting after this long; the revoke goes on in the cluster")
 	flags.BoolVar(&r.afresh, "afresh", false, "take the epochs that are the newest now, not those of an earlier run")
+	flags.BoolVar(&r.block, "block", false, "with --label: also refuse new roots with the labels, until \"unblock\"")
 	command.RunE = r.run
 	return command
 }
 
 func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	c, plan, err := r.plan(command, ids)
+	if r.block && c != nil && errors.Is(err, reason.NotFound) {
+		return r.blockAhead(command, c)
+	}
 	if err == nil && r.dryRun {
 		return errors.Join(r.output.print(command, newRevokeReport(plan.Epochs), func(w io.Writer) error {
 			err := writePreview(w, plan, len(plan.Epochs))
@@ -96,6 +104,7 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 		return fmt.Errorf("%w\nnothing was revoked", err)
 	}
 	progress := newProgress(command.ErrOrStderr())
+	unblocked := r.blockAndExtend(command, c, plan)
 	failure := r.drive(command.Context(), c, plan, progress)
 	report := newRevokeReport(plan.Epochs)
 	if failure == nil && report.Live+report.Pending+len(plan.Unreached()) == 0 {
@@ -104,7 +113,7 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
 	report.Unreached, report.shown = plan.Unreached(), progress.shownOn(command.OutOrStdout())
 	report.dir, report.reason, report.Next = r.folder.Dir, r.reason, r.cluster.nextSteps(plan.Epochs)
-	return errors.Join(r.output.print(command, report, report.writeText), report.conclude(plan, failure),
+	return errors.Join(r.output.print(command, report, report.writeText), unblocked, report.conclude(plan, failure),
 		plan.CheckLeaked(command.Context(), c))
 }
 
@@ -114,6 +123,12 @@ func (r *revokeCommand) plan(command *cobra.Command, ids []string) (*client.Clie
 	var err error
 	if request.Selection, err = r.selection.read(command, r.cluster, ids); err != nil {
 		return nil, nil, err
+	}
+	if r.cutByBlock != nil {
+		request.Selection = incident.Selection{List: r.cutByBlock}
+	}
+	if r.block && (len(request.Labels) == 0 || request.Issuer != "") {
+		return nil, nil, errors.New("--block goes with --label alone")
 	}
 	if err := checkReason(r.reason); err != nil && !r.dryRun {
 		return nil, nil, err
@@ -163,6 +178,9 @@ func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) err
 		question := "Revoke " + count(len(plan.Epochs), "root")
 		if len(plan.Unreached()) > 0 {
 			question += ", and the rest when their shards answer"
+		}
+		if r.block {
+			question += ", and block their labels"
 		}
 		err = confirm(command, question+"?")
 	}

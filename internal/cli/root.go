@@ -74,6 +74,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addGroup(root, "Revoke, and prove it", newRevokeCommand(), newRevocationCommand(), newIncidentCommand(),
 		newCertificateCommand(), newLedgerCommand(), newBundleCommand(), newVerifyCommand())
+	addGroup(root, "Pause and block", newSuspendCommand(), newResumeCommand(), newBlocksCommand(), newUnblockCommand())
 	addGroup(root, "Roots, carriers and effects", newRootsCommand(), newSpawnCommand(), newRebindCommand(),
 		newTokenCommand(), newCommitCommand(), newPermitCommand())
 	addGroup(root, "Run a cluster",

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strconv"
@@ -17,11 +18,11 @@ import (
 )
 
 func newRootsCommand() *cobra.Command {
-	command := newParentCommand("root", "Create, reauthorize, list and look at roots")
+	command := newParentCommand("root", "Create, renew, finish, list and look at roots")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(newRootCreateCommand(cluster, output), newReauthorizeCommand(cluster, output),
 		newRootListCommand(cluster, output), newRootShowCommand(cluster, output), newRootTreeCommand(cluster, output),
-		newRootActivityCommand(cluster, output))
+		newRootActivityCommand(cluster, output), newRenewCommand(cluster, output), newFinishCommand(cluster, output))
 	return command
 }
 
@@ -45,6 +46,7 @@ func newRootCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 	}
 	addServicesFlag(command, cluster, &request.Services, "what its carriers may reach")
 	command.Flags().Var(labelsFlag(request.Labels), "label", "a label to find and revoke it by; repeat it for more")
+	command.Flags().Var((*millisecondsFlag)(&request.TtlMs), "ttl", "revoke it after this long, unless it is renewed")
 	return command
 }
 
@@ -181,6 +183,13 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			facts.row("services", root.Services)
 			facts.row("labels", labelsText(root.Labels))
 			facts.row("carriers", state.GetCarriers())
+			if root.ExpiresAt != "" {
+				facts.row("expires", root.ExpiresAt)
+			}
+			if s := state.GetSuspension(); s != nil {
+				facts.row("suspension", fmt.Sprintf("number %d, %s by %s", s.Number, s.SuspendedAt, s.SuspendedBy))
+				facts.row("reason", s.Reason)
+			}
 			if state.GetRevokedBy() != "" {
 				facts.row("revoked", state.RevokedAt+" by "+state.RevokedBy)
 				facts.row("reason", state.Reason)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
@@ -82,6 +83,22 @@ func (r *Root) RevokeAndBeHeldUp() {
 		return len(e.Revocations) == 1 && len(e.Revocations[0].WaitingOn) > 0 &&
 			e.Revocations[0].WaitingOn[0].Step == "permit"
 	})
+}
+
+// Suspend makes one call, which waits that long.
+func (r *Root) Suspend(wait time.Duration) error {
+	_, err := r.operator.Suspend(r.t.Context(), &apiv1.SuspendRequest{
+		Roots: []*apiv1.RootEpoch{r.epoch()}, Reason: "test", WaitMs: new(uint32(wait.Milliseconds())),
+	})
+	return err
+}
+
+// Resume returns once the root's tokens work again.
+func (r *Root) Resume() {
+	r.t.Helper()
+	if _, err := r.operator.Resume(r.t.Context(), &apiv1.ResumeRequest{Roots: []*apiv1.RootEpoch{r.epoch()}}); err != nil {
+		r.t.Fatal(err)
+	}
 }
 
 // OpenPermits returns the root's permits that are not settled.

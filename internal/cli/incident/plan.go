@@ -149,6 +149,14 @@ func (p *Plan) adopt(ctx context.Context, s *search, earlier record, unreached [
 // Unreached names the shards whose roots the set still lacks.
 func (p *Plan) Unreached() []string { return p.record.Unreached }
 
+// Include adds the epochs that the set lacks.
+func (p *Plan) Include(more Epochs) {
+	p.Epochs, p.record.Epochs = append(p.Epochs, more...).distinct(), nil
+	for _, r := range p.Epochs {
+		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
+	}
+}
+
 // Extend asks those shards again, and adds what they have to the set. Confirm it before it is revoked.
 func (p *Plan) Extend(ctx context.Context, c *client.Client) (added int, err error) {
 	s, now, unreached, err := p.search(ctx, c)

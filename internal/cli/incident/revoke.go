@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -32,7 +33,8 @@ func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait 
 	}
 	// A call concerns one shard, so one that is down holds up none of the others' roots.
 	open := map[*topology.Group]Epochs{}
-	for _, r := range set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) }) {
+	// One that finished or expired is sent too, so that the incident has it.
+	for _, r := range set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) }) {
 		shard := shards.Shard(ident.SlotOf(r.Root))
 		open[shard] = append(open[shard], r)
 	}

@@ -45,9 +45,14 @@ func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1
 	a = proto.CloneOf(a) // The caller may still hold it.
 	a.Layouts = r.chooseLayouts(a.Root, a.Services)
 	services, layouts := a.Services, a.Layouts
+	expires := a.TtlMs != 0
 	if a.AfterEpoch > 0 {
 		previous := r.root(ident.NewRoot(a.Root, a.AfterEpoch))
+		expires = previous.GetTtlMs() != 0
 		services, layouts = previous.GetServices(), previous.GetLayouts()
+	}
+	if expires {
+		a.ClockMs = r.clockMs()
 	}
 	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root), layouts); err != nil {
 		reply(nil, err)

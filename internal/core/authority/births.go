@@ -20,7 +20,9 @@ type born struct {
 	elsewhere [][]byte
 	// enrolled says that children were entered in another root's manifest on the way.
 	enrolled bool
-	err      error
+	// suspended is the refusal of one of those roots that is suspended, if one that was tried is.
+	suspended error
+	err       error
 }
 
 func (m *machine) births(command *pb.Births) []born {
@@ -101,6 +103,8 @@ func (m *machine) planBirth(b *pb.Birth) (out born, writes bool) {
 		return out, false
 	case record.Cut != nil:
 		return born{err: cannotSpawn(root, record, holding)}, false
+	case isSuspended(record):
+		return born{err: errSuspended(root)}, false
 	}
 	if err := m.roomFor(missing, weight, root, record); err != nil {
 		return born{err: err}, false

@@ -22,7 +22,7 @@ type feed struct {
 	// offset is how many items come before these.
 	offset uint64
 	items  []*pb.FeedItem
-	// urgent is the length of the feed up to its last fence or end.
+	// urgent is the length of the feed up to its last fence, end or suspension.
 	urgent uint64
 
 	// runs has the stored runs, oldest first, and stored is the length at the last checkpoint.

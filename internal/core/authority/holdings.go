@@ -136,6 +136,8 @@ func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Ad
 		return false, nil
 	case record.Cut != nil:
 		return false, revokedTarget(root)
+	case isSuspended(record):
+		return false, errSuspended(root)
 	}
 	if _, lacking := scopeOf(a.Spec.Services, record.Services); lacking != "" {
 		return false, reason.Forbidden.Errorf(

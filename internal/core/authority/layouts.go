@@ -58,7 +58,7 @@ func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
 // checkLayoutsKnown refuses layouts from another shard until this one's log may hold them.
 func (r *leadership) checkLayoutsKnown(layouts ident.Layouts) error {
 	if len(layouts) > 0 && r.leader.Version() < topology.ThirdVersion {
-		return reason.Unavailable.Errorf("shard %s has not yet risen to the cluster's version; try again", r.group.Name)
+		return r.errNotRisen()
 	}
 	return nil
 }

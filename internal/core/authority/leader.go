@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -29,6 +30,8 @@ type leadership struct {
 	timers    timers
 	questions perShard[[]stateQuestion]
 	archivist *archivist
+	// clockZero is when the shard's clock, by which roots expire, would have read 0.
+	clockZero replica.Instant
 }
 
 // role is a shard's leader. It passes each request to the job that it belongs to.
@@ -43,6 +46,7 @@ type role struct {
 	links     *links
 	notary    *notary
 	announcer *announcer
+	expirer   *expirer
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -55,6 +59,8 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		},
 		links: &links{leadership: l, byPartition: map[uint32]*link{}},
 	}
+	l.clockZero = leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond
+	r.expirer = &expirer{leadership: l}
 	r.rebinder = &rebinder{leadership: l, links: r.links}
 	r.revoker = &revoker{
 		leadership: l, links: r.links, ended: r.notary.watch,
@@ -81,6 +87,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 			"shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
 		return
 	}
+	if needsThirdVersion(request) && r.leader.Version() < topology.ThirdVersion {
+		reply(nil, r.errNotRisen())
+		return
+	}
 	if !r.archivist.recallFor(request, reply, r) {
 		r.serve(request, reply)
 	}
@@ -104,6 +114,18 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.reporter.checkRoots(request, replica.AnswerTo(request, reply))
 	case *pb.Cut:
 		r.reporter.cutAndReport(request, replica.AnswerTo(request, reply))
+	case *pb.RenewRoot:
+		r.expirer.takeRenewal(request, replica.AnswerTo(request, reply))
+	case *pb.Finish:
+		r.reporter.finishAndReport(request, replica.AnswerTo(request, reply))
+	case *pb.SetBlock:
+		r.takeSetBlock(request, replica.AnswerTo(request, reply))
+	case *pb.BlockRecord:
+		r.takeBlockCopy(request, replica.AnswerTo(request, reply))
+	case *pb.Suspend:
+		r.takeSuspend(request, replica.AnswerTo(request, reply))
+	case *pb.Resume:
+		r.takeResume(request, replica.AnswerTo(request, reply))
 	case *pb.Renew:
 		r.admitter.renew(request, replica.AnswerTo(request, reply))
 	case *pb.Delivered:
@@ -164,8 +186,33 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Roots, root)
 	case *pb.Cut:
 		return all(request.Roots, root)
+	case *pb.Finish:
+		return root(request.Root)
+	case *pb.Suspend:
+		return all(request.Roots, root)
+	case *pb.Resume:
+		return all(request.Roots, root) && len(request.Numbers) == len(request.Roots)
+	case *pb.SetBlock:
+		return len(request.Block.GetLabels()) > 0 && r.group.Owns(BlockSlot(request.Block.Labels))
+	case *pb.BlockRecord:
+		return len(request.Labels) > 0
 	}
 	return true
+}
+
+// needsThirdVersion has the requests that would put into the log what version 2 does not know.
+func needsThirdVersion(request proto.Message) bool {
+	switch request := request.(type) {
+	case *pb.Authorize:
+		return request.TtlMs != 0
+	case *pb.RenewRoot, *pb.Finish, *pb.SetBlock, *pb.BlockRecord, *pb.Suspend, *pb.Resume:
+		return true
+	}
+	return false
+}
+
+func (r *leadership) errNotRisen() error {
+	return reason.Unavailable.Errorf("shard %s has not yet risen to the cluster's version; try again", r.group.Name)
 }
 
 func all[T any](items []T, ok func(T) bool) bool {
@@ -182,7 +229,7 @@ func (r *role) Step() replica.Instant {
 	now := r.leader.Now()
 	r.timers.fire(now)
 	wake := r.archivist.step(now)
-	wake = min(wake, r.revoker.step(now))
+	wake = min(wake, r.expirer.step(now), r.revoker.step(now))
 	r.sendQuestions()
 	wake = min(wake, r.rebinder.step(now))
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())

@@ -53,7 +53,7 @@ type machine struct {
 	group  *topology.Group
 
 	roots *store.Table[*pb.RootRecord]
-	// counters has each root id's newest epoch, under its epoch 0, and the number of live roots.
+	// counters has each root id's newest epoch, under its epoch 0, the number of live roots, and the clock.
 	counters *store.Table[*pb.Counter]
 	// unacknowledged has the live, pending and forced roots. The pending ones are cut and not final.
 	unacknowledged, pending *rootSet
@@ -65,6 +65,8 @@ type machine struct {
 	pins     *store.Table[*pb.Pin]
 	routes   *store.Table[*pb.Route]
 	feeds    *feeds
+	expiries *expiries
+	blocks   *blocks
 	audit    *audit.Log
 	// reserve goes into reserves at each checkpoint.
 	reserve  *pb.Reserve
@@ -108,6 +110,8 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
 		feeds:          openFeeds(state, 'f'),
 		reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
+		expiries:       openExpiries(state, 'x'),
+		blocks:         openBlocks(state, 'b'),
 		audit:          audit.Open(state),
 		history:        openHistoryIndex(state),
 		outbox:         openOutbox(state),
@@ -115,7 +119,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		signatures:     openSignatures(state),
 	}
 	m.openReserve()
-	m.stored, m.stream = state, archive.OpenStream(state, append(m.audit.Tables(), m.history.terms)...)
+	m.stored, m.stream = state, archive.OpenStream(state, append(m.audit.Tables(), m.history.terms, m.blocks)...)
 	return m
 }
 
@@ -124,11 +128,11 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [17]table {
+func (m *machine) tables() [19]table {
 	return [...]table{
 		m.outbox.states, m.outbox.events, m.signals.table,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
-		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing,
+		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing, m.expiries, m.blocks,
 	}
 }
 
@@ -165,6 +169,10 @@ type result struct {
 	unsigned []ident.Root
 	// pin is the one that is stored under a Pin's request id.
 	pin *pb.Pin
+	// renewed answers a RenewRoot.
+	renewed *apiv1.RenewResponse
+	// block is the state of the labels that a SetBlock or a BlockRecord names.
+	block *pb.BlockRecord
 }
 
 // Apply returns a []result, with one for each command of the entry.
@@ -228,6 +236,20 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)
+	case *pb.ShardEntry_RenewRoot:
+		return m.renewRoot(c.RenewRoot, timeMs)
+	case *pb.ShardEntry_Expire:
+		return m.expire(c.Expire, entry, timeMs)
+	case *pb.ShardEntry_Finish:
+		return m.finishRun(c.Finish, entry, timeMs)
+	case *pb.ShardEntry_SetBlock:
+		return m.setBlock(c.SetBlock, timeMs)
+	case *pb.ShardEntry_CopyBlock:
+		return result{block: m.blocks.keep(c.CopyBlock)}
+	case *pb.ShardEntry_Suspend:
+		return m.suspend(c.Suspend, timeMs)
+	case *pb.ShardEntry_Resume:
+		return m.resume(c.Resume, timeMs)
 	}
 	panic(fmt.Sprintf("authority: entry %d has a command that is newer than this program", entry.Index))
 }

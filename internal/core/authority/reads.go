@@ -28,6 +28,8 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Await:
 		r.readAndReport(request, replica.AnswerTo(request, reply))
+	case *pb.ListBlocks:
+		reply(r.blocks.list(), nil)
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
@@ -120,12 +122,7 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 }
 
 func hasLabelsAndIssuer(record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
-	for key, want := range filter.GetLabels() {
-		if got, ok := record.Labels[key]; !ok || got != want {
-			return false
-		}
-	}
-	return filter.GetIssuer() == "" || issuedBy(record, filter.Issuer)
+	return HasLabels(record.Labels, filter.GetLabels()) && (filter.GetIssuer() == "" || issuedBy(record, filter.Issuer))
 }
 
 // matches lets any labels and issuer pass for an epoch that is in the archive.
@@ -143,6 +140,7 @@ func (r reporter) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 	return &apiv1.Root{
 		Root: root.Name(), Epoch: root.Epoch(), Services: record.Services, Labels: record.Labels,
 		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
+		TtlMs: record.TtlMs, ExpiresAt: r.expiresAt(root),
 	}
 }
 

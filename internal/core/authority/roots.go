@@ -58,6 +58,8 @@ func (m *machine) planAuthorize(a *pb.Authorize) (_ result, writes bool) {
 		err = m.checkRepeat(a, root, existing)
 	case a.AfterEpoch > 0:
 		err = m.checkPrevious(a)
+	default:
+		err = m.blocks.check(a.Root, a.Labels)
 	}
 	if err != nil {
 		return result{refusal: err}, false
@@ -79,6 +81,9 @@ func (m *machine) checkRepeat(a *pb.Authorize, root ident.Root, existing *pb.Roo
 	if a.AfterEpoch == 0 && (!slices.Equal(a.Services, existing.Services) || !sameLabels) {
 		return reason.KeyReused.Errorf("root %q exists with other services or labels; choose a new id", a.Root)
 	}
+	if a.TtlMs != 0 && a.TtlMs != existing.TtlMs {
+		return reason.KeyReused.Errorf("root %q exists with another ttlMs, or none; choose a new id", a.Root)
+	}
 	return nil
 }
 
@@ -94,7 +99,7 @@ func (m *machine) checkPrevious(a *pb.Authorize) error {
 	if previous.Cut == nil {
 		return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
 	}
-	return nil
+	return m.blocks.check(a.Root, previous.Labels)
 }
 
 // authorize starts the epoch after AfterEpoch, or records another key that gets its token.
@@ -109,12 +114,13 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		return granted
 	}
 	record := &pb.RootRecord{Services: a.Services, Labels: a.Labels, Issuer: a.Actor, CreatedMs: timeMs}
-	record.Layouts = a.Layouts
+	record.Layouts, record.TtlMs = a.Layouts, a.TtlMs
 	action := "create-root"
 	if a.AfterEpoch > 0 {
 		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))
 		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
 		record.Layouts = previous.Layouts
+		record.TtlMs = previous.TtlMs
 	}
 	if m.version > topology.FirstVersion {
 		record.Version = uint32(m.version)
@@ -128,16 +134,23 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.add(root)
 	m.countLive(+1)
+	if record.TtlMs != 0 {
+		m.setExpiry(root, a.ClockMs, record.TtlMs)
+	}
 	m.note(timeMs, a.Actor, action, root.String(), strings.Join(record.Services, ","))
 	return granted
 }
 
-// planCut reports whether any of the epochs is live. It refuses them all if one is unknown.
+// planCut reports whether any of the epochs is live, or lacks a key's reason.
+// It refuses them all if one is unknown.
 func (m *machine) planCut(c *pb.Cut) (_ result, writes bool) {
 	if err := m.unknownAmong(c.Roots); err != nil {
 		return result{refusal: err}, false
 	}
-	return result{}, slices.ContainsFunc(c.Roots, func(key []byte) bool { return m.peek(viewRoot(key)).Cut == nil })
+	return result{}, slices.ContainsFunc(c.Roots, func(key []byte) bool {
+		record := m.peek(viewRoot(key))
+		return record.Cut == nil || isUnattended(record)
+	})
 }
 
 func (m *machine) unknownAmong(roots [][]byte) error {
@@ -159,8 +172,10 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 		root := ident.Root(key)
 		record := m.root(root)
 		if record.Cut != nil {
+			m.noteLateRevoke(root, record, c, timeMs)
 			continue
 		}
+		m.expiries.remove(root)
 		digest := m.manifestDigest(root, record)
 		record.Carriers, record.Partitions = m.extent(root, record)
 		record.Cut = &pb.CutRecord{

@@ -37,7 +37,7 @@ func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRe
 		parent := ident.CarrierFromKey(codec.View(s.Parent))
 		r.spawn(parent, s.Children, false, func(b born) {
 			if b.err != nil || r.peek(parent.Birth).Cut == nil {
-				finish(i, parent, b.qualified(b.enrolled))
+				finish(i, parent, r.withholdSpared(parent, b).qualified(b.enrolled))
 			} else {
 				r.checkParent(parent, b, func(checked born) { finish(i, parent, checked.qualified(b.enrolled)) })
 			}
@@ -114,10 +114,15 @@ func (r spawner) spawn(parent ident.Carrier, children []*apiv1.CarrierSpec, last
 }
 
 // spawnElsewhere enters the missing children of a rebound parent under the root
-// that was last added to it, and tries the one before if that is cut.
+// that was last added to it, and tries the one before if that is cut or suspended.
 func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
 	if len(found.elsewhere) == 0 {
-		r.spawn(parent, children, true, done)
+		r.spawn(parent, children, true, func(b born) {
+			if found.suspended != nil && errors.Is(b.err, reason.Unavailable) {
+				b.err = found.suspended
+			}
+			done(b)
+		})
 		return
 	}
 	holder := found.elsewhere[len(found.elsewhere)-1]
@@ -136,6 +141,9 @@ func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierS
 				err = reason.FromProto(enrolled.Error)
 			}
 			switch {
+			case errors.Is(err, reason.Suspended):
+				found.suspended = err
+				fallthrough
 			case errors.Is(err, reason.Revoked):
 				found.elsewhere = found.elsewhere[:len(found.elsewhere)-1]
 				r.spawnElsewhere(parent, children, found, done)

@@ -16,7 +16,7 @@ type RootLedger struct {
 	used, retired bool
 	// listed says that the directory has the root, or will once its pending rows are stored.
 	listed bool
-	// NoRecord is the sink's to set, when it has no fence or grant for the root.
+	// NoRecord is the sink's to set, when it has no fence, grant or suspension for the root.
 	// It turns false when the root leaves memory.
 	NoRecord bool
 	// reported says that Ledger.Appended has heard of a row.

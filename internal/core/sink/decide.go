@@ -13,8 +13,8 @@ import (
 
 // carrierRoots is what the partition knows of a carrier's roots.
 type carrierRoots struct {
-	carrier     ident.Carrier
-	birthFenced bool
+	carrier                     ident.Carrier
+	birthFenced, birthSuspended bool
 	// granted has the other roots that were given the carrier, oldest first.
 	granted [][]byte
 	// ended: no root can ever authorize it here again. It never turns false.
@@ -30,7 +30,7 @@ func (m *machine) rootsOf(carrier ident.Carrier) carrierRoots {
 	}
 	birth := m.roots.Get(string(carrier.Birth))
 	s := carrierRoots{carrier: carrier, birthFenced: birth.FenceIndex != 0}
-	s.ended = s.birthFenced
+	s.ended, s.birthSuspended = s.birthFenced, isSuspended(birth)
 	if grants := birth.Grants[carrier.Ordinal]; grants != nil {
 		s.granted, s.ended = grants.Roots, grants.Ended
 	}
@@ -45,11 +45,18 @@ func (m *machine) fencedFor(s carrierRoots, root ident.Root) bool {
 	return m.fenced(root)
 }
 
-// authorize returns the newest root of the carrier that is unfenced and in view, or else a refusal.
+// authorize returns the newest root of the carrier that is unfenced, not suspended and in view, or else a refusal.
 func (m *machine) authorize(s carrierRoots, view slotRanges) (ident.Root, Status) {
 	refusal := betweenRoots
+	if s.birthSuspended {
+		refusal = suspended
+	}
 	for _, granted := range slices.Backward(s.granted) {
-		if root := viewRoot(granted); !m.fenced(root) {
+		if root := viewRoot(granted); m.suspended(root) {
+			if refusal != staleView {
+				refusal = suspended
+			}
+		} else if !m.fenced(root) {
 			if view.contain(root.Slot()) {
 				return root, 0
 			}
@@ -57,6 +64,7 @@ func (m *machine) authorize(s carrierRoots, view slotRanges) (ident.Root, Status
 		}
 	}
 	switch {
+	case s.birthSuspended:
 	case !s.birthFenced && view.contain(s.carrier.Home()):
 		return s.carrier.Birth, 0
 	case !s.birthFenced:

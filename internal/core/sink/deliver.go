@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ type delivery struct {
 
 // deliver proposes the items ahead of the effects that are waiting, which then share their sync.
 func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
-	if err := checkFeed(d.Items); err != nil {
+	if err := cmp.Or(checkFeed(d.Items), r.checkSuspensionsKnown(d.Items)); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -47,10 +48,10 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 func (r *role) proposeFeed(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 	var fences []ident.Root
 	for _, item := range d.Items {
-		if item.Fence != nil {
-			fences = append(fences, viewRoot(item.Fence.Root))
-			r.fencesUnderWay[viewRoot(item.Fence.Root)]++
-			r.overtakeDrafts(viewRoot(item.Fence.Root))
+		if root := rootStoppedBy(item); root != "" {
+			fences = append(fences, root)
+			r.fencesUnderWay[root]++
+			r.overtakeDrafts(root)
 		}
 	}
 	items := &pb.Deliver{Shard: d.Shard, Offset: d.Offset, Items: d.Items}
@@ -103,7 +104,7 @@ func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replic
 // the shard that it is in force.
 func checkFeed(items []*pb.FeedItem) error {
 	for _, item := range items {
-		known := item.Fence != nil || item.Grant != nil || item.Ended != nil || item.Final != nil
+		known := item.Fence != nil || item.Grant != nil || item.Ended != nil || item.Final != nil || item.Suspension != nil
 		if !known || len(item.ProtoReflect().GetUnknown()) > 0 {
 			return reason.Unavailable.Errorf("the feed has an item of a kind that this node does not know; upgrade it")
 		}

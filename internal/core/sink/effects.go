@@ -69,7 +69,7 @@ func (r *role) startRun() {
 	})
 }
 
-// overtakeDrafts takes a fence that is being proposed. It does not wait for the service.
+// overtakeDrafts takes a fence or a suspension that is being proposed. It does not wait for the service.
 func (r *role) overtakeDrafts(root ident.Root) {
 	for _, run := range r.drafts {
 		if run.overtaking == nil {
@@ -168,8 +168,8 @@ func (m *machine) applyEffects(entry replica.Entry) {
 		}
 		m.warmAppends(c.lookups[:n])
 		for i, root := range roots[:n] {
-			if m.fencedFor(m.rootsOf(c.rows[i].Carrier), root) {
-				panic(fmt.Sprintf("sink: entry %d holds an effect of %s, which is fenced", entry.Index, root))
+			if m.stoppedFor(m.rootsOf(c.rows[i].Carrier), root) {
+				panic(fmt.Sprintf("sink: entry %d holds an effect of %s, which is fenced or suspended", entry.Index, root))
 			}
 			m.ledger.Root(root).Append(&c.rows[i])
 		}

@@ -18,6 +18,8 @@ func (r *role) explainCheck(op *Op, status Status) Status {
 	switch _, refusal := r.authorize(roots, nil); {
 	case refusal == staleView: // With no view, that is the answer for every root that is not fenced.
 		return Stop
+	case refusal == suspended:
+		return Stop
 	case refusal == revoked && op.Attempt == 0:
 		return revoked
 	}

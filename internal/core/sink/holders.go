@@ -17,7 +17,7 @@ func (r *role) check(open *permit, attempt uint64, at conditions) Status {
 		return Stop
 	}
 	open.checkedMs, open.heardAt = at.wallMs, at.now
-	if open.isFenced() || !at.view.contain(open.root.Slot()) {
+	if open.isFenced() || open.suspended || !at.view.contain(open.root.Slot()) {
 		return Stop
 	}
 	r.result.Row.Attempt, r.result.Proceed = open.attempt, true

@@ -45,6 +45,8 @@ type role struct {
 	rowReads    rowReads
 	// drained has the fenced roots whose last permit has closed since the last step.
 	drained []ident.Root
+	// stepWaiters wait for suspensions to take hold, or to end.
+	stepWaiters []*stepWaiter
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -76,6 +78,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeGetActivity(request, replica.AnswerTo(request, reply))
 	case *pb.ListPermits:
 		r.takeList(request, replica.AnswerTo(request, reply))
+	case *pb.AwaitSteps:
+		r.takeAwaitSteps(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:
@@ -98,5 +102,5 @@ func (r *role) Step() replica.Instant {
 	r.reportDrained()
 	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),
 		r.proposeLateFeeds(now), r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
-		r.serveLists(now), r.wakeResolvers(now))
+		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now))
 }

@@ -121,7 +121,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 		if query.root != "" && root.Name() != query.root {
 			continue
 		}
-		all := !query.dueOnly || open[0].isFenced()
+		all := !query.dueOnly || open[0].isFenced() || open[0].suspended
 		for _, p := range open {
 			if query.selects(p) && (all || r.neglected(p, now)) {
 				matches = append(matches, p)

@@ -8,6 +8,7 @@
 //   - The leader's goroutine only decides. Other goroutines run the service, search the store and make leaves.
 //   - No permit opens and no atomic effect commits under a root after its fence,
 //     so a leaf without open permits never changes.
+//   - Nor does either happen while the root is suspended.
 //   - A (carrier, key) has at most one open permit, and at most one row that does not free the key.
 package sink
 
@@ -114,6 +115,7 @@ func Open(config Config) replica.Open {
 			if m.fenced(root) {
 				m.permits.noteFence(root)
 			}
+			m.markPermits(root)
 		}
 		return m
 	}
@@ -257,6 +259,8 @@ func (m *machine) applyFeed(entry replica.Entry) (fences newFences) {
 			if at, found := slices.BinarySearch(m.record.GrantingShards, item.Grant.Shard); !found {
 				m.record.GrantingShards = slices.Insert(m.record.GrantingShards, at, item.Grant.Shard)
 			}
+		case item.Suspension != nil:
+			m.takeStep(item.Suspension)
 		case item.Final != nil:
 			m.takeFinal(ident.Root(item.Final))
 		case item.Ended != nil:

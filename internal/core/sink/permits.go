@@ -34,6 +34,8 @@ type permit struct {
 	// fencedBytes is what it adds to permits.fencedBytes.
 	fencedBytes int
 	closed      bool
+	// suspended says that its root is.
+	suspended bool
 
 	// Hints for resolvers, which are not replicated and decide no outcome: when the
 	// holder last checked the permit, and whether another holder is waiting for its key.

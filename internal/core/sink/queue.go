@@ -147,6 +147,8 @@ func (r *role) enqueue(op *Op, w *waitingOp, now replica.Instant) bool {
 	}
 	if r.permits.fencedBytes > 0 && r.permits.find(op.Carrier, op.Key).isFenced() {
 		r.scheduler.Hurry() // A revoke is waiting for this.
+	} else if len(r.stepWaiters) > 0 && r.permits.find(op.Carrier, op.Key).isSuspended() {
+		r.scheduler.Hurry()
 	} else if op.Kind == Settle {
 		return r.scheduler.AddDeferrable(cost, now, *w)
 	}

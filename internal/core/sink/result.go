@@ -47,6 +47,8 @@ const (
 
 	// inArchive is the refusal of an operation whose key the archive has not answered for.
 	inArchive
+	// suspended is from version 3.
+	suspended
 )
 
 // Result answers one operation.
@@ -112,6 +114,8 @@ var refusals = map[Status]error{
 		"was used; try again, or have an operator run `rootfence archive check`"),
 	revoked: reason.Revoked.Errorf(
 		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
+	suspended: reason.Suspended.Errorf(
+		"this carrier's root is suspended, and this attempt did nothing; try again later with the same key"),
 	staleView: reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),
 	betweenRoots: reason.Unavailable.Errorf(
 		"this carrier's roots are fenced, and a rebind may still be under way; try again"),

@@ -42,8 +42,8 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	if err := cmp.Or(err, checkRevoke(r)); err != nil {
 		return nil, err
 	}
-	until := time.Now().Add(waitOf(ctx, r))
-	roots, err := a.targets(ctx, r)
+	until := time.Now().Add(waitOf(ctx, r.WaitMs))
+	roots, err := a.targetsOrBlock(ctx, r, actor)
 	if err != nil {
 		return nil, err
 	}
@@ -73,10 +73,10 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	return concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
 }
 
-func waitOf(ctx context.Context, r *apiv1.RevokeRequest) time.Duration {
+func waitOf(ctx context.Context, waitMs *uint32) time.Duration {
 	wait := defaultWait
-	if r.WaitMs != nil {
-		wait = min(time.Duration(*r.WaitMs)*time.Millisecond, maxWait)
+	if waitMs != nil {
+		wait = min(time.Duration(*waitMs)*time.Millisecond, maxWait)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, time.Until(deadline)-replyMargin)
@@ -203,11 +203,13 @@ func concludeRevoke(states []*apiv1.Revocation, waitCapped bool) (*apiv1.RevokeR
 
 func spellEpoch(state *apiv1.Revocation) string { return fmt.Sprintf("%s/%d", state.Root, state.Epoch) }
 
+func spellWait(w *apiv1.Wait) string {
+	wait := fmt.Sprintf("%s %s at %s", w.Step, cmp.Or(w.AttemptId, w.Carrier), cmp.Or(w.Service, w.Group))
+	return strings.Join(strings.Fields(wait), " ")
+}
+
 func spellWaits(state *apiv1.Revocation) string {
-	waits := phrase.SomeOf(state.WaitingOn, func(w *apiv1.Wait) string {
-		wait := fmt.Sprintf("%s %s at %s", w.Step, cmp.Or(w.AttemptId, w.Carrier), cmp.Or(w.Service, w.Group))
-		return strings.Join(strings.Fields(wait), " ")
-	})
+	waits := phrase.SomeOf(state.WaitingOn, spellWait)
 	return fmt.Sprintf("%s (waiting for %s) is %s",
 		spellEpoch(state), cmp.Or(waits, "its evidence to be committed"), revocation.Describe(state))
 }

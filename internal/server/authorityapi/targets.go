@@ -87,12 +87,13 @@ func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.R
 		roots, _, err = a.pinSet(ctx, r.RequestId, selector, roots)
 	}
 	if err == nil && len(roots) == 0 {
-		return nil, reason.NotFound.Errorf(
-			"the selector matches no root that is still to be revoked, so nothing was revoked; " +
-				"check it with ListRoots")
+		return nil, errNoMatch
 	}
 	return roots, err
 }
+
+var errNoMatch = reason.NotFound.Errorf(
+	"the selector matches no root that is still to be revoked, so nothing was revoked; check it with ListRoots")
 
 func rootsOf[Epoch interface {
 	GetRoot() string

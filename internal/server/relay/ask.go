@@ -79,7 +79,7 @@ func Retry(ctx context.Context, call *Call, attempt func(timeout time.Duration) 
 			return err
 		}
 		// Only urgent work insists on an overloaded group.
-		backOff := r == reason.Overloaded && !call.Urgent
+		backOff := r == reason.Overloaded && !call.Urgent || r == reason.Suspended
 		if !backOff && time.Now().Before(giveUp) && ctx.Err() == nil &&
 			backoff.Wait(ctx, min(failures+1, maxBackoffs)) {
 			if time.Since(began) >= timeout {

@@ -34,6 +34,8 @@ const (
 	Message = 8 << 20
 	// Evidence bounds what a manifest and a tally for each service of each of its carriers could come to.
 	Evidence = 48 << 20
+	// Blocks bounds the labels and reasons of all the blocks that stand.
+	Blocks = 2 << 20
 )
 
 // Counts.

@@ -30,7 +30,8 @@ type FeedItem struct {
 	// A carrier that has had a grant, and that no root holds any more.
 	Ended []byte `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A root that its shard has archived, and whose rows the partition may archive too.
-	Final         []byte `protobuf:"bytes,55,opt,name=final,proto3" json:"final,omitempty"`
+	Final         []byte          `protobuf:"bytes,55,opt,name=final,proto3" json:"final,omitempty"`
+	Suspension    *SuspensionStep `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +90,13 @@ func (x *FeedItem) GetEnded() []byte {
 func (x *FeedItem) GetFinal() []byte {
 	if x != nil {
 		return x.Final
+	}
+	return nil
+}
+
+func (x *FeedItem) GetSuspension() *SuspensionStep {
+	if x != nil {
+		return x.Suspension
 	}
 	return nil
 }
@@ -743,12 +751,15 @@ var File_rootfence_internal_v1_feed_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\"\x9e\x01\n" +
+	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a%rootfence/internal/v1/lifecycle.proto\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\"\xe5\x01\n" +
 	"\bFeedItem\x122\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1c.rootfence.internal.v1.FenceR\x05fence\x122\n" +
 	"\x05grant\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.GrantR\x05grant\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\fR\x05ended\x12\x14\n" +
-	"\x05final\x187 \x01(\fR\x05final\"D\n" +
+	"\x05final\x187 \x01(\fR\x05final\x12E\n" +
+	"\n" +
+	"suspension\x18d \x01(\v2%.rootfence.internal.v1.SuspensionStepR\n" +
+	"suspension\"D\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"K\n" +
@@ -818,28 +829,30 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*Adopt)(nil),             // 9: rootfence.internal.v1.Adopt
 	(*Releases)(nil),          // 10: rootfence.internal.v1.Releases
 	(*RootRelease)(nil),       // 11: rootfence.internal.v1.RootRelease
-	(*PartitionLeaf)(nil),     // 12: rootfence.internal.v1.PartitionLeaf
-	(*apiv1.CarrierSpec)(nil), // 13: rootfence.v1.CarrierSpec
-	(*Adoption)(nil),          // 14: rootfence.internal.v1.Adoption
-	(*Rights)(nil),            // 15: rootfence.internal.v1.Rights
-	(*Release)(nil),           // 16: rootfence.internal.v1.Release
+	(*SuspensionStep)(nil),    // 12: rootfence.internal.v1.SuspensionStep
+	(*PartitionLeaf)(nil),     // 13: rootfence.internal.v1.PartitionLeaf
+	(*apiv1.CarrierSpec)(nil), // 14: rootfence.v1.CarrierSpec
+	(*Adoption)(nil),          // 15: rootfence.internal.v1.Adoption
+	(*Rights)(nil),            // 16: rootfence.internal.v1.Rights
+	(*Release)(nil),           // 17: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
 	2,  // 1: rootfence.internal.v1.FeedItem.grant:type_name -> rootfence.internal.v1.Grant
-	0,  // 2: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
-	12, // 3: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	13, // 4: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	9,  // 5: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
-	14, // 6: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	15, // 7: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	11, // 8: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	16, // 9: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 2: rootfence.internal.v1.FeedItem.suspension:type_name -> rootfence.internal.v1.SuspensionStep
+	0,  // 3: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
+	13, // 4: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	14, // 5: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	9,  // 6: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	15, // 7: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	16, // 8: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	11, // 9: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	17, // 10: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }
@@ -847,6 +860,7 @@ func file_rootfence_internal_v1_feed_proto_init() {
 	if File_rootfence_internal_v1_feed_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_lifecycle_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
 	file_rootfence_internal_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -49,6 +49,13 @@ type ShardEntry struct {
 	//	*ShardEntry_Archive
 	//	*ShardEntry_FileOlderRoots
 	//	*ShardEntry_NameHolders
+	//	*ShardEntry_RenewRoot
+	//	*ShardEntry_Expire
+	//	*ShardEntry_Finish
+	//	*ShardEntry_SetBlock
+	//	*ShardEntry_CopyBlock
+	//	*ShardEntry_Suspend
+	//	*ShardEntry_Resume
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -256,6 +263,69 @@ func (x *ShardEntry) GetNameHolders() *NameHolders {
 	return nil
 }
 
+func (x *ShardEntry) GetRenewRoot() *RenewRoot {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_RenewRoot); ok {
+			return x.RenewRoot
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Expire); ok {
+			return x.Expire
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetFinish() *Finish {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Finish); ok {
+			return x.Finish
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetSetBlock() *SetBlock {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_SetBlock); ok {
+			return x.SetBlock
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetCopyBlock() *BlockRecord {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_CopyBlock); ok {
+			return x.CopyBlock
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetSuspend() *Suspend {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Suspend); ok {
+			return x.Suspend
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetResume() *Resume {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -324,6 +394,34 @@ type ShardEntry_NameHolders struct {
 	NameHolders *NameHolders `protobuf:"bytes,86,opt,name=name_holders,json=nameHolders,proto3,oneof"`
 }
 
+type ShardEntry_RenewRoot struct {
+	RenewRoot *RenewRoot `protobuf:"bytes,100,opt,name=renew_root,json=renewRoot,proto3,oneof"`
+}
+
+type ShardEntry_Expire struct {
+	Expire *Expire `protobuf:"bytes,101,opt,name=expire,proto3,oneof"`
+}
+
+type ShardEntry_Finish struct {
+	Finish *Finish `protobuf:"bytes,102,opt,name=finish,proto3,oneof"`
+}
+
+type ShardEntry_SetBlock struct {
+	SetBlock *SetBlock `protobuf:"bytes,103,opt,name=set_block,json=setBlock,proto3,oneof"`
+}
+
+type ShardEntry_CopyBlock struct {
+	CopyBlock *BlockRecord `protobuf:"bytes,104,opt,name=copy_block,json=copyBlock,proto3,oneof"`
+}
+
+type ShardEntry_Suspend struct {
+	Suspend *Suspend `protobuf:"bytes,105,opt,name=suspend,proto3,oneof"`
+}
+
+type ShardEntry_Resume struct {
+	Resume *Resume `protobuf:"bytes,106,opt,name=resume,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -355,6 +453,20 @@ func (*ShardEntry_Archive) isShardEntry_Command() {}
 func (*ShardEntry_FileOlderRoots) isShardEntry_Command() {}
 
 func (*ShardEntry_NameHolders) isShardEntry_Command() {}
+
+func (*ShardEntry_RenewRoot) isShardEntry_Command() {}
+
+func (*ShardEntry_Expire) isShardEntry_Command() {}
+
+func (*ShardEntry_Finish) isShardEntry_Command() {}
+
+func (*ShardEntry_SetBlock) isShardEntry_Command() {}
+
+func (*ShardEntry_CopyBlock) isShardEntry_Command() {}
+
+func (*ShardEntry_Suspend) isShardEntry_Command() {}
+
+func (*ShardEntry_Resume) isShardEntry_Command() {}
 
 // Commands that are applied in order. Their time and manifest limit are those of the entry around them.
 type Batch struct {
@@ -1043,7 +1155,9 @@ type RootRecord struct {
 	// The shard's version when the epoch began, or 0 for version 1.
 	Version uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
 	// An ident.Layouts. Every epoch of an id has the same, so it must outlive each of them.
-	Layouts map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Layouts    map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TtlMs      uint32            `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Suspension *SuspensionRecord `protobuf:"bytes,101,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// The rest is set from the cut on.
 	Cut        *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
 	Carriers   uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
@@ -1069,8 +1183,10 @@ type RootRecord struct {
 	// The manifest, while it is recalled.
 	RecalledManifest []byte `protobuf:"bytes,58,opt,name=recalled_manifest,json=recalledManifest,proto3" json:"recalled_manifest,omitempty"`
 	Loss             *Loss  `protobuf:"bytes,59,opt,name=loss,proto3" json:"loss,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It finished or expired, and no key has revoked it since.
+	Unattended    bool `protobuf:"varint,102,opt,name=unattended,proto3" json:"unattended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RootRecord) Reset() {
@@ -1162,6 +1278,20 @@ func (x *RootRecord) GetVersion() uint32 {
 func (x *RootRecord) GetLayouts() map[string]uint32 {
 	if x != nil {
 		return x.Layouts
+	}
+	return nil
+}
+
+func (x *RootRecord) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *RootRecord) GetSuspension() *SuspensionRecord {
+	if x != nil {
+		return x.Suspension
 	}
 	return nil
 }
@@ -1276,6 +1406,13 @@ func (x *RootRecord) GetLoss() *Loss {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *RootRecord) GetUnattended() bool {
+	if x != nil {
+		return x.Unattended
+	}
+	return false
 }
 
 // As in Revocation.
@@ -1657,10 +1794,12 @@ type SinkRoot struct {
 	// Its shard archived it before this partition had started to archive.
 	Final bool `protobuf:"varint,55,opt,name=final,proto3" json:"final,omitempty"`
 	// Its rows have left the ledger for these extents. Of the fields above, only the grants mean anything.
-	Archived      bool      `protobuf:"varint,56,opt,name=archived,proto3" json:"archived,omitempty"`
-	Extents       []*Extent `protobuf:"bytes,57,rep,name=extents,proto3" json:"extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archived bool      `protobuf:"varint,56,opt,name=archived,proto3" json:"archived,omitempty"`
+	Extents  []*Extent `protobuf:"bytes,57,rep,name=extents,proto3" json:"extents,omitempty"`
+	// See SuspensionRecord.step.
+	SuspensionStep uint64 `protobuf:"varint,100,opt,name=suspension_step,json=suspensionStep,proto3" json:"suspension_step,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SinkRoot) Reset() {
@@ -1747,6 +1886,13 @@ func (x *SinkRoot) GetExtents() []*Extent {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *SinkRoot) GetSuspensionStep() uint64 {
+	if x != nil {
+		return x.SuspensionStep
+	}
+	return 0
 }
 
 type Grants struct {
@@ -1963,7 +2109,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xea\b\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x99\f\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -1986,7 +2132,16 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
 	"\aarchive\x187 \x01(\v2#.rootfence.internal.v1.ArchiveEntryH\x00R\aarchive\x12H\n" +
 	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRoots\x12G\n" +
-	"\fname_holders\x18V \x01(\v2\".rootfence.internal.v1.NameHoldersH\x00R\vnameHoldersB\t\n" +
+	"\fname_holders\x18V \x01(\v2\".rootfence.internal.v1.NameHoldersH\x00R\vnameHolders\x12A\n" +
+	"\n" +
+	"renew_root\x18d \x01(\v2 .rootfence.internal.v1.RenewRootH\x00R\trenewRoot\x127\n" +
+	"\x06expire\x18e \x01(\v2\x1d.rootfence.internal.v1.ExpireH\x00R\x06expire\x127\n" +
+	"\x06finish\x18f \x01(\v2\x1d.rootfence.internal.v1.FinishH\x00R\x06finish\x12>\n" +
+	"\tset_block\x18g \x01(\v2\x1f.rootfence.internal.v1.SetBlockH\x00R\bsetBlock\x12C\n" +
+	"\n" +
+	"copy_block\x18h \x01(\v2\".rootfence.internal.v1.BlockRecordH\x00R\tcopyBlock\x12:\n" +
+	"\asuspend\x18i \x01(\v2\x1e.rootfence.internal.v1.SuspendH\x00R\asuspend\x127\n" +
+	"\x06resume\x18j \x01(\v2\x1d.rootfence.internal.v1.ResumeH\x00R\x06resumeB\t\n" +
 	"\acommand\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.rootfence.internal.v1.ShardEntryR\aentries\"h\n" +
@@ -2039,7 +2194,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xac\t\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xac\n" +
+	"\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2051,7 +2207,11 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bholdings\x18\x06 \x03(\v2\x1e.rootfence.internal.v1.HoldingR\bholdings\x12#\n" +
 	"\rother_issuers\x18\x14 \x03(\tR\fotherIssuers\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\rR\aversion\x12H\n" +
-	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootRecord.LayoutsEntryR\alayouts\x122\n" +
+	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootRecord.LayoutsEntryR\alayouts\x12\x15\n" +
+	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12G\n" +
+	"\n" +
+	"suspension\x18e \x01(\v2'.rootfence.internal.v1.SuspensionRecordR\n" +
+	"suspension\x122\n" +
 	"\x03cut\x18\a \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12\x1a\n" +
 	"\bcarriers\x18\b \x01(\rR\bcarriers\x12\x1e\n" +
 	"\n" +
@@ -2070,7 +2230,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x12archived_revisions\x188 \x01(\rR\x11archivedRevisions\x12>\n" +
 	"\tresidence\x189 \x01(\x0e2 .rootfence.internal.v1.ResidenceR\tresidence\x12+\n" +
 	"\x11recalled_manifest\x18: \x01(\fR\x10recalledManifest\x12/\n" +
-	"\x04loss\x18; \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x1a9\n" +
+	"\x04loss\x18; \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x12\x1e\n" +
+	"\n" +
+	"unattended\x18f \x01(\bR\n" +
+	"unattended\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -2104,7 +2267,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xa3\x03\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcc\x03\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
@@ -2115,7 +2278,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\rindeterminate\x18\x05 \x01(\bR\rindeterminate\x12\x14\n" +
 	"\x05final\x187 \x01(\bR\x05final\x12\x1a\n" +
 	"\barchived\x188 \x01(\bR\barchived\x127\n" +
-	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x1aX\n" +
+	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12'\n" +
+	"\x0fsuspension_step\x18d \x01(\x04R\x0esuspensionStep\x1aX\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
@@ -2196,18 +2360,26 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*StoreRevisions)(nil),    // 38: rootfence.internal.v1.StoreRevisions
 	(*ArchiveEntry)(nil),      // 39: rootfence.internal.v1.ArchiveEntry
 	(*Empty)(nil),             // 40: rootfence.internal.v1.Empty
-	(*apiv1.CarrierSpec)(nil), // 41: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 42: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 43: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 44: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),         // 45: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 46: rootfence.internal.v1.Location
-	(Residence)(0),            // 47: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 48: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 49: rootfence.v1.Survivor
-	(*Release)(nil),           // 50: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 51: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 52: rootfence.internal.v1.Extent
+	(*RenewRoot)(nil),         // 41: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 42: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 43: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 44: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 45: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 46: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 47: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 48: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 49: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 50: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 51: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 52: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 53: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 54: rootfence.internal.v1.Location
+	(Residence)(0),            // 55: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 56: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 57: rootfence.v1.Survivor
+	(*Release)(nil),           // 58: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 59: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 60: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2227,41 +2399,49 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	39, // 14: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
 	40, // 15: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
 	9,  // 16: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	0,  // 17: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 18: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 19: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 20: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	41, // 21: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 22: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	42, // 23: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	43, // 24: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 25: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 26: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 27: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	44, // 28: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 29: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 30: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	45, // 31: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 32: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	46, // 33: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	47, // 34: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	48, // 35: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	49, // 36: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	43, // 37: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	50, // 38: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	51, // 39: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 40: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 41: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	52, // 42: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	29, // 43: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 44: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 45: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 46: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	41, // 17: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	42, // 18: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	43, // 19: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	44, // 20: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	45, // 21: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	46, // 22: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	47, // 23: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	0,  // 24: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 25: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 26: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 27: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	48, // 28: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 29: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	49, // 30: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	50, // 31: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 32: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 33: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 34: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	51, // 35: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 36: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 37: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	52, // 38: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	53, // 39: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 40: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	54, // 41: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	55, // 42: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	56, // 43: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	57, // 44: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	50, // 45: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	58, // 46: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	59, // 47: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 48: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 49: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	60, // 50: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	29, // 51: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 52: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 53: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 54: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2271,6 +2451,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	}
 	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_feed_proto_init()
+	file_rootfence_internal_v1_lifecycle_proto_init()
 	file_rootfence_internal_v1_outbox_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
@@ -2292,6 +2473,13 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Archive)(nil),
 		(*ShardEntry_FileOlderRoots)(nil),
 		(*ShardEntry_NameHolders)(nil),
+		(*ShardEntry_RenewRoot)(nil),
+		(*ShardEntry_Expire)(nil),
+		(*ShardEntry_Finish)(nil),
+		(*ShardEntry_SetBlock)(nil),
+		(*ShardEntry_CopyBlock)(nil),
+		(*ShardEntry_Suspend)(nil),
+		(*ShardEntry_Resume)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

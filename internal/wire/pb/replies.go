@@ -29,6 +29,17 @@ func (*AwaitFinal) ReplyType() *RootDetails     { return nil }
 func (*StoreRevisions) ReplyType() *Empty       { return nil }
 func (*ListUnsigned) ReplyType() *UnsignedPage  { return nil }
 
+// Requests that renew, finish, block and suspend roots. The last goes to a partition.
+
+func (*RenewRoot) ReplyType() *apiv1.RenewResponse { return nil }
+func (*Finish) ReplyType() *Revocations            { return nil }
+func (*SetBlock) ReplyType() *BlockRecord          { return nil }
+func (*BlockRecord) ReplyType() *BlockRecord       { return nil }
+func (*ListBlocks) ReplyType() *Blocks             { return nil }
+func (*Suspend) ReplyType() *SuspensionStates      { return nil }
+func (*Resume) ReplyType() *SuspensionStates       { return nil }
+func (*AwaitSteps) ReplyType() *StepsReached       { return nil }
+
 // Requests to an authority shard, from another group.
 
 func (*Enroll) ReplyType() *SpawnReplies       { return nil }

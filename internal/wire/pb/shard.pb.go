@@ -71,7 +71,10 @@ type Authorize struct {
 	Actor    string            `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
 	Rights   *Rights           `protobuf:"bytes,6,opt,name=rights,proto3" json:"rights,omitempty"`
 	// Only in the shard's own log: what its leader chose for a first epoch.
-	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Layouts map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TtlMs   uint32            `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Only in the shard's own log, for an epoch that expires: the time on the shard's clock.
+	ClockMs       int64 `protobuf:"varint,101,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +156,20 @@ func (x *Authorize) GetLayouts() map[string]uint32 {
 		return x.Layouts
 	}
 	return nil
+}
+
+func (x *Authorize) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Authorize) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 // Whose roots a key may use, besides its own.
@@ -2135,7 +2152,7 @@ var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
-	"\x05Empty\"\xaf\x03\n" +
+	"\x05Empty\"\xe1\x03\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\rR\n" +
@@ -2144,7 +2161,9 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2,.rootfence.internal.v1.Authorize.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x125\n" +
 	"\x06rights\x18\x06 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12G\n" +
-	"\alayouts\x18F \x03(\v2-.rootfence.internal.v1.Authorize.LayoutsEntryR\alayouts\x1a9\n" +
+	"\alayouts\x18F \x03(\v2-.rootfence.internal.v1.Authorize.LayoutsEntryR\alayouts\x12\x15\n" +
+	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12\x19\n" +
+	"\bclock_ms\x18e \x01(\x03R\aclockMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +

@@ -13,6 +13,17 @@ import (
 // Unfinished are the states of the epochs that a revoke by labels or issuer takes.
 var Unfinished = []string{"live", "cut", "fenced"}
 
+// Who has revoked an epoch that finished or expired. No key can have such a name.
+const (
+	ByItself = "(itself)"
+	ByExpiry = "(expiry)"
+)
+
+// Unattended reports that the epoch finished or expired.
+func Unattended(r *apiv1.Revocation) bool {
+	return r.GetRevokedBy() == ByItself || r.GetRevokedBy() == ByExpiry
+}
+
 // Describe says how far a revoke has come and what it has not stopped, as in
 // "fenced, with 3 calls that may still land".
 func Describe(r *apiv1.Revocation) string {
@@ -26,6 +37,9 @@ func Describe(r *apiv1.Revocation) string {
 func State(r *apiv1.Revocation) string {
 	if r.GetUnconfirmed() {
 		return "unconfirmed"
+	}
+	if r.GetSuspension() != nil {
+		return "suspended"
 	}
 	return r.GetState()
 }
@@ -58,7 +72,7 @@ func stage(r *apiv1.Revocation) string {
 	some := func(services []string) string { return phrase.SomeOf(services, func(s string) string { return s }) }
 	switch {
 	case len(unfenced) == 0:
-		return r.GetState()
+		return State(r)
 	case len(r.FencedServices) == 0:
 		return "cut, but effects may still land at " + some(unfenced)
 	}

@@ -23,6 +23,7 @@ var statusOf = map[reason.Reason]statuses{
 	reason.StaleView:       {codes.Unavailable, http.StatusServiceUnavailable},
 	reason.Overloaded:      {codes.ResourceExhausted, http.StatusTooManyRequests},
 	reason.Unavailable:     {codes.Unavailable, http.StatusServiceUnavailable},
+	reason.Suspended:       {codes.Unavailable, http.StatusServiceUnavailable},
 	reason.OutcomeUnknown:  {codes.DeadlineExceeded, http.StatusGatewayTimeout},
 	reason.InProgress:      {codes.Aborted, http.StatusConflict},
 	reason.Pending:         {codes.DeadlineExceeded, http.StatusGatewayTimeout},

@@ -4,6 +4,16 @@ import type { SecureContextOptions } from "node:tls";
 import { Cluster } from "./cluster.js";
 import { kindOf, messageOf, RootfenceError, reasonOf, retry } from "./errors.js";
 import { Guard } from "./guard.js";
+import type { Block, NewRoot, ResumeRequest, SuspendRequest, Suspension } from "./lifecycle.js";
+import {
+  checkedTtl,
+  readAnyRevocations,
+  readBlocks,
+  readExpiry,
+  readResumed,
+  readSuspensions,
+  selectionRequest,
+} from "./lifecycle.js";
 import { type Effect, type Json, payloadOf, type Receipt, readReceipt, unreadable } from "./messages.js";
 import type { Activity, IncidentDetail, IncidentFilter, IncidentList } from "./oversight.js";
 import { readActivity, readBundle, readIncidentDetail, readIncidents } from "./oversight.js";
@@ -90,11 +100,24 @@ export class Client {
   }
 
   /** Creates a root, or gets a live one's token again. The client's key needs the issuer role. */
-  async createRoot(
-    { root, services, labels }: { root: string; services: readonly string[]; labels?: Record<string, string> },
-    options: CallOptions = {},
-  ): Promise<RootGrant> {
-    return persist(() => this.#authority("CreateRoot", { root, services, labels }).then(readGrant), options);
+  async createRoot({ root, services, labels, ttlMs }: NewRoot, options: CallOptions = {}): Promise<RootGrant> {
+    const request = { root, services, labels, ttlMs: checkedTtl(ttlMs) };
+    return persist(() => this.#authority("CreateRoot", request).then(readGrant), options);
+  }
+
+  /**
+   * Lets a root live for `ttlMs` from now, or as long as at its creation, and returns when it expires.
+   * The client's key needs the issuer role. REVOKED means that it came too late.
+   */
+  async renew(root: RootEpoch, options: CallOptions & { ttlMs?: number } = {}): Promise<Date> {
+    const request = { ...epochRequest(root), ttlMs: checkedTtl(options.ttlMs) };
+    return persist(() => this.#authority("Renew", request).then(readExpiry), options);
+  }
+
+  /** Ends a run with its root's own token, and no key. It is a revoke, and resolves and rejects as that does. */
+  async finish(token: string, options: CallOptions = {}): Promise<Revocation> {
+    parseToken(token);
+    return this.#acknowledged("Finish", { token }, (reply) => readRevocations(reply)[0] as Revocation, options);
   }
 
   /** Starts the epoch after a revoked one. The client's key needs the issuer role. */
@@ -124,26 +147,35 @@ export class Client {
    * means FORCED, or still PENDING after `retryForMs`, and the revoke then goes on in the cluster.
    */
   async revoke(request: RevokeRequest, options: CallOptions = {}): Promise<Revocation[]> {
-    // Other fields go along, so that the node refuses a misspelt one, which might have narrowed the revoke.
-    const body = {
-      ...request,
-      roots: request.roots?.map(epochRequest),
-      requestId: request.requestId || randomUUID(),
-      waitMs: revokeStepMs,
-    };
-    let unacknowledged: NotAcknowledged | undefined;
-    const remember = (error: unknown) => {
-      if (error instanceof RootfenceError && ["PENDING", "FORCED"].includes(error.reason)) {
-        unacknowledged = new NotAcknowledged(error);
-      }
-      throw error;
-    };
-    try {
-      return await persist(() => this.#authority("Revoke", body).then(readRevocations, remember), options);
-    } catch (error) {
-      // A later failure must not hide that the roots are already cut.
-      throw unacknowledged ?? error;
-    }
+    const read = request.block ? readAnyRevocations : readRevocations;
+    return this.#acknowledged("Revoke", selectionRequest(request), read, options);
+  }
+
+  /**
+   * Lifts the block of exactly these labels, and returns the others that still refuse a root with them.
+   * This and the next two calls need the revoker role.
+   */
+  async unblock(labels: Record<string, string>, options: CallOptions = {}): Promise<Block[]> {
+    const request = { labels, requestId: randomUUID() };
+    return persist(() => this.#authority("Unblock", request).then((reply) => readBlocks(reply.remaining)), options);
+  }
+
+  /**
+   * Pauses roots. It resolves once nothing can commit under them until they are resumed.
+   * NotAcknowledged means that effects may still land. Epochs that are revoked are not in the list.
+   */
+  async suspend(request: SuspendRequest, options: CallOptions = {}): Promise<Suspension[]> {
+    return this.#acknowledged("Suspend", selectionRequest(request), readSuspensions, options);
+  }
+
+  /** Lets suspended roots go on, and returns those that can act now. It never undoes a revoke. */
+  async resume(request: ResumeRequest, options: CallOptions = {}): Promise<RootEpoch[]> {
+    return this.#acknowledged("Resume", selectionRequest(request), readResumed, options);
+  }
+
+  /** Lists the blocks that stand, newest first. The client's key needs the auditor or the revoker role. */
+  async listBlocks(options: CallOptions = {}): Promise<Block[]> {
+    return this.#read("ListBlocks", {}, (reply) => readBlocks(reply.blocks), options);
   }
 
   /** Says how far a revoke has come. The client's key needs the auditor or the revoker role. */
@@ -199,6 +231,24 @@ export class Client {
     return retry(() => this.#authority(method, request).then(read), options.retryForMs ?? defaultRetryForMs);
   }
 
+  /** Repeats a call that may be PENDING. */
+  async #acknowledged<T>(method: string, request: Json, read: (reply: Json) => T, options: CallOptions): Promise<T> {
+    const body = { ...request, waitMs: revokeStepMs };
+    let unacknowledged: NotAcknowledged | undefined;
+    const remember = (error: unknown) => {
+      if (error instanceof RootfenceError && ["PENDING", "FORCED"].includes(error.reason)) {
+        unacknowledged = new NotAcknowledged(error);
+      }
+      throw error;
+    };
+    try {
+      return await persist(() => this.#authority(method, body).then(read, remember), options);
+    } catch (error) {
+      // A later failure must not hide that the roots are already cut or changed.
+      throw unacknowledged ?? error;
+    }
+  }
+
   #authority(method: string, request: Json): Promise<Json> {
     return this.#cluster.attempt(authority, `Authority/${method}`, request, this.#key);
   }
@@ -209,7 +259,7 @@ async function persist<T>(attempt: () => Promise<T>, { retryForMs = defaultRetry
   let uncertain = false;
   const again = (reason: string) => {
     uncertain ||= kindOf(reason) === "unknown";
-    return kindOf(reason) !== "final";
+    return kindOf(reason) !== "final" && reason !== "SUSPENDED";
   };
   try {
     return await retry(attempt, retryForMs, again);

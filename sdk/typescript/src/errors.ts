@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 /** final: repeating is of no use. retryable: nothing happened. unknown: ask again with the same key. */
 export type Kind = "final" | "retryable" | "unknown";
 
-const retryable = ["STALE_VIEW", "OVERLOADED", "UNAVAILABLE"];
+const retryable = ["STALE_VIEW", "OVERLOADED", "UNAVAILABLE", "SUSPENDED"];
 const final = [
   "REVOKED",
   "KEY_REUSED",
@@ -48,9 +48,9 @@ export function messageOf(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
 
-/** Reports whether the same call, from the same holder, may succeed later. */
+/** Reports whether the same call, from the same holder, may succeed soon. A suspension waits for a person. */
 export function isTransient(reason: string): boolean {
-  return kindOf(reason) === "retryable" || reason === "OUTCOME_UNKNOWN";
+  return (kindOf(reason) === "retryable" && reason !== "SUSPENDED") || reason === "OUTCOME_UNKNOWN";
 }
 
 export function warn(message: string): void {

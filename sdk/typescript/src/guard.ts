@@ -146,7 +146,7 @@ export class Guard {
       if (!lost || reason === "REVOKED") throw error;
       // Even after a refusal, the copy that got no answer may be on its way.
       await this.#finishLater("Admit", { ...request, giveUp: true });
-      if (reason === "IN_PROGRESS" || reason === "KEY_REUSED") throw error;
+      if (reason === "IN_PROGRESS" || reason === "KEY_REUSED" || reason === "SUSPENDED") throw error;
       throw failure("OUTCOME_UNKNOWN", "the sink did not say whether it admitted the effect", error);
     }
   }

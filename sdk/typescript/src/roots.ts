@@ -22,6 +22,8 @@ export interface RevokeRequest {
   reason: string;
   /** A later call with the same id means the same epochs, whatever has been created since. */
   requestId?: string;
+  /** With `labels` alone: no root with them can be created until `unblock`, and none need match yet. */
+  block?: boolean;
 }
 
 /** A carrier that a revoke has not stopped, or not provably. */
@@ -74,7 +76,7 @@ export interface Certificate {
   final: boolean;
 }
 
-/** PENDING or FORCED: every epoch is cut, and at least one is not acknowledged. */
+/** PENDING or FORCED: every epoch is cut, suspended or resumed, and at least one is not acknowledged. */
 export class NotAcknowledged extends RootfenceError {
   readonly revocations: Revocation[];
 

@@ -7,6 +7,7 @@ import ssl
 import sys
 import threading
 import time
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
@@ -86,6 +87,20 @@ def revoke(root: str, once: bool) -> dict[str, object]:
         return {"reason": error.reason, "kind": error.kind, "revocations": list(map(summary, error.revocations))}
 
 
+def perform_in_lifecycle(op: str, root: RootEpoch, request: Any) -> dict[str, object]:
+    labels = {"user": root.root}
+    calls: dict[str, Callable[[], list[str]]] = {
+        "renew": lambda: [client.renew(root, ttl=0.05 if request["once"] else None).isoformat()],
+        "finish": lambda: [client.finish(request["token"]).reason],
+        "suspend": lambda: [f"{s.root} {s.number} {s.reason}" for s in client.suspend(root, reason="a test")],
+        "resume": lambda: [each.root for each in client.resume(root.root)],
+        "block": lambda: [r.root for r in client.revoke(labels=labels, block=True, reason="a test")],
+        "blocks": lambda: [f"{b.labels['user']} {b.reason}" for b in client.list_blocks()],
+        "unblock": lambda: [b.reason for b in client.unblock(labels)],
+    }
+    return {"lines": calls[op]()}
+
+
 def perform(request: Any) -> dict[str, object]:
     root = RootEpoch(request["key"], request["epoch"])
     match request["op"]:
@@ -99,6 +114,10 @@ def perform(request: Any) -> dict[str, object]:
                 return {"result": response.read().decode()}
         case "create":
             return vars(client.create_root(root.root, [request["service"]], labels={"made by": "a driver"}))
+        case "mortal":
+            return vars(client.create_root(root.root, [request["service"]], labels={"user": root.root}, ttl=3600))
+        case "renew" | "finish" | "suspend" | "resume" | "block" | "blocks" | "unblock":
+            return perform_in_lifecycle(request["op"], root, request)
         case "reauthorize":
             return vars(client.reauthorize(root))
         case "rebind":

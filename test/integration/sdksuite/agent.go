@@ -34,6 +34,8 @@ type request struct {
 	// "post" sends to the URL in Key, with the client for a protected API whose proxy is Proxy.
 	// "create", "reauthorize", "rebind", "revoke" and "certificate" are for the root named Key, and Epoch.
 	// "activity" is for that root too. "incident" fetches the one whose reason has Key, and its bundle.
+	// "mortal", "renew", "suspend" and "resume" are for it as well, and "finish" takes Token.
+	// "block", "blocks" and "unblock" are about the label user=Key.
 	Op      string `json:"op"`
 	Token   string `json:"token"`
 	Service string `json:"service"`

@@ -89,6 +89,20 @@ async function incident(contains: string): Promise<object> {
   return { lines: revocations.map((r) => `${revokedBy}: ${r.root} ${r.state}`), bundle };
 }
 
+function lifecycle({ key: root, epoch, token, once }: Request): Record<string, () => Promise<string[]>> {
+  const [labels, reason] = [{ user: root }, "a test"];
+  return {
+    renew: async () => [(await client.renew({ root, epoch }, once ? { ttlMs: 50 } : {})).toISOString()],
+    finish: async () => [(await client.finish(token)).reason],
+    suspend: async () =>
+      (await client.suspend({ roots: [{ root, epoch }], reason })).map((s) => `${s.root} ${s.number} ${s.reason}`),
+    resume: async () => (await client.resume({ roots: [root] })).map((each) => each.root),
+    block: async () => (await client.revoke({ labels, block: true, reason })).map((r) => r.root),
+    blocks: async () => (await client.listBlocks()).map((b) => `${b.labels.user} ${b.reason}`),
+    unblock: async () => (await client.unblock(labels)).map((b) => b.reason),
+  };
+}
+
 async function perform(request: Request): Promise<object> {
   const { op, key: root, epoch } = request;
   if (op === "answer") return guardAnswer(request);
@@ -99,6 +113,10 @@ async function perform(request: Request): Promise<object> {
   }
   if (op === "create")
     return client.createRoot({ root, services: [request.service], labels: { "made by": "a driver" } });
+  if (op === "mortal")
+    return client.createRoot({ root, services: [request.service], labels: { user: root }, ttlMs: 3_600_000 });
+  const step = lifecycle(request)[op];
+  if (step) return { lines: await step() };
   if (op === "reauthorize") return client.reauthorize({ root, epoch });
   if (op === "rebind") return { rebound: await client.rebind(request.carriers, { root, epoch }) };
   if (op === "revoke") return revoke(root, request.once);

@@ -24,6 +24,8 @@ type Root struct {
 	// ending is the first status that said that its revoke had ended.
 	ending *apiv1.Revocation
 
+	suspensions suspensions
+
 	findings  map[string]finding
 	envelope  string
 	revisions revisions

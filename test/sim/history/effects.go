@@ -132,6 +132,8 @@ func (h *History) answered(e *Effect, payload string, a Answer) {
 		if !e.wonBy(payload) && (e.deed != nil || e.Receipt != nil) {
 			e.Answers++
 		}
+	case errors.Is(a.Err, reason.Suspended):
+		e.Carrier.refuseForNow()
 	case errors.Is(a.Err, reason.Revoked):
 		e.Carrier.refuseFinally(h.now())
 		at := e.Carrier.revokedAt[e.Service]
@@ -210,6 +212,8 @@ func (h *History) checkAuthority(e *Effect, id ident.Root, sent time.Duration, d
 		Violate(Truthful, "%s ran under %s, and its rebind to that root was refused", e, id)
 	case d != nil && root.ended.before(d.at) && (!abandoned || !root.forced):
 		Violate(P1, "%s happened at %v under %s, whose revoke ended at %v", e, d.at, root, root.ended.at)
+	case d != nil && root.suspensions.heldAt(d.at):
+		Violate(Paused, "%s happened at %v under %s", e, d.at, root)
 	case root.cut.before(sent - h.lease):
 		Violate(P2, "%s was sent at %v and accepted under %s, more than a lease after its cut at %v",
 			e, sent, root, root.cut.at)

@@ -1,12 +1,14 @@
 package main
 
+import "slices"
+
 const (
 	shard   = "internal/core/authority/"
 	sink    = "internal/core/sink/"
 	restart = "internal/replica/restart.go"
 )
 
-var mutants = append(rules, archiveMutants...)
+var mutants = slices.Concat(rules, archiveMutants, lifecycleMutants)
 
 var rules = []mutant{
 	// The rules of model/grow.pml. The tests of packages token and certificate hold the other two.

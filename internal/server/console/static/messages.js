@@ -9,9 +9,10 @@
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
- *   unconfirmed: boolean, incomplete: boolean}} Revocation
+ *   unconfirmed: boolean, incomplete: boolean, suspension?: Suspension | null}} Revocation
+ * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string}} Suspension
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
- *   revocation: Revocation}} Root
+ *   revocation: Revocation, expiresAt: string}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter
  * @typedef {RootEpoch & {attemptId: string, service: string, carrier: string, key: string, operation: string,
  *   ageMs: string, fenced: boolean, overdue: boolean}} Permit
@@ -61,6 +62,8 @@
  *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true, explainWaits: boolean} |
  *     {roots: RootEpoch[], reason: string, waitMs: number},
  *     {revocations: Revocation[]}],
+ *   "Authority/Suspend": [{roots: RootEpoch[], reason: string, requestId: string}, {suspensions: Suspension[]}],
+ *   "Authority/Resume": [{roots: RootEpoch[], suspension: number}, {}],
  *   "Authority/ListPermits": [{dueOnly: boolean}, {permits: Permit[], unreachable: string[], nextPageToken: string}],
  *   "Authority/GetActivity": [RootEpoch & {carrier: string}, Activity],
  *   "Authority/ListIncidents": [{contains: string, untilMs: number}, {incidents: Incident[], more: boolean}],

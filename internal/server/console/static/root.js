@@ -11,6 +11,7 @@ import { hasStopped, learnHolders } from "./holders.js";
 import { address, epochParameters, readEpochs } from "./links.js";
 import { isFinal, progress } from "./progress.js";
 import { stateBadges } from "./survivors.js";
+import { suspensionView } from "./suspend.js";
 import { carrierTree } from "./tree.js";
 import { onChange, watch } from "./watch.js";
 import { card, facts, heading, labelChips, muted, named, notice } from "./widgets.js";
@@ -27,7 +28,8 @@ export async function rootPage(page, signal, query) {
     el("div", "slot"),
   ];
   const [effects, search] = [el("div", "stack slot"), el("div", "slot")];
-  fill(page, search, top, effects, evidence);
+  const pause = suspensionView(signal);
+  fill(page, search, top, pause.elements, effects, evidence);
   const carrier = query.get("carrier") ?? "";
   const showActivity = activityView();
   const manifest = card("Carriers");
@@ -45,6 +47,7 @@ export async function rootPage(page, signal, query) {
     const root = newest.epoch === wanted.epoch ? newest : await call("Authority/GetRoot", wanted, signal);
     const { revocation } = root;
     const live = revocation.state === "live";
+    pause.show(root);
     const holders = await learnHolders([...revocation.survivors, ...shown], signal);
     await updateTop([root, newest, holders], () => {
       refill(top, title(root), newest.epoch > root.epoch && newerEpoch(newest), el("section", "card", rootFacts(root)));
@@ -122,7 +125,7 @@ function newerEpoch(newest) {
 }
 
 /** @param {Root} root */
-function rootFacts({ issuer, createdAt, services, labels, revocation }) {
+function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt }) {
   /** @param {string} when @param {string} who */
   const deed = (when, who) => [time(when), el("div", "muted", "by ", named(who))];
   /** @type {[string, Child | Child[]][]} */
@@ -131,6 +134,14 @@ function rootFacts({ issuer, createdAt, services, labels, revocation }) {
     ["Labels", Object.keys(labels).length > 0 ? labelChips(labels) : muted("none")],
     ["Created", deed(createdAt, issuer)],
   ];
+  if (expiresAt) entries.push(["Expires", [time(expiresAt), el("div", "muted", "unless it is renewed")]]);
+  if (revocation.suspension) {
+    const { suspendedAt, suspendedBy, reason } = revocation.suspension;
+    entries.push(
+      ["Suspended", deed(suspendedAt, suspendedBy)],
+      ["Reason", reason ? named(reason) : muted("none given")],
+    );
+  }
   if (revocation.state !== "live") {
     entries.push(
       ["Revoked", deed(revocation.revokedAt, revocation.revokedBy)],

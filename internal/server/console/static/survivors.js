@@ -13,8 +13,8 @@ const COMMANDS_PER_STEP = 3;
 export const total = (revocations, field) => revocations.reduce((sum, r) => sum + r[field], 0);
 
 /** An epoch's state, and what its revoke has not stopped. @param {Revocation} revocation */
-export const stateBadges = ({ state, unconfirmed, rebound, indeterminate, openPermits }) => [
-  unconfirmed ? badge("caution", "unconfirmed") : status(state),
+export const stateBadges = ({ state, unconfirmed, suspension, rebound, indeterminate, openPermits }) => [
+  unconfirmed || suspension ? badge("caution", suspension ? "suspended" : "unconfirmed") : status(state),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),

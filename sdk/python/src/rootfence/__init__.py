@@ -8,6 +8,7 @@ from ._classify import is_read_method, kind_of_status
 from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
 from ._guard import Guard, NotDone, ResultLost
+from ._lifecycle import Block, Suspension
 from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
 from ._oversight import Activity, Call, CarrierActivity, Incident, IncidentList
 from ._protected import protected_opener
@@ -18,6 +19,7 @@ __all__ = [
     "Activity",
     "AnswerKind",
     "Attempt",
+    "Block",
     "Call",
     "Carrier",
     "CarrierActivity",
@@ -40,6 +42,7 @@ __all__ = [
     "RootEpoch",
     "RootGrant",
     "Survivor",
+    "Suspension",
     "Token",
     "Wait",
     "is_read_method",

@@ -11,6 +11,17 @@ from typing import Literal, Self, TypeVar
 from ._cluster import Cluster
 from ._errors import Error, retry
 from ._guard import Guard
+from ._lifecycle import (
+    Block,
+    Suspension,
+    read_any_revocations,
+    read_blocks,
+    read_expiry,
+    read_resumed,
+    read_suspensions,
+    selection_request,
+    ttl_request,
+)
 from ._messages import Json, Receipt, read_receipt, to_base64, to_bytes, unreadable
 from ._oversight import (
     Activity,
@@ -104,16 +115,33 @@ class Client:
         services: Sequence[str],
         *,
         labels: Mapping[str, str] | None = None,
+        ttl: float | None = None,
         retry_for: float = _RETRY_FOR,
     ) -> RootGrant:
-        """Create a root, or get a live one's token again. The client's key needs the issuer role."""
-        request = {"root": root, "services": list(services), "labels": dict(labels or {})}
+        """Create a root, or get a live one's token again. The client's key needs the issuer role.
+
+        With `ttl`, it is revoked after that many seconds unless it is renewed.
+        """
+        request = {"root": root, "services": list(services), "labels": dict(labels or {}), **ttl_request(ttl)}
         return _persist(lambda: read_grant(self._authority("CreateRoot", request)), retry_for)
 
     def reauthorize(self, revoked: RootEpoch, *, retry_for: float = _RETRY_FOR) -> RootGrant:
         """Start the epoch after a revoked one. The client's key needs the issuer role."""
         request = {"root": revoked.root, "afterEpoch": revoked.epoch}
         return _persist(lambda: read_grant(self._authority("Reauthorize", request)), retry_for)
+
+    def renew(self, root: RootEpoch, *, ttl: float | None = None, retry_for: float = _RETRY_FOR) -> datetime:
+        """Let a root live for `ttl` seconds from now, or as long as at its creation, and return when it expires.
+
+        The client's key needs the issuer role. REVOKED means that it came too late.
+        """
+        request = {**epoch_request(root), **ttl_request(ttl)}
+        return _persist(lambda: read_expiry(self._authority("Renew", request)), retry_for)
+
+    def finish(self, token: str, *, retry_for: float = _RETRY_FOR) -> Revocation:
+        """End a run with its root's own token, and no key. It is a revoke, and returns and raises as that does."""
+        parse_token(token)
+        return self._acknowledged("Finish", {"token": token}, read_revocations, retry_for)[0]
 
     def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> list[str]:
         """Put carriers, named by id, under another root too. The client's key needs the issuer role.
@@ -140,6 +168,7 @@ class Client:
         reason: str,
         labels: Mapping[str, str] | None = None,
         issuer: str = "",
+        block: bool = False,
         request_id: str = "",
         retry_for: float = _RETRY_FOR,
     ) -> list[Revocation]:
@@ -148,33 +177,56 @@ class Client:
         It returns only once all are acknowledged. Look at each one's `rebound` and `indeterminate`. NotAcknowledged
         means FORCED, or still PENDING after `retry_for` seconds, and the revoke then goes on in the cluster.
         A later call with the same `request_id` means the same epochs, whatever has been created since.
+        With `block`, no root with the `labels` can be created until `unblock`, and none need match yet.
         """
-        request = {
-            "roots": [epoch_request(root) for root in roots],
-            "labels": dict(labels or {}),
-            "issuer": issuer,
-            "reason": reason,
-            "requestId": request_id or secrets.token_urlsafe(16),
-            "waitMs": round(1000 * _REVOKE_STEP),
-        }
-        unacknowledged: NotAcknowledged | None = None
+        request = {**selection_request(roots, labels, issuer, request_id), "reason": reason}
+        if block:
+            return self._acknowledged("Revoke", {**request, "block": True}, read_any_revocations, retry_for)
+        return self._acknowledged("Revoke", request, read_revocations, retry_for)
 
-        def attempt() -> list[Revocation]:
-            nonlocal unacknowledged
-            try:
-                return read_revocations(self._authority("Revoke", request))
-            except Error as error:
-                if error.reason in ("PENDING", "FORCED"):
-                    unacknowledged = NotAcknowledged(error.reason, error.message, error.details)
-                raise
+    def unblock(self, labels: Mapping[str, str], *, retry_for: float = _RETRY_FOR) -> list[Block]:
+        """Lift the block of exactly these labels, and return the others that still refuse a root with them.
 
-        try:
-            return _persist(attempt, retry_for)
-        except Error as error:
-            # A later failure must not hide that the roots are already cut.
-            if unacknowledged:
-                raise unacknowledged from error
-            raise
+        This and the next two calls need the revoker role.
+        """
+        request = {"labels": dict(labels), "requestId": secrets.token_urlsafe(16)}
+        return _persist(lambda: read_blocks(self._authority("Unblock", request), "remaining"), retry_for)
+
+    def suspend(
+        self,
+        *roots: str | RootEpoch,
+        reason: str,
+        labels: Mapping[str, str] | None = None,
+        issuer: str = "",
+        request_id: str = "",
+        retry_for: float = _RETRY_FOR,
+    ) -> list[Suspension]:
+        """Pause roots, named as for `revoke`. It returns once nothing can commit under them until they are resumed.
+
+        NotAcknowledged means that effects may still land. Epochs that are revoked are not in the list.
+        """
+        request = {**selection_request(roots, labels, issuer, request_id), "reason": reason}
+        return self._acknowledged("Suspend", request, read_suspensions, retry_for)
+
+    def resume(
+        self,
+        *roots: str | RootEpoch,
+        labels: Mapping[str, str] | None = None,
+        issuer: str = "",
+        suspension: int = 0,
+        request_id: str = "",
+        retry_for: float = _RETRY_FOR,
+    ) -> list[RootEpoch]:
+        """Let suspended roots go on, and return those that can act now. It never undoes a revoke.
+
+        With one epoch and the number of its `suspension`, it ends that one and no later one.
+        """
+        request = {**selection_request(roots, labels, issuer, request_id), "suspension": suspension}
+        return self._acknowledged("Resume", request, read_resumed, retry_for)
+
+    def list_blocks(self, *, retry_for: float = _RETRY_FOR) -> list[Block]:
+        """List the blocks that stand, newest first. The client's key needs the auditor or the revoker role."""
+        return retry(lambda: read_blocks(self._authority("ListBlocks", {}), "blocks"), retry_for)
 
     def get_revocation(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Revocation:
         """Say how far a revoke has come. The client's key needs the auditor or the revoker role."""
@@ -230,6 +282,28 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _acknowledged(self, method: str, request: Json, read: Callable[[Json], T], seconds: float) -> T:
+        """Repeat a call that may be PENDING."""
+        request = {**request, "waitMs": round(1000 * _REVOKE_STEP)}
+        unacknowledged: NotAcknowledged | None = None
+
+        def attempt() -> T:
+            nonlocal unacknowledged
+            try:
+                return read(self._authority(method, request))
+            except Error as error:
+                if error.reason in ("PENDING", "FORCED"):
+                    unacknowledged = NotAcknowledged(error.reason, error.message, error.details)
+                raise
+
+        try:
+            return _persist(attempt, seconds)
+        except Error as error:
+            # A later failure must not hide that the roots are already cut or changed.
+            if unacknowledged:
+                raise unacknowledged from error
+            raise
+
     def _authority(self, method: str, request: Json) -> Json:
         return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key)
 
@@ -241,7 +315,7 @@ def _persist(attempt: Callable[[], T], seconds: float) -> T:
     def again(error: Error) -> bool:
         nonlocal uncertain
         uncertain = uncertain or error.kind == "unknown"
-        return error.kind != "final"
+        return error.kind != "final" and error.reason != "SUSPENDED"
 
     try:
         return retry(attempt, seconds, again)

@@ -8,7 +8,7 @@ from typing import Any, Literal, TypeVar
 Kind = Literal["final", "retryable", "unknown"]
 T = TypeVar("T")
 
-_RETRYABLE = {"STALE_VIEW", "OVERLOADED", "UNAVAILABLE"}
+_RETRYABLE = {"STALE_VIEW", "OVERLOADED", "UNAVAILABLE", "SUSPENDED"}
 _FINAL = {
     "REVOKED",
     "KEY_REUSED",
@@ -49,8 +49,8 @@ class Error(Exception):
 
 
 def is_transient(error: Error) -> bool:
-    """Report whether the same call, from the same holder, may succeed later."""
-    return error.kind == "retryable" or error.reason == "OUTCOME_UNKNOWN"
+    """Report whether the same call, from the same holder, may succeed soon. A suspension waits for a person."""
+    return (error.kind == "retryable" and error.reason != "SUSPENDED") or error.reason == "OUTCOME_UNKNOWN"
 
 
 def backoff(failures: int) -> float:

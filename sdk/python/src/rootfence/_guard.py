@@ -158,7 +158,7 @@ class Guard:
                 raise
             # Even after a refusal, the copy that got no answer may be on its way.
             self._leftovers.add("Admit", {**request, "giveUp": True})
-            if not isinstance(error, Error) or error.reason in ("IN_PROGRESS", "KEY_REUSED"):
+            if not isinstance(error, Error) or error.reason in ("IN_PROGRESS", "KEY_REUSED", "SUSPENDED"):
                 raise
             raise _failure("OUTCOME_UNKNOWN", "the sink did not say whether it admitted the effect", error) from error
 

@@ -76,7 +76,7 @@ class Certificate:
 
 
 class NotAcknowledged(Error):
-    """PENDING or FORCED: every epoch is cut, and at least one is not acknowledged."""
+    """PENDING or FORCED: every epoch is cut, suspended or resumed, and at least one is not acknowledged."""
 
     @property
     def revocations(self) -> list[Revocation]:

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+)
+
+// pauseFlags are those that suspend and resume share.
+type pauseFlags struct {
+	cluster   *clusterFlags
+	output    *outputFlags
+	selection *selectionFlags
+	waitMs    *uint32
+}
+
+func addPauseFlags(command *cobra.Command) *pauseFlags {
+	f := &pauseFlags{cluster: addClusterFlags(command), output: addOutputFlags(command), waitMs: addWaitFlag(command)}
+	f.selection = addSelectionFlags(command, f.cluster)
+	return f
+}
+
+// connect returns the epochs that are listed. Labels and an issuer are left to the cluster.
+func (f *pauseFlags) connect(command *cobra.Command, ids []string) (*client.Client, []*apiv1.RootEpoch, error) {
+	selection, err := f.selection.read(command, f.cluster, ids)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := f.cluster.connect(command.Context())
+	if err != nil || selection.List == nil {
+		return c, nil, err
+	}
+	set, err := selection.Find(command.Context(), c)
+	writeListNotes(command, selection.List)
+	var epochs []*apiv1.RootEpoch
+	for _, state := range set {
+		epochs = append(epochs, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch})
+	}
+	return c, epochs, err
+}
+
+func newSuspendCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "suspend [ROOT...] --reason TEXT",
+		Short: "Pause roots, and wait until nothing can commit under them",
+		Long: `Pause roots, and wait until nothing can commit under them. Their agents get SUSPENDED until
+"rootfence resume", or until a revoke. A root that is created later is not suspended.
+
+Exit status: 0 if all have stopped; 3 if effects may still land; 1 otherwise.`,
+		Example: `  rootfence suspend run-42 --reason "looking at its refunds"
+  rootfence suspend --label team=billing --reason "bad deploy"`,
+	}
+	flags := addPauseFlags(command)
+	why := command.Flags().String("reason", "", "why; it goes into the audit log (required)")
+	command.RunE = func(command *cobra.Command, ids []string) error {
+		if err := limits.Text("--reason", *why, limits.Reason); err != nil {
+			return err
+		}
+		c, epochs, err := flags.connect(command, ids)
+		if err != nil {
+			return err
+		}
+		done, err := c.Suspend(command.Context(), &apiv1.SuspendRequest{
+			Roots: epochs, Labels: flags.selection.labels, Issuer: string(flags.selection.issuer),
+			Reason: *why, WaitMs: flags.waitMs,
+		})
+		if err != nil {
+			return notAcknowledged(err)
+		}
+		return flags.output.print(command, done, func(w io.Writer) error {
+			for _, s := range done.Suspensions {
+				say(w, "%s/%d is suspended (suspension %d)", s.Root, s.Epoch, s.Number)
+			}
+			sayOfEach(w, done.Revoked, "was revoked already")
+			return nil
+		})
+	}
+	return command
+}
+
+func newResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume [ROOT...]",
+		Short: "Let suspended roots go on, with the same tokens",
+		Long: `Let suspended roots go on, with the same tokens. It never undoes a revoke.
+
+Exit status: 0 if every service takes the tokens again; 3 if some have yet to hear; 1 otherwise.`,
+		Example: `  rootfence resume run-42 --suspension 1
+  rootfence resume --label team=billing`,
+	}
+	flags := addPauseFlags(command)
+	number := command.Flags().Uint32("suspension", 0, "with one root: end the suspension with this `number`, and no later one")
+	command.RunE = func(command *cobra.Command, ids []string) error {
+		c, epochs, err := flags.connect(command, ids)
+		if err != nil {
+			return err
+		}
+		done, err := c.Resume(command.Context(), &apiv1.ResumeRequest{
+			Roots: epochs, Labels: flags.selection.labels, Issuer: string(flags.selection.issuer),
+			Suspension: *number, WaitMs: flags.waitMs,
+		})
+		if err != nil {
+			return notAcknowledged(err)
+		}
+		return flags.output.print(command, done, func(w io.Writer) error {
+			sayOfEach(w, done.Resumed, "is live")
+			sayOfEach(w, done.Revoked, "is revoked, and stays so")
+			return nil
+		})
+	}
+	return command
+}
+
+func sayOfEach(w io.Writer, epochs []*apiv1.RootEpoch, what string) {
+	for _, e := range epochs {
+		say(w, "%s/%d %s", e.Root, e.Epoch, what)
+	}
+}

@@ -1,0 +1,140 @@
+package sink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A suspension is a number in the record that would hold the root's fence, so a root without one costs no more.
+
+// isSuspended is false for a fenced root: the fence is all that counts from then on.
+func isSuspended(record *pb.SinkRoot) bool {
+	return record.GetSuspensionStep()%2 == 1 && record.FenceIndex == 0
+}
+
+func (m *machine) suspended(root ident.Root) bool { return isSuspended(m.roots.Get(string(root))) }
+
+func (p *permit) isSuspended() bool { return p != nil && p.suspended }
+
+// stoppedFor reports whether one of a carrier's roots is fenced or suspended.
+func (m *machine) stoppedFor(s carrierRoots, root ident.Root) bool {
+	if root == s.carrier.Birth {
+		return s.birthFenced || s.birthSuspended
+	}
+	return m.fenced(root) || m.suspended(root)
+}
+
+func (m *machine) takeStep(s *pb.SuspensionStep) {
+	m.editRoot(ident.Root(s.Root)).SuspensionStep = s.Step
+	m.markPermits(viewRoot(s.Root))
+}
+
+// markPermits tells the root's open permits whether it is suspended. Resolvers take them then, as after a fence.
+func (m *machine) markPermits(root ident.Root) {
+	suspended := m.suspended(root)
+	for _, p := range m.permits.byRoot[root] {
+		p.suspended = suspended
+		m.permits.newlyFenced = m.permits.newlyFenced || suspended && p.admit.Voidable
+	}
+}
+
+// rootStoppedBy returns the root that a feed's item fences or suspends, or "".
+func rootStoppedBy(item *pb.FeedItem) ident.Root {
+	if item.Suspension.GetStep()%2 == 1 {
+		return viewRoot(item.Suspension.Root)
+	}
+	return viewRoot(item.Fence.GetRoot())
+}
+
+// checkSuspensionsKnown refuses them until this partition's log may hold them.
+func (r *role) checkSuspensionsKnown(items []*pb.FeedItem) error {
+	suspends := slices.ContainsFunc(items, func(item *pb.FeedItem) bool { return item.Suspension != nil })
+	if suspends && r.leader.Version() < topology.ThirdVersion {
+		return reason.Unavailable.Errorf("partition %s has not yet risen to the cluster's version; try again",
+			r.names.Group.Name)
+	}
+	return nil
+}
+
+// stepWaiter is an AwaitSteps that is being held.
+type stepWaiter struct {
+	steps []*pb.SuspensionStep
+	// out has the answers of the first steps, which need no more waiting.
+	out   *pb.StepsReached
+	until replica.Instant
+	reply replica.Answer[*pb.StepsReached]
+	// doubted has, for the answers whose root has an unknown or abandoned outcome, the rows that tell which.
+	doubted map[*pb.StepReached]*ledger.Rows
+}
+
+func (r *role) takeAwaitSteps(request *pb.AwaitSteps, reply replica.Answer[*pb.StepsReached]) {
+	if len(r.stepWaiters) >= maxWaitingLists {
+		reply(nil, reason.Overloaded.Errorf("too many suspensions are waiting at %s; try again", r.names.Group.Name))
+		return
+	}
+	r.stepWaiters = append(r.stepWaiters, &stepWaiter{
+		steps: request.Steps, out: &pb.StepsReached{}, reply: reply, doubted: map[*pb.StepReached]*ledger.Rows{},
+		until: r.leader.Now() + time.Duration(request.WaitMs)*time.Millisecond,
+	})
+}
+
+// answerSteps answers those that need wait no longer, and returns when the next one's time is up.
+func (r *role) answerSteps(now replica.Instant) replica.Instant {
+	wake := replica.Never
+	r.stepWaiters = slices.DeleteFunc(r.stepWaiters, func(w *stepWaiter) bool {
+		for _, step := range w.steps[len(w.out.Roots):] {
+			if !r.addAnswer(w, step, now >= w.until) {
+				wake = min(wake, w.until)
+				return false
+			}
+		}
+		r.replyToSteps(w)
+		return true
+	})
+	return wake
+}
+
+// addAnswer reports false, and adds none, if the step is worth waiting for and there is time.
+func (r *role) addAnswer(w *stepWaiter, step *pb.SuspensionStep, timeIsUp bool) bool {
+	root := viewRoot(step.Root)
+	record, open := r.roots.Get(string(root)), r.permits.byRoot[root]
+	applied := record.GetFenceIndex() != 0 || record.GetSuspensionStep() >= step.Step
+	stopped := record.GetFenceIndex() != 0 || isSuspended(record)
+	// A resumption waits for no permit.
+	draining := stopped && step.Step%2 == 1 && len(open) > 0
+	if !timeIsUp && (!applied || draining) {
+		return false
+	}
+	answer := &pb.StepReached{Applied: applied, Stopped: stopped}
+	if draining {
+		oldest := slices.MinFunc(open, byAttempt)
+		answer.OpenPermits, answer.Carrier = uint32(len(open)), oldest.admit.Carrier.String()
+		answer.AttemptId = r.names.AttemptID(oldest.attempt)
+	} else if stopped && record.Indeterminate {
+		w.doubted[answer] = r.ledger.Root(ident.Root(step.Root)).Rows()
+	}
+	w.out.Roots = append(w.out.Roots, answer)
+	return true
+}
+
+func (r *role) replyToSteps(w *stepWaiter) {
+	if len(w.doubted) == 0 {
+		w.reply(w.out, nil)
+		return
+	}
+	r.leader.Offload(replica.Urgent, func() {
+		for _, answer := range w.out.Roots {
+			if rows := w.doubted[answer]; rows != nil {
+				summary := rows.Summary()
+				answer.Abandoned = len(carriersWith(ident.Abandoned, &summary, nil)) > 0
+			}
+		}
+	}, func() { w.reply(w.out, nil) })
+}

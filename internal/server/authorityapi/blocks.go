@@ -1,0 +1,122 @@
+package authorityapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// noRoot is pinned for a block that matches nothing, so that a retry cannot hit a root created after an Unblock.
+var noRoot = ident.NewRoot("", 0)
+
+// targetsOrBlock is targets, after it has set the block that the revoke asks for. Every shard has the block before
+// any is searched, so a root that matches is either found or never created.
+func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, actor string) ([]ident.Root, error) {
+	if !r.Block {
+		return a.targets(ctx, r)
+	}
+	if len(r.Labels) == 0 || r.Issuer != "" {
+		return nil, reason.Invalid.Errorf(
+			"a block goes by labels alone, so nothing was revoked; send labels, and neither roots nor an issuer")
+	}
+	if err := a.checkThirdVersion(); err != nil {
+		return nil, err
+	}
+	if r.DryRun {
+		return a.match(ctx, r.Labels, "")
+	}
+	selector := append(digestSelector(r, nil), 'B')
+	roots, whole, err := a.pinSet(ctx, r.RequestId, selector, nil)
+	if err == nil && !whole {
+		block := &pb.BlockRecord{Labels: r.Labels, Stands: true, Actor: actor, Reason: r.Reason}
+		if err := a.setBlock(ctx, block, r.RequestId); err != nil {
+			return nil, err
+		}
+		if roots, err = a.match(ctx, r.Labels, ""); err == nil {
+			roots, _, err = a.pinSet(ctx, r.RequestId, selector, append(roots, noRoot))
+		}
+		err = afterBlock(err)
+	}
+	return slices.DeleteFunc(roots, func(root ident.Root) bool { return root == noRoot }), err
+}
+
+// setBlock has the labels' owner take the request, and then hands the owner's state to every shard.
+func (a *Server) setBlock(ctx context.Context, block *pb.BlockRecord, requestID string) error {
+	m := a.config.Caller.Map()
+	call := &relay.Call{To: m.Shard(authority.BlockSlot(block.Labels)), Writes: true, Urgent: true}
+	current, err := relay.Ask(ctx, a.config.Caller, &pb.SetBlock{Block: block, RequestId: requestID}, call)
+	if err != nil {
+		return err
+	}
+	// The copies go on if the caller hangs up.
+	return afterBlock(relay.LeastSettled(relay.Concurrently(len(m.Shards), func(i int) error {
+		call := &relay.Call{To: m.Shards[i], Writes: true, Urgent: true}
+		_, err := relay.Ask(context.Background(), a.config.Caller, current, call)
+		return err
+	})))
+}
+
+// afterBlock keeps an error from saying that nothing was done.
+func afterBlock(err error) error {
+	if r := reason.Of(err); !r.Temporary() && !r.Uncertain() {
+		return err
+	}
+	return reason.OutcomeUnknown.Errorf("the change to the block may not have reached every shard, and no root "+
+		"was revoked (%s); repeat this call, with the same requestId", reason.ToProto(err).Message)
+}
+
+// Unblock implements apiv1.AuthorityServer.
+func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.UnblockResponse, error) {
+	actor, err := a.authorize(ctx, access.Revoker)
+	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID))
+	if err := cmp.Or(err, a.checkThirdVersion()); err != nil {
+		return nil, err
+	}
+	if len(r.Labels) == 0 {
+		return nil, reason.Invalid.Errorf("labels is empty; send those of the block, as ListBlocks has them")
+	}
+	lifted := &pb.BlockRecord{Labels: r.Labels, Actor: actor}
+	if err := a.setBlock(ctx, lifted, cmp.Or(r.RequestId, rand.Text())); err != nil {
+		return nil, err
+	}
+	standing, err := a.standingBlocks(ctx)
+	if err != nil {
+		return nil, afterBlock(err)
+	}
+	return &apiv1.UnblockResponse{Remaining: slices.DeleteFunc(standing, func(b *apiv1.Block) bool {
+		return !authority.HasLabels(r.Labels, b.Labels)
+	})}, nil
+}
+
+// ListBlocks implements apiv1.AuthorityServer.
+func (a *Server) ListBlocks(ctx context.Context, _ *apiv1.ListBlocksRequest) (*apiv1.ListBlocksResponse, error) {
+	if err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion()); err != nil {
+		return nil, err
+	}
+	standing, err := a.standingBlocks(ctx)
+	return &apiv1.ListBlocksResponse{Blocks: standing}, err
+}
+
+// standingBlocks returns those that stand on any shard, newest first, so that an unfinished Unblock shows.
+func (a *Server) standingBlocks(ctx context.Context) ([]*apiv1.Block, error) {
+	shards := a.config.Caller.Map().Shards
+	lists := make([]*pb.Blocks, len(shards))
+	err := relay.LeastSettled(relay.Concurrently(len(shards), func(i int) (err error) {
+		lists[i], err = relay.Ask(ctx, a.config.Caller, &pb.ListBlocks{}, &relay.Call{To: shards[i], Background: true})
+		return err
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return authority.MergeBlocks(lists), nil
+}

@@ -1,0 +1,240 @@
+package authorityapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Suspend implements apiv1.AuthorityServer.
+func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.SuspendResponse, error) {
+	selection := &apiv1.RevokeRequest{Roots: r.Roots, Labels: r.Labels, Issuer: r.Issuer, RequestId: r.RequestId}
+	actor, err := a.authorizeSuspension(ctx, selection, !allHaveEpochs(r.Roots))
+	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason)); err != nil {
+		return nil, err
+	}
+	until := time.Now().Add(waitOf(ctx, r.WaitMs))
+	// A revoke that follows with the same id must not be held to this call's set. No caller's id has a line break.
+	selection.RequestId += "\nsuspend"
+	roots, err := a.targets(ctx, selection)
+	if errors.Is(err, errNoMatch) {
+		return nil, reason.NotFound.Errorf(
+			"the selector matches no live root, so nothing was suspended; check it with ListRoots")
+	} else if err != nil {
+		return nil, err
+	}
+	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
+		return &pb.Suspend{Roots: keysOf(c.items), Actor: actor, Reason: r.Reason, RequestId: r.RequestId}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return concludeSuspend(changes)
+}
+
+func (a *Server) authorizeSuspension(ctx context.Context, s *apiv1.RevokeRequest, needsID bool) (string, error) {
+	actor, err := a.authorize(ctx, access.Revoker)
+	err = cmp.Or(err, checkEpochs(s.Roots), checkSelector(s.Labels, s.Issuer),
+		limits.OptionalText("requestId", s.RequestId, limits.RequestID), a.checkThirdVersion())
+	switch selects := len(s.Labels) > 0 || s.Issuer != ""; {
+	case err != nil:
+		return "", err
+	case selects == (len(s.Roots) > 0):
+		return "", reason.Invalid.Errorf("nothing was changed; send either roots, or labels and an issuer")
+	case needsID && s.RequestId == "":
+		return "", reason.Invalid.Errorf(
+			"a call by selector, or without an epoch, needs a requestId, so that a retry means the same epochs; " +
+				"add a unique one")
+	}
+	return actor, nil
+}
+
+func concludeSuspend(changes []*suspensionChange) (*apiv1.SuspendResponse, error) {
+	out := &apiv1.SuspendResponse{}
+	var states, pending, forced, resumed []*apiv1.Revocation
+	for _, c := range changes {
+		switch states = append(states, c.Revocation); {
+		case c.runsSomewhere || c.Revocation.State == stateLive && c.Revocation.Suspension == nil:
+			resumed = append(resumed, c.Revocation)
+		case len(c.Revocation.WaitingOn) > 0:
+			pending = append(pending, c.Revocation)
+		case c.abandoned || c.Revocation.Forced:
+			forced = append(forced, c.Revocation)
+		case c.Revocation.Suspension != nil:
+			out.Suspensions = append(out.Suspensions, c.Revocation.Suspension)
+		default:
+			out.Revoked = append(out.Revoked, c.epoch())
+		}
+	}
+	var failure *reason.Error
+	switch {
+	case len(resumed) > 0:
+		failure = reason.Invalid.Errorf("%d of %d epochs were resumed before their suspension had taken hold: %s; "+
+			"see the audit log for who did that", len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
+	case len(pending) > 0:
+		failure = reason.Pending.Errorf("%d of %d epochs are being suspended, and effects may still land: %s; "+
+			"the suspension goes on, so repeat this call", len(pending), len(states), phrase.SomeOf(pending, spellStep))
+	case len(forced) > 0:
+		failure = reason.Forced.Errorf("%d of %d epochs start no new effect, but an operator abandoned a permit "+
+			"whose effect may still land: %s", len(forced), len(states), phrase.SomeOf(forced, spellEpoch))
+	default:
+		return out, nil
+	}
+	failure.Revocations = shorten(states)
+	return nil, failure
+}
+
+func spellStep(state *apiv1.Revocation) string {
+	return spellEpoch(state) + " (waiting for " + phrase.SomeOf(state.WaitingOn, spellWait) + ")"
+}
+
+// Resume implements apiv1.AuthorityServer.
+func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.ResumeResponse, error) {
+	selection := &apiv1.RevokeRequest{Roots: r.Roots, Labels: r.Labels, Issuer: r.Issuer, RequestId: r.RequestId}
+	actor, err := a.authorizeSuspension(ctx, selection, len(r.Roots) == 0)
+	if err != nil {
+		return nil, err
+	}
+	if r.Suspension != 0 && (len(r.Roots) != 1 || !allHaveEpochs(r.Roots)) {
+		return nil, reason.Invalid.Errorf("a suspension's number belongs to one epoch; send one root, with its epoch")
+	}
+	until := time.Now().Add(waitOf(ctx, r.WaitMs))
+	roots, numbers := rootsOf(r.Roots), []uint32{r.Suspension}
+	if r.Suspension == 0 {
+		if roots, numbers, err = a.suspensionsToEnd(ctx, selection); err != nil {
+			return nil, err
+		}
+	}
+	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
+		request := &pb.Resume{Roots: keysOf(c.items), Actor: actor}
+		for _, place := range c.places {
+			request.Numbers = append(request.Numbers, numbers[place])
+		}
+		return request
+	})
+	if err != nil {
+		return nil, err
+	}
+	return concludeResume(changes)
+}
+
+// suspensionsToEnd returns the epochs that a Resume means, and the number of the suspension that each had when the
+// request id was first used, or 0.
+func (a *Server) suspensionsToEnd(ctx context.Context, s *apiv1.RevokeRequest) ([]ident.Root, []uint32, error) {
+	roots := distinct(rootsOf(s.Roots))
+	id, selector := s.RequestId, digestSelector(s, roots)
+	if id != "" {
+		id += "\nresume"
+	}
+	// Each pinned key is a root's, followed by the number.
+	pinned, whole, err := a.pinSet(ctx, id, selector, nil)
+	if err == nil && !whole {
+		if pinned, err = a.findSuspensions(ctx, s, roots); err == nil {
+			pinned, _, err = a.pinSet(ctx, id, selector, pinned)
+		}
+	}
+	numbers := make([]uint32, len(pinned))
+	for i, key := range pinned {
+		pinned[i], numbers[i] = key[:len(key)-4], binary.BigEndian.Uint32([]byte(key[len(key)-4:]))
+	}
+	return pinned, numbers, err
+}
+
+func (a *Server) findSuspensions(
+	ctx context.Context, s *apiv1.RevokeRequest, roots []ident.Root,
+) (keys []ident.Root, err error) {
+	if len(s.Roots) == 0 {
+		if roots, err = a.match(ctx, s.Labels, s.Issuer); err != nil {
+			return nil, err
+		}
+	}
+	states, err := a.look(ctx, roots)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.Roots) == 0 {
+		states = slices.DeleteFunc(states, func(state *apiv1.Revocation) bool { return state.Suspension == nil })
+	}
+	if len(states) == 0 {
+		return nil, reason.NotFound.Errorf(
+			"the selector matches no suspended root, so nothing was resumed; check it with ListRoots")
+	}
+	for i, root := range rootsOf(states) {
+		keys = append(keys, ident.Root(binary.BigEndian.AppendUint32([]byte(root), states[i].Suspension.GetNumber())))
+	}
+	return distinct(keys), nil
+}
+
+func concludeResume(changes []*suspensionChange) (*apiv1.ResumeResponse, error) {
+	out := &apiv1.ResumeResponse{}
+	var states, pending, suspended []*apiv1.Revocation
+	for _, c := range changes {
+		switch states = append(states, c.Revocation); {
+		case c.Revocation.State != stateLive:
+			out.Revoked = append(out.Revoked, c.epoch())
+		case c.Revocation.Suspension != nil:
+			suspended = append(suspended, c.Revocation)
+		case len(c.Revocation.WaitingOn) > 0:
+			pending = append(pending, c.Revocation)
+		default:
+			out.Resumed = append(out.Resumed, c.epoch())
+		}
+	}
+	var failure *reason.Error
+	switch {
+	case len(out.Revoked) == len(states):
+		failure = reason.Revoked.Errorf("a revoke is never undone, so nothing was resumed (%s); "+
+			"Reauthorize starts a new epoch", phrase.SomeOf(states, spellEpoch))
+	case len(suspended) > 0:
+		failure = reason.Invalid.Errorf("%d of %d epochs stay suspended, since this call meant another suspension "+
+			"than the one that stands: %s; see who made that with GetRoot, and resume it in a new call",
+			len(suspended), len(states), phrase.SomeOf(suspended, spellEpoch))
+	case len(pending) > 0:
+		failure = reason.Pending.Errorf("%d of %d epochs are resumed, and some services may still refuse them: %s; "+
+			"they will hear of it without another call", len(pending), len(states), phrase.SomeOf(pending, spellStep))
+	default:
+		return out, nil
+	}
+	failure.Revocations = shorten(states)
+	return nil, failure
+}
+
+type suspensionRequest = replica.Request[*pb.SuspensionStates]
+
+// changeSuspensions sends each shard its request, and then waits for the partitions. Like a cut, the
+// request does not stop halfway because its caller hung up.
+func (a *Server) changeSuspensions(
+	ctx context.Context, roots []ident.Root, until time.Time, requestFor func(chunk[ident.Root]) suspensionRequest,
+) ([]*suspensionChange, error) {
+	changes := make([]*suspensionChange, len(roots))
+	err := eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+		request, call := requestFor(c), &relay.Call{To: c.shard, Writes: true, Urgent: true}
+		reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
+		if err := cmp.Or(err, checkAnswers(c.shard, len(reply.GetStates()), len(c.items))); err != nil {
+			return err
+		}
+		_, resumes := request.(*pb.Resume)
+		for i, change := range a.followSteps(ctx, reply.States, resumes, until) {
+			changes[c.places[i]] = change
+		}
+		return nil
+	})
+	if err != nil && slices.ContainsFunc(changes, func(c *suspensionChange) bool { return c != nil }) {
+		err = reason.OutcomeUnknown.Errorf("only some of the epochs are known to have changed: %s; "+
+			"repeat this call, with the same requestId if it has one", reason.ToProto(err).Message)
+	}
+	return changes, err
+}

@@ -1,0 +1,111 @@
+/* One root, two partitions and two operators, who each suspend it once. Anyone who has seen a suspension's number may
+   ask to end it, and that request may arrive at any later time. The root's manifest reaches partition 0, and a spawn
+   may add partition 1. A partition's leader drafts atomic effects ahead of its log, and opens permits.
+   Nothing may land between a suspension's acknowledgement and a request to end it or a later one.
+   Each -D flag below removes one rule and must produce a counterexample:
+     SPAWN_WHILE_SUSPENDED    let the manifest grow during a suspension
+     ACK_WITH_OPEN_PERMIT     acknowledge without waiting for permits
+     ACK_ANY_STEP             take an earlier suspension at a partition for this one
+     RESUME_ANY               let a Resume end whichever suspension stands
+     SAME_NUMBER              give a suspension the number of one that still stands
+     DRAFT_PASSES_SUSPENSION  propose a draft that a suspension has overtaken */
+#define PARTS 2
+#define STOPPED(s) ((s) % 2 == 1)
+#define NUMBER(s) (((s) + 1) / 2)
+
+/* The shard. A step is odd while a suspension stands. */
+byte step;
+bool reaches[PARTS];
+chan feed[PARTS] = [4] of { byte };
+
+/* The partitions. */
+byte applied[PARTS];
+bool open[PARTS], draft[PARTS];
+
+/* What the operators know. Suspensions are told apart here by the order in which the shard took them. */
+byte made, acknowledged, askedToEnd;
+
+inline land() { assert(acknowledged <= askedToEnd) }
+
+inline tell() {
+  if :: reaches[0] -> feed[0]!step :: else fi;
+  if :: reaches[1] -> feed[1]!step :: else fi
+}
+
+#ifdef ACK_WITH_OPEN_PERMIT
+#define DRAINED(p) true
+#else
+#define DRAINED(p) (!open[p])
+#endif
+#ifdef ACK_ANY_STEP
+#define REACHED(p) true
+#else
+#define REACHED(p) (applied[p] >= mine)
+#endif
+#define HELD(p) (REACHED(p) && STOPPED(applied[p]) && DRAINED(p))
+
+proctype resume(byte order; byte number) {
+  atomic { askedToEnd = (order > askedToEnd -> order : askedToEnd) };
+  atomic {
+    if
+#ifdef RESUME_ANY
+    :: STOPPED(step) ->
+#else
+    :: STOPPED(step) && NUMBER(step) == number ->
+#endif
+       step++; tell()
+    :: else
+    fi
+  }
+}
+
+proctype suspend() {
+  byte mine, order;
+  bool second;
+  atomic {
+#ifdef SAME_NUMBER
+    step = (STOPPED(step) -> step : step + 1);
+#else
+    step = 2 * NUMBER(step) + 1;
+#endif
+    made++; order = made; mine = step; second = reaches[1]; tell();
+    run resume(order, NUMBER(step))
+  };
+end0:
+  HELD(0);                                     /* each partition answers at its own time */
+end1:
+  !second || HELD(1);
+  atomic { acknowledged = (order > acknowledged -> order : acknowledged) }
+}
+
+proctype spawn() {
+end:
+#ifdef SPAWN_WHILE_SUSPENDED
+  reaches[1] = true
+#else
+  atomic { !STOPPED(step) -> reaches[1] = true }
+#endif
+}
+
+proctype partition(byte p) {
+end:
+  do
+  :: atomic {
+       feed[p]?applied[p];
+#ifndef DRAFT_PASSES_SUSPENSION
+       draft[p] = draft[p] && !STOPPED(applied[p])
+#endif
+     }
+  :: atomic { reaches[p] && !STOPPED(applied[p]) && !draft[p] -> draft[p] = true }
+  :: atomic { draft[p] -> land(); draft[p] = false }
+  :: atomic { reaches[p] && !STOPPED(applied[p]) && !open[p] -> open[p] = true }
+  :: atomic { open[p] -> land(); open[p] = false }
+  od
+}
+
+init {
+  atomic {
+    reaches[0] = true;
+    run suspend(); run suspend(); run spawn(); run partition(0); run partition(1)
+  }
+}

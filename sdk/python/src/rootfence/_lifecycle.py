@@ -1,0 +1,82 @@
+"""The values of the calls that renew, suspend and block roots, and their JSON forms."""
+
+import math
+import secrets
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import datetime
+
+from ._errors import Error
+from ._messages import Json, unreadable
+from ._roots import Revocation, RootEpoch, epoch_request, read_revocation
+
+
+@dataclass(frozen=True)
+class Suspension(RootEpoch):
+    number: int
+    """It counts the epoch's suspensions from 1."""
+    suspended_by: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class Block:
+    """While it stands, no root that has all of its labels can be created or reauthorized."""
+
+    labels: Mapping[str, str]
+    blocked_by: str
+    reason: str
+
+
+def ttl_request(seconds: float | None) -> Json:
+    """Refuse a time that would round to 0, which means that a root never expires."""
+    if seconds is None:
+        return {}
+    if not 0 < seconds < math.inf:
+        raise Error("INVALID", f"a ttl of {seconds} seconds is not a time to live; pass a positive number, or None")
+    return {"ttlMs": math.ceil(1000 * seconds)}
+
+
+def selection_request(
+    roots: Sequence[str | RootEpoch], labels: Mapping[str, str] | None, issuer: str, request_id: str
+) -> Json:
+    return {
+        "roots": [epoch_request(root) for root in roots],
+        "labels": dict(labels or {}),
+        "issuer": issuer,
+        "requestId": request_id or secrets.token_urlsafe(16),
+    }
+
+
+def read_expiry(reply: Json) -> datetime:
+    try:
+        return datetime.fromisoformat(reply["expiresAt"])
+    except (KeyError, TypeError, ValueError):
+        raise unreadable("expiry") from None
+
+
+def read_any_revocations(reply: Json) -> list[Revocation]:
+    """A block may match no root."""
+    return [read_revocation(each) for each in _listed(reply, "revocations")]
+
+
+def read_suspensions(reply: Json) -> list[Suspension]:
+    return [
+        Suspension(s["root"], s["epoch"], s["number"], s.get("suspendedBy", ""), s.get("reason", ""))
+        for s in _listed(reply, "suspensions")
+    ]
+
+
+def read_resumed(reply: Json) -> list[RootEpoch]:
+    return [RootEpoch(each["root"], each["epoch"]) for each in _listed(reply, "resumed")]
+
+
+def read_blocks(reply: Json, name: str) -> list[Block]:
+    return [Block(b["labels"], b.get("blockedBy", ""), b.get("reason", "")) for b in _listed(reply, name)]
+
+
+def _listed(reply: Json, name: str) -> list[Json]:
+    """A node sends an empty list too, so an answer without one is not a node's."""
+    if not isinstance(reply.get(name), list):
+        raise unreadable(name)
+    return list(reply[name])

@@ -1,0 +1,81 @@
+// The values of the calls that renew, suspend and block roots, and their JSON forms.
+import { randomUUID } from "node:crypto";
+import { RootfenceError } from "./errors.js";
+import { type Json, unreadable } from "./messages.js";
+import type { Revocation, RevokeRequest, RootEpoch } from "./roots.js";
+import { count, epochRequest, readRevocation, text } from "./roots.js";
+
+export interface NewRoot {
+  root: string;
+  services: readonly string[];
+  labels?: Record<string, string>;
+  /** If set, the root is revoked after this long unless it is renewed. */
+  ttlMs?: number;
+}
+
+/** Its reason goes into the audit log. */
+export type SuspendRequest = Omit<RevokeRequest, "block">;
+
+export interface ResumeRequest extends Omit<SuspendRequest, "reason"> {
+  /** With one epoch: end the suspension with this number, and no later one. */
+  suspension?: number;
+}
+
+export interface Suspension extends RootEpoch {
+  /** It counts the epoch's suspensions from 1. */
+  number: number;
+  suspendedBy: string;
+  reason: string;
+}
+
+/** While it stands, no root that has all of its labels can be created or reauthorized. */
+export interface Block {
+  labels: Record<string, string>;
+  blockedBy: string;
+  reason: string;
+}
+
+/** Refuses 0, and NaN, which JSON would drop: either would mean that a root never expires. */
+export function checkedTtl(ttlMs: number | undefined): number | undefined {
+  if (ttlMs === undefined || (Number.isInteger(ttlMs) && ttlMs > 0)) return ttlMs;
+  throw new RootfenceError("INVALID", `a ttlMs of ${ttlMs} is not a time to live; pass a whole number above 0`);
+}
+
+/** Other fields go along, so that the node refuses a misspelt one, which might have narrowed the call. */
+export function selectionRequest(request: RevokeRequest | ResumeRequest): Json {
+  return { ...request, roots: request.roots?.map(epochRequest), requestId: request.requestId || randomUUID() };
+}
+
+export function readExpiry({ expiresAt }: Json): Date {
+  const expiry = new Date(text(expiresAt));
+  if (Number.isNaN(expiry.getTime())) throw unreadable("expiry");
+  return expiry;
+}
+
+/** A block may match no root. */
+export const readAnyRevocations = ({ revocations }: Json): Revocation[] => listed(revocations).map(readRevocation);
+
+export const readSuspensions = ({ suspensions }: Json): Suspension[] =>
+  listed(suspensions).map((s) => ({
+    ...readEpoch(s),
+    number: count(s.number),
+    suspendedBy: text(s.suspendedBy),
+    reason: text(s.reason),
+  }));
+
+export const readResumed = ({ resumed }: Json): RootEpoch[] => listed(resumed).map(readEpoch);
+
+export const readBlocks = (blocks: unknown): Block[] =>
+  listed(blocks).map(({ labels, blockedBy, reason }) => ({
+    labels: labels as Record<string, string>,
+    blockedBy: text(blockedBy),
+    reason: text(reason),
+  }));
+
+const readEpoch = ({ root, epoch }: Json): RootEpoch => ({ root: text(root), epoch: count(epoch) });
+
+/** A node sends an empty list too, so an answer without one is not a node's. */
+function listed(value: unknown): Json[] {
+  if (!Array.isArray(value)) throw unreadable("list");
+  return value;
+}

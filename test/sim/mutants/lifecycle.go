@@ -1,0 +1,49 @@
+package main
+
+// lifecycleMutants has the rules of model/suspend.pml, and those of expiry, finishing and blocks.
+var lifecycleMutants = []mutant{
+	{"SPAWN_WHILE_SUSPENDED", []edit{{shard + "births.go", "case isSuspended(record):", "case false:"}}},
+	{"ACK_WITH_OPEN_PERMIT", []edit{{sink + "suspend.go", " && len(open) > 0", " && false"}}},
+	{"ACK_ANY_STEP", []edit{
+		{sink + "suspend.go", "record.GetSuspensionStep() >= step.Step", "true"},
+		{sink + "suspend.go", "record.GetFenceIndex() != 0 || isSuspended(record)", "record.GetSuspensionStep() > 0"},
+	}},
+	{"RESUME_ANY", []edit{{shard + "suspend.go", " && suspensionNumber(record) == r.Numbers[i]", ""}}},
+	{"SAME_NUMBER", []edit{{shard + "suspend.go", " && last.RequestId == s.RequestId", ""}}},
+	{"DRAFT_PASSES_SUSPENSION", []edit{
+		{sink + "suspend.go", "if item.Suspension.GetStep()%2 == 1 {", "if false {"},
+	}},
+	{"adopt-while-suspended", []edit{{shard + "holdings.go", "case isSuspended(record):", "case false:"}}},
+	{"birth-root-ignores-suspension", []edit{{sink + "decide.go", "	case s.birthSuspended:\n", ""}}},
+	{"granted-root-ignores-suspension", []edit{{sink + "decide.go", "; m.suspended(root) {", "; false {"}}},
+	{"check-passes-suspension", []edit{{sink + "holders.go", " || open.suspended", ""}}},
+	{"suspension-ignores-abandoned", []edit{{sink + "suspend.go", "stopped && record.Indeterminate", "false"}}},
+	{"suspension-hides-fence", []edit{{sink + "suspend.go", " && record.FenceIndex == 0", ""}}},
+	{"suspended-holder-stops-spawns", []edit{
+		{shard + "spawn.go", "case errors.Is(err, reason.Suspended):", "case false:"},
+	}},
+	{"suspended-parent-gets-spared-child", []edit{{shard + "spawn.go", "r.withholdSpared(parent, b)", "b"}}},
+	{"suspension-evicts", []edit{{sink + "eviction.go", "case refusal == suspended:", "case false:"}}},
+	{"finish-while-suspended", []edit{{shard + "finish.go", "case isSuspended(record):", "case false:"}}},
+	{"finish-hides-operator", []edit{{shard + "finish.go", "record.Unattended = true", ""}}},
+
+	{"expiry-ignores-renewal", []edit{
+		{shard + "expiry.go", "m.expiries.due(e.ClockMs, int(e.Limit))", "m.expiries.due(1<<60, int(e.Limit))"},
+	}},
+	{"expiry-by-wall-clock", []edit{
+		{shard + "leader.go", "time.Duration(m.loggedClockMs())*time.Millisecond",
+			"time.Duration(leader.WallTime().UnixNano())"},
+	}},
+	{"clock-not-logged", []edit{
+		{shard + "expiry.go", "min(first.ms, r.loggedClockMs()+clockEveryMs)", "first.ms"},
+	}},
+	{"next-epoch-never-expires", []edit{{shard + "roots.go", "record.TtlMs = previous.TtlMs", ""}}},
+
+	{"block-checked-on-arrival", []edit{
+		{shard + "roots.go", "	granted, writes := m.planAuthorize(a)\n", "	blocks := m.blocks\n" +
+			"	m.blocks = openBlocks(m.stored, 'B')\n	granted, writes := m.planAuthorize(a)\n	m.blocks = blocks\n"},
+	}},
+	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.check(a.Root, previous.Labels)", "nil"}}},
+	{"late-copy-of-block", []edit{{shard + "blocks.go", "stored.GetRevision() >= block.Revision", "stored == block"}}},
+	{"retry-blocks-again", []edit{{shard + "blocks.go", "m.pins.Put(pin.RequestId, pin)", ""}}},
+}
