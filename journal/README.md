@@ -55,6 +55,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)
 - [A partition's leader decides ahead of its log](deciding-ahead.md)
+- [One queue and one deadline](one-queue.md)
 - [Frequent fences share the effects' rounds, and nodes share the machine](sharing-rounds.md)
 
 ## Services, agents and operators

@@ -69,14 +69,18 @@ func readJSON(t *testing.T, path string, into any) {
 
 // takeFreePorts edits only the addresses in each node.json, since the release's ports may be in use by now.
 func (s *site) takeFreePorts() {
-	ports, claim, err := local.ClaimPorts(2 * len(s.File.Nodes))
+	ports, claim, err := local.ClaimPorts(3 * len(s.File.Nodes))
 	must.Do(s.t, err)
 	s.t.Cleanup(func() { claim.Close() })
 	all := make([]upgrade.Object, len(s.File.Nodes))
 	var moves []peer.Move
 	for i, node := range s.File.Nodes {
 		readJSON(s.t, s.SettingsPath(node.Name), &all[i])
-		listen, peerListen := fmt.Sprint("127.0.0.1:", ports.First+2*i), fmt.Sprint("127.0.0.1:", ports.First+2*i+1)
+		address := func(offset int) string { return fmt.Sprint("127.0.0.1:", ports.First+3*i+offset) }
+		listen, peerListen := address(0), address(1)
+		if node.OperatorURL != "" {
+			all[i]["operatorListen"], s.File.Nodes[i].OperatorURL = address(2), "http://"+address(2)
+		}
 		moves = append(moves, peer.Move{Node: node.Name, From: upgrade.Text(all[i], "peerListen"), To: peerListen})
 		all[i]["listen"], all[i]["peerListen"], s.File.Nodes[i].URL = listen, peerListen, "http://"+listen
 	}

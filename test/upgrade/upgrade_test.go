@@ -19,11 +19,19 @@ import (
 
 const waitMs = 60_000
 
-func TestAStoppedReleaseIsTakenOver(t *testing.T) { takeOver(t, "testdata/378a15c-stopped.tar.gz") }
+func TestEachReleaseIsTakenOver(t *testing.T) {
+	t.Parallel()
+	// Of a root's three old rows, a certificate covers all fields only since version 2.
+	for release, partlyChecked := range map[string]uint64{"378a15c": 3, "0c5f1f9": 0} {
+		for _, end := range []string{"stopped", "killed"} {
+			t.Run(release+"-"+end, func(t *testing.T) {
+				takeOver(t, "testdata/"+release+"-"+end+".tar.gz", partlyChecked)
+			})
+		}
+	}
+}
 
-func TestAKilledReleaseIsTakenOver(t *testing.T) { takeOver(t, "testdata/378a15c-killed.tar.gz") }
-
-func takeOver(t *testing.T, fixture string) {
+func takeOver(t *testing.T, fixture string, partlyChecked uint64) {
 	t.Parallel()
 	s := startSite(t, fixture)
 	s.repeatExchanges()
@@ -36,8 +44,8 @@ func takeOver(t *testing.T, fixture string) {
 		must.Get(s.Run("verify", prefix+".zip", "--trust", "trust.json"))
 		s.finishLiveRoot(prefix+"-live", round)
 		s.finishPendingRevoke(prefix+"-pending", round)
-		s.checkExport(prefix+"-live", 7, 3)
-		s.checkExport(prefix+"-pending", 4, 3)
+		s.checkExport(prefix+"-live", 7, partlyChecked)
+		s.checkExport(prefix+"-pending", 4, partlyChecked)
 		s.finishRebound(prefix, round)
 		s.finishSecondEpoch(prefix+"-again", round)
 		certified = append(certified, prefix+"-done", prefix+"-moved", prefix+"-live", prefix+"-pending",
@@ -67,7 +75,7 @@ func takeOver(t *testing.T, fixture string) {
 }
 
 // checkExport holds a root's rows, some of which the release recorded, against its certificate.
-func (s *site) checkExport(root string, rows, fromRelease uint64) {
+func (s *site) checkExport(root string, rows, partlyChecked uint64) {
 	s.t.Helper()
 	var export bytes.Buffer
 	for _, row := range s.do(upgrade.AtAuthority("ListAcceptances", upgrade.Epoch(root, 1)))["acceptances"].([]any) {
@@ -78,7 +86,7 @@ func (s *site) checkExport(root string, rows, fromRelease uint64) {
 	}
 	trust := must.Get(certificate.ReadTrust(filepath.Join(s.Dir, "trust.json")))
 	report, err := certificate.CheckLedger(&export, must.Get(certificate.Verify([]byte(s.envelope(root, 1)), trust)))
-	if want := (certificate.LedgerReport{Matched: rows, PartlyChecked: fromRelease}); report != want {
+	if want := (certificate.LedgerReport{Matched: rows, PartlyChecked: partlyChecked}); report != want {
 		s.t.Errorf("the export of %s gives %+v, %v; want %+v", root, report, err, want)
 	}
 }
