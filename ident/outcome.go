@@ -71,5 +71,5 @@ const (
 )
 
 // GuardMark ends the holder of each attempt that a guard admits. A guard settles its own permits,
-// so the command line settles none of those as their holder.
+// so the sink lets nobody who found one in a list settle it as its holder.
 const GuardMark = "~g"

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -117,9 +116,6 @@ func settle(
 		return call(ctx, cluster, (*client.Client).SettlePermit, r)
 	}
 	sink, err := cluster.sinkOf(ctx, r.Permit)
-	if err == nil {
-		err = checkNoGuardHolds(ctx, sink, r.Permit)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -128,30 +124,6 @@ func settle(
 		UpstreamFinished: r.UpstreamFinished,
 	})
 	return response.GetReceipt(), err
-}
-
-// checkNoGuardHolds refuses a permit that the caller can only have found in a list. Its guard may still be sending.
-func checkNoGuardHolds(ctx context.Context, sink *client.Sink, permit string) error {
-	for filter := (&apiv1.ListPermitsRequest{}); ; {
-		page, err := sink.ListPermits(ctx, filter)
-		if err != nil {
-			return err
-		}
-		for _, open := range page.Permits {
-			if open.Permit != permit {
-				continue
-			}
-			if strings.HasSuffix(open.Holder, ident.GuardMark) {
-				return fmt.Errorf("a proxy, a gateway or another guard holds the attempt %s, so nothing was changed; "+
-					"to settle it on your own word, give --note in place of --as-holder", open.AttemptId)
-			}
-			return nil
-		}
-		filter.PageToken = page.NextPageToken
-		if err := incomplete(page.Unreachable); err != nil || filter.PageToken == "" {
-			return err
-		}
-	}
 }
 
 func newAmendCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -132,7 +134,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 	slices.SortFunc(matches, byAttempt)
 	page = &pb.PermitPage{}
 	for _, p := range matches[:min(len(matches), pageRows)] {
-		page.Permits = append(page.Permits, r.describe(p, now))
+		page.Permits = append(page.Permits, r.describe(p, now, query))
 	}
 	if len(page.Permits) == pageRows {
 		page.Next = matches[pageRows-1].attempt
@@ -153,10 +155,14 @@ func (r *role) neglected(p *permit, now time.Time) bool {
 	return silence >= OverdueAfter || (p.contested || unanswered) && silence >= contestedAfter
 }
 
-func (r *role) describe(p *permit, now time.Time) *apiv1.Permit {
+// describe spells a guard's permit so that Settle refuses it, since that guard may still be sending.
+// Only the lists of a resolver and of a dead holder's successor have it as it was admitted.
+func (r *role) describe(p *permit, now time.Time, query listQuery) *apiv1.Permit {
+	forPeople := !query.voidableOnly && query.holderPrefix == "" && r.leader.Version() >= topology.ThirdVersion
 	id := permitid.ID{
 		Cluster: r.names.Cluster, Service: r.names.Group.Service, Layout: r.names.Group.Layout,
 		Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,
+		Listed: forPeople && strings.HasSuffix(codec.View(p.admit.Holder), ident.GuardMark),
 	}
 	out := &apiv1.Permit{
 		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service,

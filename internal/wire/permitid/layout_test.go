@@ -20,11 +20,11 @@ func TestALayoutChangesOnlyThePermitsFirstNumber(t *testing.T) {
 		return string(raw[n:])
 	}
 	plain := ID{
-		Cluster: "c", Service: "mail", Key: []byte("k"), Attempt: 1<<attemptBits - 1,
+		Cluster: "c", Service: "mail", Key: []byte("k"), Attempt: listedBit - 1,
 		Carrier: ident.Carrier{Birth: ident.NewRoot("run", 1), Ordinal: 1},
 	}
 	added := plain
-	added.Layout = limits.Groups
+	added.Layout, added.Listed = limits.Groups, true
 	got, err := Parse(added.String(), "c")
 	if err != nil || !reflect.DeepEqual(got, added) || rest(added) != rest(plain) {
 		t.Errorf("got %+v, %v", got, err)

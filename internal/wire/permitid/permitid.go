@@ -17,6 +17,8 @@ const (
 	// The layout is in the bits above the attempt's, since older clients parse permits and use every other field.
 	// A layout is a group's id, and a cluster has at most limits.Groups.
 	attemptBits = 48
+	// listedBit is the highest of the attempt's bits.
+	listedBit = 1 << (attemptBits - 1)
 )
 
 // ID is what a permit's string says: enough to route to its partition
@@ -28,11 +30,16 @@ type ID struct {
 	Carrier ident.Carrier
 	Key     []byte
 	Attempt uint64
+	// Listed marks a guard's permit as people are shown it. It names the attempt, and is not its holder's to settle.
+	Listed bool
 }
 
 // String returns the permit as the API spells it.
 func (p ID) String() string {
 	number := uint64(p.Layout)<<attemptBits | p.Attempt
+	if p.Listed {
+		number |= listedBit
+	}
 	var buf [256]byte
 	b := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buf[:0], number), p.Cluster), p.Service)
 	b = p.Carrier.AppendKey(codec.AppendBytes(b, p.Key))
@@ -61,6 +68,7 @@ func decode(text string) (p ID) {
 			p.Carrier = ident.CarrierFromKey(codec.View(r.Rest))
 		}
 	}
-	p.Layout, p.Attempt = ident.Layout(p.Attempt>>attemptBits), p.Attempt&(1<<attemptBits-1)
+	p.Layout, p.Listed = ident.Layout(p.Attempt>>attemptBits), p.Attempt&listedBit != 0
+	p.Attempt &= listedBit - 1
 	return p
 }
