@@ -75,9 +75,10 @@ type Effect struct {
 	VoidScope string
 	// Read says that the request only reads. That counts only if the service declares that reads have no effects.
 	Read bool
-	// Exclusive is for an upstream that is sent Attempt.UpstreamKey. While another carrier's request with the
-	// same one has no answer, Do returns IN_PROGRESS, so the upstream never has to refuse a key that is in use.
-	Exclusive bool
+	// Distinct says that other carriers' calls with the same key and payload are other effects. By default they
+	// share Attempt.UpstreamKey, and Do returns IN_PROGRESS while one of them has no answer.
+	// It is implied if the Upstream is Keyless.
+	Distinct bool
 }
 
 func (e *Effect) digest() []byte {
@@ -89,7 +90,7 @@ func (e *Effect) digest() []byte {
 }
 
 // Do admits the effect, checks its permit, calls the upstream with ctx and settles.
-// Unless the effect is voidable, a cancellation with no cause reaches the upstream a minute late.
+// Unless the effect is voidable, a cancellation with no cause and a gRPC caller's deadline reach it a minute late.
 //
 // With a nil error the key has its receipt for good. The outcome is "committed",
 // or rarely "unknown" or "abandoned". Replayed is set if this call did not act,
@@ -114,6 +115,7 @@ func (g *Guard) Do(ctx context.Context, effect Effect, upstream Upstream) (*apiv
 type task struct {
 	effect   Effect
 	carrier  ident.Carrier
+	keyScope KeyScope
 	upstream Upstream
 	sink     permitSink
 }
@@ -125,14 +127,15 @@ func (t *task) prepare(effect Effect, upstream Upstream, sink permitSink) error 
 	}
 	effect.PayloadDigest = effect.digest()
 	*t = task{effect: effect.For(upstream), carrier: parsed.Carrier, upstream: upstream, sink: sink}
+	t.keyScope = scopeFor(parsed, &t.effect)
 	return nil
 }
 
-func (t *task) admission(holder string) *apiv1.AdmitRequest {
+func (t *task) admission(lock *Lock) *apiv1.AdmitRequest {
 	e := &t.effect
 	return &apiv1.AdmitRequest{
-		Token: e.Token, Key: e.Key, PayloadDigest: e.PayloadDigest, Holder: holder,
-		Operation: e.Operation, Voidable: e.Voidable, Read: e.Read, VoidScope: e.VoidScope, Exclusive: e.Exclusive,
+		Token: e.Token, Key: e.Key, PayloadDigest: e.PayloadDigest, Holder: lock.newHolder(t.keyScope),
+		Operation: e.Operation, Voidable: e.Voidable, Read: e.Read, VoidScope: e.VoidScope, Exclusive: !e.Distinct,
 	}
 }
 
@@ -145,7 +148,7 @@ func (g *Guard) begin(t *task, admitted *apiv1.AdmitResponse) Attempt {
 	}
 	return Attempt{
 		ID: admitted.AttemptId, Service: *service, Carrier: t.carrier, Key: e.Key,
-		Operation: e.Operation, PayloadDigest: e.PayloadDigest, VoidScope: e.VoidScope,
+		Operation: e.Operation, PayloadDigest: e.PayloadDigest, KeyScope: t.keyScope, VoidScope: e.VoidScope,
 		running: g.heartbeat.add(admitted.Permit),
 	}
 }
@@ -159,7 +162,7 @@ func (g *Guard) run(
 			if ctx.Err() != nil {
 				return nil, failed(reason.Unavailable, "the call ended before the effect was admitted", ctx.Err())
 			}
-			request = t.admission(g.lock.newHolder())
+			request = t.admission(g.lock)
 			admitted, err = t.sink.Admit(ctx, request)
 		}
 		if reason.Of(err) == reason.OutcomeUnknown {

@@ -3,20 +3,22 @@ package guard
 import (
 	"context"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 // afterHangUp is how long an upstream has to answer once its caller has gone.
 const afterHangUp = time.Minute
 
-// outlastHangUp returns a context that ends with ctx, but only afterHangUp later if that is cancelled with no cause.
-// That is how servers report a caller that has gone. An act that stopped then would never
-// see its answer, so any agent could keep its own revoke waiting for a person.
+// outlastHangUp returns a context that ends with ctx, but only afterHangUp later if that is cancelled with no cause,
+// as servers do for a caller that has gone, or reaches the deadline of a gRPC caller. An act that stopped
+// then would never see its answer, so any agent could keep its own revoke waiting for a person.
 func outlastHangUp(ctx context.Context) (_ context.Context, stop func()) {
 	if ctx.Done() == nil {
 		return ctx, func() {}
 	}
 	acting, stopDeadline := context.WithoutCancel(ctx), func() {}
-	if deadline, ok := ctx.Deadline(); ok {
+	if deadline, ok := ctx.Deadline(); ok && !isCallersDeadline(ctx, deadline) {
 		acting, stopDeadline = context.WithDeadline(acting, deadline)
 	}
 	acting, cancel := context.WithCancelCause(acting)
@@ -35,4 +37,13 @@ func outlastHangUp(ctx context.Context) (_ context.Context, stop func()) {
 		cancel(nil)
 		stopDeadline()
 	}
+}
+
+func isCallersDeadline(ctx context.Context, deadline time.Time) bool {
+	call, ok := grpc.ServerTransportStreamFromContext(ctx).(interface{ Context() context.Context })
+	if !ok {
+		return false
+	}
+	callers, ok := call.Context().Deadline()
+	return ok && callers.Equal(deadline)
 }

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/rootfence/rootfence/guard"
 )
 
@@ -38,6 +40,36 @@ func TestOnlyAHangUpIsKeptFromTheAct(t *testing.T) {
 			_, err := g.Do(ctx, e, guard.Func(act))
 			if !errors.Is(err, c.want) || time.Since(began) != c.after {
 				t.Errorf("%s: the act ended after %v with %v", name, time.Since(began), err)
+			}
+			closeGuard(t, g)
+		})
+	}
+}
+
+// grpcCall is what a gRPC server puts into a handler's context.
+type grpcCall struct {
+	grpc.ServerTransportStream
+	ctx context.Context
+}
+
+func (c grpcCall) Context() context.Context { return c.ctx }
+
+func TestAGRPCCallersDeadlineIsKeptFromTheAct(t *testing.T) {
+	for own, want := range map[time.Duration]time.Duration{
+		time.Hour: time.Second + time.Minute, time.Millisecond: time.Millisecond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			callers, stop := context.WithTimeout(t.Context(), time.Second)
+			defer stop()
+			ctx, cancel := context.WithTimeout(grpc.NewContextWithServerTransportStream(callers, grpcCall{ctx: callers}), own)
+			defer cancel()
+			g, began := newGuard(&fakeSink{}), time.Now()
+			_, _ = g.Do(ctx, effect, guard.Func(func(ctx context.Context, _ guard.Attempt, _ []byte) (guard.Result, error) {
+				<-ctx.Done()
+				return guard.Result{}, ctx.Err()
+			}))
+			if time.Since(began) != want {
+				t.Errorf("with the service's own timeout of %v, the act ended after %v", own, time.Since(began))
 			}
 			closeGuard(t, g)
 		})

@@ -97,7 +97,7 @@ func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Fi
 			refused.add(j, nil, err)
 			continue
 		}
-		calls = append(calls, &apiv1.SinkCall{Id: uint64(len(jobs)), Admit: j.admission(p.guard.lock.newHolder())})
+		calls = append(calls, &apiv1.SinkCall{Id: uint64(len(jobs)), Admit: j.admission(p.guard.lock)})
 		jobs = append(jobs, j)
 	}
 	refused.flush()

@@ -46,11 +46,11 @@ func HeldLock(name string) *Lock {
 }
 
 // newHolder returns a nonce, which names the lock and this process if there is a lock.
-func (l *Lock) newHolder() string {
+func (l *Lock) newHolder(scope KeyScope) string {
 	if l == nil {
-		return rand.Text() + ident.GuardMark
+		return rand.Text() + string(scope) + ident.GuardMark
 	}
-	return l.process + strconv.FormatUint(l.holders.Add(1), 36) + ident.GuardMark
+	return l.process + strconv.FormatUint(l.holders.Add(1), 36) + string(scope) + ident.GuardMark
 }
 
 // NewUnderLock is New for a process that holds a lock, which may be nil. Until Close, the guard

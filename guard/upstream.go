@@ -3,9 +3,7 @@ package guard
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -39,6 +37,8 @@ type Attempt struct {
 	Operation string
 	// PayloadDigest is the SHA-256 that the attempt was admitted with.
 	PayloadDigest []byte
+	// KeyScope is what UpstreamKey depends on.
+	KeyScope KeyScope
 	// VoidScope is the Effect's.
 	VoidScope string
 	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
@@ -59,17 +59,6 @@ func (a Attempt) Fenced() context.Context {
 		return context.Background()
 	}
 	return a.running.whenFenced()
-}
-
-// UpstreamKey returns an idempotency key for the upstream, in the form of a UUID. It depends only on the
-// service, the id of the carrier's birth root, the agent's key and the payload, so the upstream's own deduplication
-// holds across a retry, a sibling and a new epoch. Set Effect.Exclusive, and give a call without a key a random one.
-func (a Attempt) UpstreamKey() string {
-	// No name and no key holds a zero byte.
-	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence upstream key\x00%s\x00%s\x00%s\x00%s",
-		a.Service, a.Carrier.Birth.Name(), a.Key, a.PayloadDigest))
-	sum[6], sum[8] = sum[6]&0x0f|0x40, sum[8]&0x3f|0x80
-	return fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16])
 }
 
 // Result is what the upstream answered. The receipt keeps it, so a replay gets it too.

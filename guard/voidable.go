@@ -6,8 +6,17 @@ type Scoped interface {
 	VoidScope() string
 }
 
-// For returns the effect as Do admits it for this upstream: with Voidable and VoidScope as the upstream implies them.
+// Keyless is an Upstream that never sends Attempt.UpstreamKey, so that no call has to wait for another carrier's.
+type Keyless interface {
+	// SendsNoKey only marks the type.
+	SendsNoKey()
+}
+
+// For returns the effect as Do admits it for this upstream, with the fields that the upstream implies.
 func (e Effect) For(upstream Upstream) Effect {
+	if _, keyless := upstream.(Keyless); keyless {
+		e.Distinct = true
+	}
 	if _, resolves := upstream.(Resolver); resolves {
 		e.Voidable = true
 	}

@@ -87,28 +87,36 @@ func (k *Keyring) appendMAC(b []byte, s *signer, audience string, layout ident.L
 	return b
 }
 
-// Mint is MintIn for a carrier whose every layout is 0.
+// Birth is what a token says of its carrier's birth root.
+type Birth struct {
+	Layouts    ident.Layouts
+	ScopedKeys bool
+}
+
+// Mint is MintIn with the zero Birth.
 func (k *Keyring) Mint(carrier ident.Carrier, services []string) string {
-	return k.MintIn(nil, carrier, services)
+	return k.MintIn(Birth{}, carrier, services)
 }
 
 // MintIn returns a token that spawns and that covers the services, in the layouts of the carrier's birth root.
 // A root's own token has no services.
-func (k *Keyring) MintIn(layouts ident.Layouts, carrier ident.Carrier, services []string) string {
+func (k *Keyring) MintIn(birth Birth, carrier ident.Carrier, services []string) string {
 	if k.Masters[k.Active] == nil {
 		panic("token: minting without the active master key")
 	}
-	s := k.signer(Claims{Cluster: k.Cluster, Generation: k.Generation, KeyID: k.Active, Carrier: carrier})
+	s := k.signer(Claims{
+		Cluster: k.Cluster, Generation: k.Generation, KeyID: k.Active, Carrier: carrier, ScopedKeys: birth.ScopedKeys,
+	})
 	defer k.signers.Put(s)
 	size := len(Prefix) + encoding.EncodedLen(len(s.claims)) + len(Authority) + (1+len(services))*(2+macChars) +
-		len(layouts)*layoutChars + trailerLen
+		len(birth.Layouts)*layoutChars + trailerLen
 	for _, service := range services {
 		size += len(service)
 	}
 	out := encoding.AppendEncode(append(make([]byte, 0, size), Prefix...), s.claims)
 	out = k.appendMAC(appendAudience(out, Authority), s, Authority, 0, k.Active)
 	for _, service := range services {
-		out = k.appendMAC(appendAudience(out, service), s, service, layouts.Of(service), k.Active)
+		out = k.appendMAC(appendAudience(out, service), s, service, birth.Layouts.Of(service), k.Active)
 	}
 	return withChecksum(out)
 }

@@ -42,6 +42,7 @@ const (
 	macChars    = 22
 	layoutChars = 1 + 10
 	trailerLen  = 1 + 8
+	scopedKeys  = 1 << 15
 	headerBytes = 8 + 2 + 2
 	claimsBytes = headerBytes + 7 + ident.MaxRootName + 4
 )
@@ -55,9 +56,15 @@ type Claims struct {
 	Generation uint16
 	KeyID      uint16
 	Carrier    ident.Carrier
+	// ScopedKeys says that the id of the carrier's birth root was first created at cluster version 3 or later.
+	// It decides how a guard derives upstream keys. In binary it is the top bit of Generation.
+	ScopedKeys bool
 }
 
 func (c Claims) append(b []byte) []byte {
+	if c.ScopedKeys {
+		c.Generation |= scopedKeys
+	}
 	b = binary.BigEndian.AppendUint16(append(b, c.Cluster[:]...), c.Generation)
 	return c.Carrier.AppendKey(binary.BigEndian.AppendUint16(b, c.KeyID))
 }
@@ -97,6 +104,7 @@ func Parse(text string) (Token, error) {
 	t := Token{head: body[:dot], macs: body[dot:]}
 	t.Cluster = [8]byte(buf[:8])
 	t.Generation, t.KeyID = binary.BigEndian.Uint16(buf[8:]), binary.BigEndian.Uint16(buf[10:])
+	t.Generation, t.ScopedKeys = t.Generation&^scopedKeys, t.Generation&scopedKeys != 0
 	t.Carrier = ident.CarrierFromKey(buf[headerBytes:n])
 	if t.Carrier.Birth == "" {
 		return Token{}, errDamaged

@@ -123,7 +123,8 @@ func BenchmarkVerify(b *testing.B) {
 }
 
 func TestALayoutIsPassedOnAndCannotBeChanged(t *testing.T) {
-	whole, _ := token.Parse(authorityKeys().MintIn(ident.Layouts{"pay": 17}, carrier, []string{"mail", "pay"}))
+	whole, _ := token.Parse(authorityKeys().MintIn(token.Birth{Layouts: ident.Layouts{"pay": 17}}, carrier,
+		[]string{"mail", "pay"}))
 	text, _ := whole.Narrow("pay")
 	narrowed, _ := token.Parse(text)
 	err := verify(sinkKeys("pay"), text, "pay")

@@ -40,6 +40,8 @@ type call struct {
 	wanted *byteRange
 	// oldDigests are what earlier versions would have admitted the request with, newest first, if not its digest.
 	oldDigests [][]byte
+	// digestWithoutHeaders is what the upstream key of a guard.RootScope is made from.
+	digestWithoutHeaders []byte
 	// refusal is why the request must not be sent. Its key may still have an answer to
 	// replay, from a time when the owner's settings or the program let the request pass.
 	refusal error
@@ -65,7 +67,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Voidable: h.Resolver != nil,
-		Exclusive: !c.keyless,
+		Distinct: c.keyless,
 		// The query stays out of the ledger, since it may hold personal data.
 		Operation: r.Method + " " + r.URL.EscapedPath(),
 	}
@@ -134,6 +136,7 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 	if ofParts != nil {
 		digests = slices.Insert(digests, 0, ofParts)
 	}
+	c.digestWithoutHeaders = digests[0]
 	if meaningful := h.headers.meaningful(r.Header); meaningful != nil {
 		digests = slices.Insert(digests, 0, digestWithHeaders(digests[0], meaningful))
 	}

@@ -102,6 +102,9 @@ func (x *exchange) request(attempt guard.Attempt) *http.Request {
 		request.Body = io.NopCloser(c.body.Reader())
 	}
 	request.Header[attemptHeader] = []string{attempt.ID}
+	if attempt.KeyScope == guard.RootScope {
+		attempt.PayloadDigest = c.digestWithoutHeaders
+	}
 	// The agent's own key would make an upstream that deduplicates mix up the agents of different roots.
 	request.Header[gate.KeyHeader] = []string{attempt.UpstreamKey()}
 	if _, sent := request.Header[gate.OtherKeyHeader]; sent {

@@ -40,7 +40,7 @@ type deliveryKey struct{}
 
 // Work runs the job's worker under a permit. Nil commits it, and an error that guard.NotDone, guard.ResultLost or
 // Finished has marked ends it. Any other error, or a panic, leaves it open: the worker may have given up on a call
-// that still runs. River may then run the job again, unless the error is guard.ResultLost.
+// that still runs. The job is then snoozed until that permit is settled.
 func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
 	if m.exempts(job.Kind) {
 		return work(ctx)
@@ -52,7 +52,7 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 	if err != nil {
 		return err
 	}
-	effect := guard.Effect{Token: c.Token, Payload: job.EncodedArgs, Operation: job.Kind}
+	effect := guard.Effect{Token: c.Token, Payload: job.EncodedArgs, Operation: job.Kind, Distinct: true}
 	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}}
 	defer func() {
 		if d.keys.used > usedKeys {

@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 type classifyVectors struct {
@@ -27,8 +28,10 @@ type classifyVectors struct {
 		}
 	}
 	UpstreamKeys []struct {
-		Service, BirthRoot, Key, Want string
-		PayloadDigest                 []byte
+		Scope              guard.KeyScope
+		Service, Key, Want string
+		Carriers           []string
+		PayloadDigest      []byte
 	}
 }
 
@@ -68,9 +71,11 @@ func TestUpstreamKeyHoldsAcrossSiblingsAndEpochs(t *testing.T) {
 	var vectors classifyVectors
 	load(t, "classify.json", &vectors)
 	for _, v := range vectors.UpstreamKeys {
-		for n := uint32(1); n <= 2; n++ {
-			carrier := ident.Carrier{Birth: ident.NewRoot(v.BirthRoot, n), Ordinal: n}
-			attempt := guard.Attempt{Service: v.Service, Carrier: carrier, Key: v.Key, PayloadDigest: v.PayloadDigest}
+		for _, id := range v.Carriers {
+			carrier := must.Get(ident.ParseCarrier(id))
+			attempt := guard.Attempt{
+				Service: v.Service, Carrier: carrier, Key: v.Key, PayloadDigest: v.PayloadDigest, KeyScope: v.Scope,
+			}
 			if got := attempt.UpstreamKey(); got != v.Want {
 				t.Errorf("%s, key %s: got %s, want %s", carrier, v.Key, got, v.Want)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/test/upgrade"
+	"github.com/rootfence/rootfence/token"
 )
 
 const waitMs = 60_000
@@ -278,7 +279,11 @@ func (s *site) finishSecondEpoch(root string, round upgrade.Round) {
 	reauthorize := upgrade.AtAuthority("Reauthorize", upgrade.Object{"root": root, "afterEpoch": 2})
 	reauthorize.Key = round.IssuerKey
 	spawned := s.do(upgrade.Spawn(upgrade.Text(s.do(reauthorize), "token"), "worker"))
-	s.pay(upgrade.Text(spawned, "carriers", 0, "token"), "new", 1, 202)
+	worker := upgrade.Text(spawned, "carriers", 0, "token")
+	if must.Get(token.Parse(worker)).ScopedKeys {
+		s.t.Errorf("a new epoch of %s has other upstream keys than the release sent", root)
+	}
+	s.pay(worker, "new", 1, 202)
 	s.certify(root, 3, 1)
 }
 

@@ -67,20 +67,22 @@ func (r *leadership) checkLayoutsKnown(layouts ident.Layouts) error {
 // was rebound to has that root's layouts. It never takes a missing record for layout 0, where no fence would follow.
 func (m *machine) replyToSpawn(parent ident.Carrier, children []*apiv1.CarrierSpec, b born) *pb.SpawnReply {
 	if len(b.carriers) == 0 {
-		return b.reply(nil)
+		return b.reply(nil, nil)
 	}
 	home := m.peek(parent.Birth)
 	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil && !isTombstone(home)
+	scopedKeys := slices.Repeat([]bool{home.GetScopedKeys()}, len(b.carriers))
 	for i, key := range b.carriers {
 		if birth := key[:len(key)-4]; string(birth) != string(parent.Birth) {
 			child := m.children.Get(childKey(parent, children[i].Name))
 			all, known = addLayouts(all, ident.Root(birth), child.GetLayouts()), known && child != nil
+			scopedKeys[i] = child.GetScopedKeys()
 		}
 	}
 	if !known {
 		b = born{err: reason.Unavailable.Errorf("shard %s has no record of the parent's root; try again", m.group.Name)}
 	}
-	return b.reply(all)
+	return b.reply(all, scopedKeys)
 }
 
 func addLayouts(all []*pb.RootLayouts, root ident.Root, layouts ident.Layouts) []*pb.RootLayouts {
@@ -121,4 +123,9 @@ func manifestLayouts(root ident.Root, own ident.Layouts, adopted []*pb.Adoption)
 		}
 	}
 	return all
+}
+
+// HasScopedKeys reports whether the token of a reply's carrier says token.Claims.ScopedKeys.
+func HasScopedKeys(reply *pb.SpawnReply, carrier int) bool {
+	return carrier < len(reply.ScopedKeys) && reply.ScopedKeys[carrier]
 }

@@ -115,12 +115,14 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	}
 	record := &pb.RootRecord{Services: a.Services, Labels: a.Labels, Issuer: a.Actor, CreatedMs: timeMs}
 	record.Layouts, record.TtlMs = a.Layouts, a.TtlMs
+	record.ScopedKeys = m.version >= topology.ThirdVersion
 	action := "create-root"
 	if a.AfterEpoch > 0 {
 		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))
 		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
 		record.Layouts = previous.Layouts
 		record.TtlMs = previous.TtlMs
+		record.ScopedKeys = previous.ScopedKeys
 	}
 	if m.version > topology.FirstVersion {
 		record.Version = uint32(m.version)

@@ -93,13 +93,18 @@ func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 
 func (r spawner) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
 	r.enter(ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, false, func(b born) {
-		layouts := addLayouts(nil, ident.Root(e.Root), r.root(ident.Root(e.Root)).GetLayouts())
-		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply(layouts)}}, nil)
+		record := r.root(ident.Root(e.Root))
+		layouts := addLayouts(nil, ident.Root(e.Root), record.GetLayouts())
+		scopedKeys := slices.Repeat([]bool{record.GetScopedKeys()}, len(b.carriers))
+		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply(layouts, scopedKeys)}}, nil)
 	})
 }
 
-func (b born) reply(layouts []*pb.RootLayouts) *pb.SpawnReply {
-	return &pb.SpawnReply{Carriers: b.carriers, Error: reason.ToProto(b.err), Layouts: layouts}
+func (b born) reply(layouts []*pb.RootLayouts, scopedKeys []bool) *pb.SpawnReply {
+	if !slices.Contains(scopedKeys, true) {
+		scopedKeys = nil // Nodes before the third version refuse the field.
+	}
+	return &pb.SpawnReply{Carriers: b.carriers, Error: reason.ToProto(b.err), Layouts: layouts, ScopedKeys: scopedKeys}
 }
 
 // spawn creates children of a parent whose home is here.
@@ -161,13 +166,14 @@ func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierS
 // proposeNaming fills the gaps in carriers with the children that win their names.
 func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carriers [][]byte, done func(born)) {
 	layouts := LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
-	if err := r.checkLayoutsKnown(layouts); err != nil {
+	if err := r.checkRisen(); err != nil && len(layouts)+len(enrolled.ScopedKeys) > 0 {
 		done(born{err: err})
 		return
 	}
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
 	for i, spec := range enroll.Children {
 		child := &pb.Child{Carrier: enrolled.Carriers[i], Spec: spec, Layouts: layouts}
+		child.ScopedKeys = HasScopedKeys(enrolled, i)
 		naming.Children = append(naming.Children, child)
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Naming{Naming: naming}}

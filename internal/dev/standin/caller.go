@@ -243,3 +243,6 @@ func dial(ctx context.Context, address, hello string) (net.Conn, error) {
 	return nil, fmt.Errorf("the upstream cannot be reached (%w); check that rootfence upstream listens on %s",
 		err, address)
 }
+
+// SendsNoKey implements guard.Keyless.
+func (*caller) SendsNoKey() {}

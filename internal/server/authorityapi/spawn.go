@@ -275,7 +275,8 @@ func (a *Server) mint(spawns []*spawn, replies []*pb.SpawnReply, call *relay.Cal
 		for j, out := range s.answer.Carriers {
 			carrier := ident.CarrierFromKey(codec.View(keys[j]))
 			layouts := authority.LayoutsOf(replies[i].Layouts, carrier.Birth)
-			out.Id, out.Token = carrier.String(), a.config.Keyring.MintIn(layouts, carrier, s.children[j].Services)
+			birth := token.Birth{Layouts: layouts, ScopedKeys: authority.HasScopedKeys(replies[i], j)}
+			out.Id, out.Token = carrier.String(), a.config.Keyring.MintIn(birth, carrier, s.children[j].Services)
 		}
 	}
 	a.spawned.Add(float64(spawned))

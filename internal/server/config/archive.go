@@ -106,7 +106,7 @@ type Predecessor struct {
 // Succeed plans the cluster that takes a lost one's place. It has new secrets and the description's machines, and
 // the old services, groups and declarations, since the archive files everything by group.
 func Succeed(d Description, old Predecessor) (*Plan, error) {
-	if old.NextGeneration > math.MaxUint16 {
+	if old.NextGeneration > math.MaxInt16 {
 		return nil, errors.New("the archive has had as many generations as a token can name")
 	}
 	d.Shards, d.Services = len(old.Map.Shards), slices.Clone(d.Services)

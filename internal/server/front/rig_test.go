@@ -126,9 +126,15 @@ func results(ops *pb.Ops) (reply *pb.Results, kinds []sink.OpKind) {
 	var digest [32]byte
 	for in := (codec.Reader{Rest: ops.Data}); len(in.Rest) > 0; {
 		kind, root, _, _, payload := sink.OpKind(in.Byte()), in.Bytes(), in.Uvarint(), in.Bytes(), in.Bytes()
+		const extendedBit = 0x80
+		extended := kind&extendedBit != 0
+		kind &^= extendedBit
 		kinds = append(kinds, kind)
 		if kind != sink.Commit {
 			_, _, _, _, _, _ = in.Bytes(), in.Bytes(), in.Bytes(), in.Uvarint(), in.Byte(), in.Bytes()
+		}
+		if extended {
+			_, _, _, _, _ = in.Byte(), in.Bytes(), in.Bytes(), in.Bytes(), in.Bytes()
 		}
 		if kind == sink.Admit || kind == sink.Check {
 			out = append(out, byte(sink.Permitted), 1, 1)

@@ -791,7 +791,9 @@ type Child struct {
 	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	Spec    *apiv1.CarrierSpec     `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Those of the root that it was born under.
-	Layouts       map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Layouts map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in the record of the root that it was born under.
+	ScopedKeys    bool `protobuf:"varint,30,opt,name=scoped_keys,json=scopedKeys,proto3" json:"scoped_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (x *Child) GetLayouts() map[string]uint32 {
 		return x.Layouts
 	}
 	return nil
+}
+
+func (x *Child) GetScopedKeys() bool {
+	if x != nil {
+		return x.ScopedKeys
+	}
+	return false
 }
 
 // Step 2 of a rebind.
@@ -1155,7 +1164,9 @@ type RootRecord struct {
 	// The shard's version when the epoch began, or 0 for version 1.
 	Version uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
 	// An ident.Layouts. Every epoch of an id has the same, so it must outlive each of them.
-	Layouts    map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Layouts map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The id's first epoch was created at version 3 or later. Its tokens say so, and its upstream keys depend on it.
+	ScopedKeys bool              `protobuf:"varint,30,opt,name=scoped_keys,json=scopedKeys,proto3" json:"scoped_keys,omitempty"`
 	TtlMs      uint32            `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	Suspension *SuspensionRecord `protobuf:"bytes,101,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// The rest is set from the cut on.
@@ -1280,6 +1291,13 @@ func (x *RootRecord) GetLayouts() map[string]uint32 {
 		return x.Layouts
 	}
 	return nil
+}
+
+func (x *RootRecord) GetScopedKeys() bool {
+	if x != nil {
+		return x.ScopedKeys
+	}
+	return false
 }
 
 func (x *RootRecord) GetTtlMs() uint32 {
@@ -2163,11 +2181,13 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06Naming\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x128\n" +
-	"\bchildren\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ChildR\bchildren\"\xd1\x01\n" +
+	"\bchildren\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ChildR\bchildren\"\xf2\x01\n" +
 	"\x05Child\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12-\n" +
 	"\x04spec\x18\x02 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\x12C\n" +
-	"\alayouts\x18F \x03(\v2).rootfence.internal.v1.Child.LayoutsEntryR\alayouts\x1a:\n" +
+	"\alayouts\x18F \x03(\v2).rootfence.internal.v1.Child.LayoutsEntryR\alayouts\x12\x1f\n" +
+	"\vscoped_keys\x18\x1e \x01(\bR\n" +
+	"scopedKeys\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"b\n" +
@@ -2194,7 +2214,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xac\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xcd\n" +
 	"\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
@@ -2207,7 +2227,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bholdings\x18\x06 \x03(\v2\x1e.rootfence.internal.v1.HoldingR\bholdings\x12#\n" +
 	"\rother_issuers\x18\x14 \x03(\tR\fotherIssuers\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\rR\aversion\x12H\n" +
-	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootRecord.LayoutsEntryR\alayouts\x12\x15\n" +
+	"\alayouts\x18F \x03(\v2..rootfence.internal.v1.RootRecord.LayoutsEntryR\alayouts\x12\x1f\n" +
+	"\vscoped_keys\x18\x1e \x01(\bR\n" +
+	"scopedKeys\x12\x15\n" +
 	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12G\n" +
 	"\n" +
 	"suspension\x18e \x01(\v2'.rootfence.internal.v1.SuspensionRecordR\n" +

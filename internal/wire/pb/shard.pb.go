@@ -375,7 +375,9 @@ type SpawnReply struct {
 	Carriers [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
 	Error    *commonv1.Error        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Of the carriers' birth roots, where they have any.
-	Layouts       []*RootLayouts `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	Layouts []*RootLayouts `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	// For each carrier, its birth root's RootRecord.scoped_keys. It is empty if none has that.
+	ScopedKeys    []bool `protobuf:"varint,30,rep,packed,name=scoped_keys,json=scopedKeys,proto3" json:"scoped_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *SpawnReply) GetError() *commonv1.Error {
 func (x *SpawnReply) GetLayouts() []*RootLayouts {
 	if x != nil {
 		return x.Layouts
+	}
+	return nil
+}
+
+func (x *SpawnReply) GetScopedKeys() []bool {
+	if x != nil {
+		return x.ScopedKeys
 	}
 	return nil
 }
@@ -2179,12 +2188,14 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x125\n" +
 	"\bchildren\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\"K\n" +
 	"\fSpawnReplies\x12;\n" +
-	"\areplies\x18\x01 \x03(\v2!.rootfence.internal.v1.SpawnReplyR\areplies\"\x91\x01\n" +
+	"\areplies\x18\x01 \x03(\v2!.rootfence.internal.v1.SpawnReplyR\areplies\"\xb2\x01\n" +
 	"\n" +
 	"SpawnReply\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\x12<\n" +
-	"\alayouts\x18F \x03(\v2\".rootfence.internal.v1.RootLayoutsR\alayouts\"\xa8\x01\n" +
+	"\alayouts\x18F \x03(\v2\".rootfence.internal.v1.RootLayoutsR\alayouts\x12\x1f\n" +
+	"\vscoped_keys\x18\x1e \x03(\bR\n" +
+	"scopedKeys\"\xa8\x01\n" +
 	"\vRootLayouts\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12I\n" +
 	"\alayouts\x18\x02 \x03(\v2/.rootfence.internal.v1.RootLayouts.LayoutsEntryR\alayouts\x1a:\n" +

@@ -55,7 +55,7 @@ class ClassifyTest(unittest.TestCase):
 
     def test_upstream_keys(self) -> None:
         for v in VECTORS["upstreamKeys"]:
-            for place in ("1/1", "2/7"):
+            for carrier in v["carriers"]:
                 digest = base64.b64decode(v["payloadDigest"])
-                got = upstream_key(v["service"], f"{v['birthRoot']}/{place}", v["key"], digest)
+                got = upstream_key(v["scope"] + "~g", v["service"], carrier, v["key"], digest)
                 self.assertEqual(got, v["want"])

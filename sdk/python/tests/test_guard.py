@@ -147,7 +147,7 @@ class TestVoidable(unittest.TestCase):
 
 
 class TestExclusive(unittest.TestCase):
-    def test_it_is_sent_only_when_set(self) -> None:
+    def test_it_is_not_sent_for_a_root_of_an_older_cluster(self) -> None:
         sent: list[bool | None] = []
 
         def sink(_: str, request: dict[str, Any]) -> Any:
@@ -155,7 +155,7 @@ class TestExclusive(unittest.TestCase):
             raise Error("REVOKED", "scripted")
 
         with Guard("mail", sink) as guard:
-            for exclusive in (False, True):
+            for distinct in (False, True):
                 with self.assertRaises(Error):
-                    guard.run(TOKEN, "k", "", lambda _: None, exclusive=exclusive)
-        self.assertEqual(sent, [None, True])
+                    guard.run(TOKEN, "k", "", lambda _: None, distinct=distinct)
+        self.assertEqual(sent, [None, None])

@@ -10,7 +10,7 @@ import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn }
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
 import { isResult, payloadOf, readReceipt, settlement, unreadable, upstreamKey, withResult } from "./messages.js";
 import { type Resolve, Resolver } from "./resolver.js";
-import { narrow, parseToken } from "./token.js";
+import { hasScopedKeys, narrow, parseToken } from "./token.js";
 
 const defaultPatienceMs = 10_000;
 const maxRounds = 3;
@@ -37,8 +37,11 @@ export interface GuardedEffect extends Effect {
   voidable?: boolean;
   /** Tells the resolver where the attempt can be voided, in at most 128 bytes. */
   voidScope?: string;
-  /** For an act that sends upstreamKey: it gets IN_PROGRESS while another carrier's request with that has no answer. */
-  exclusive?: boolean;
+  /**
+   * Other carriers' calls with this key and payload are other effects. By default they share upstreamKey,
+   * and this one gets IN_PROGRESS while one of them has no answer.
+   */
+  distinct?: boolean;
 }
 
 /** Does the effect, at most once: it must not resend, and must send nothing once its promise has settled. */
@@ -79,19 +82,22 @@ export class Guard {
     const token = narrow(effect.token, this.#service);
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
-    // A node of version 2 refuses the field.
-    const exclusive = effect.exclusive ? { exclusive: true } : {};
+    // An older root keeps its upstream keys, and its nodes may refuse the field "exclusive".
+    const scoped = hasScopedKeys(token);
+    const exclusive = scoped ? { exclusive: !effect.distinct } : {};
+    const scope = effect.distinct ? "~c" : "~s";
+    // "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
+    const mark = `${scoped ? scope : ""}~g`;
     const request = { token, key, payloadDigest, operation, read, voidable, voidScope, ...exclusive };
     const attempt = {
       carrier,
       key,
       operation,
-      upstreamKey: upstreamKey(this.#service, carrier, key, payloadDigest),
+      upstreamKey: upstreamKey(mark, this.#service, carrier, key, payloadDigest),
       voidScope,
     };
     for (let round = 0; round < maxRounds; round++) {
-      // "~g" marks a guard's permit, which the command line does not settle as its holder.
-      const admitted = await this.#admit({ ...request, holder: `${randomUUID()}~g` });
+      const admitted = await this.#admit({ ...request, holder: randomUUID() + mark });
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
         if (!admitted.proceed) receipt = await this.#check(admitted.permit);

@@ -81,12 +81,23 @@ export interface Resolution extends Pick<Result, "body" | "externalRef"> {
   outcome: "committed" | "refused" | "failed" | "unknown" | "open";
 }
 
-/** `payloadDigest` is in base64. The key has the form of a UUID. */
-export function upstreamKey(service: string, carrier: string, key: string, payloadDigest: string): string {
-  const birthRoot = carrier.split("/").slice(0, -2).join("/");
+/**
+ * The end of the holder says which calls share the key, so that a resolver derives the one that was sent.
+ * `payloadDigest` is in base64. The key has the form of a UUID.
+ */
+export function upstreamKey(
+  holder: string,
+  service: string,
+  carrier: string,
+  key: string,
+  payloadDigest: string,
+): string {
   // No name and no key holds a zero byte.
+  let scope = carrier.split("/").slice(0, -2).join("/");
+  if (holder.endsWith("~s~g")) scope = `${service}\0${scope}`;
+  if (holder.endsWith("~c~g")) scope = `${service}\0\0${carrier}`;
   const sum = createHash("sha256")
-    .update(`rootfence upstream key\0${service}\0${birthRoot}\0${key}\0`)
+    .update(`rootfence upstream key\0${scope}\0${key}\0`)
     .update(payloadDigest, "base64")
     .digest();
   sum.writeUInt8((sum.readUInt8(6) & 0x0f) | 0x40, 6);

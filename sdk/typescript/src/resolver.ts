@@ -29,6 +29,7 @@ interface Permit {
   voidScope?: string;
   payloadDigest?: string;
   externalRef?: string;
+  holder?: string;
   holderState?: string;
 }
 
@@ -129,7 +130,7 @@ export class Resolver {
 
 function attemptOf(service: string, permit: Permit): Attempt {
   const { attemptId, carrier, key, operation = "", payloadDigest = "", voidScope = "", externalRef = "" } = permit;
-  const derived = upstreamKey(service, carrier, key, payloadDigest);
+  const derived = upstreamKey(permit.holder ?? "", service, carrier, key, payloadDigest);
   return {
     id: attemptId,
     carrier,

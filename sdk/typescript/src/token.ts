@@ -7,7 +7,8 @@ const prefix = "rft1_";
 const maxBytes = 8192;
 const maxRoot = 128;
 // Cluster, generation, key id and slot come before the length of the root's id.
-const rootLengthAt = 8 + 2 + 2 + 2;
+const generationAt = 8;
+const rootLengthAt = generationAt + 2 + 2 + 2;
 const form = /^(rft1_([\w-]+)(\.[!-~]*))\.([0-9a-f]{8})$/;
 
 /** What a well-formed token says. Nothing in it is verified, and nothing in it is secret. */
@@ -26,6 +27,11 @@ export interface Token {
 /** Checks a token's form and checksum. The error is UNAUTHENTICATED or TOO_LARGE. */
 export function parseToken(token: string): Token {
   return split(token).parsed;
+}
+
+/** Tells whether the id of the carrier's birth root was first created at cluster version 3 or later. */
+export function hasScopedKeys(token: string): boolean {
+  return Buffer.from(split(token).head.slice(prefix.length), "base64url").readUInt8(generationAt) >= 0x80;
 }
 
 /** Returns a token that works at these services only, and cannot spawn. */

@@ -47,8 +47,8 @@ test("a status alone gives the kind", async () => {
 
 test("upstream keys", () => {
   for (const v of upstreamKeys) {
-    for (const place of ["1/1", "2/7"]) {
-      assert.equal(upstreamKey(v.service, `${v.birthRoot}/${place}`, v.key, v.payloadDigest), v.want);
+    for (const carrier of v.carriers) {
+      assert.equal(upstreamKey(`${v.scope}~g`, v.service, carrier, v.key, v.payloadDigest), v.want);
     }
   }
 });

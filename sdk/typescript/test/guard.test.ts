@@ -96,12 +96,12 @@ test("an attempt is voidable by default only at a guard that has a resolver", as
   assert.deepEqual(voidable, [false, true, true, false]);
 });
 
-test("exclusive is sent only when set", async () => {
+test("exclusive is not sent for a root of an older cluster", async () => {
   const sent: unknown[] = [];
   const guard = new Guard("mail", async (_, request) => {
     sent.push(request.exclusive);
     throw new RootfenceError("REVOKED", "scripted");
   });
-  for (const exclusive of [false, true]) await told(() => guard.run({ token, key: "k", exclusive }, () => {}));
-  assert.deepEqual(sent, [undefined, true]);
+  for (const distinct of [false, true]) await told(() => guard.run({ token, key: "k", distinct }, () => {}));
+  assert.deepEqual(sent, [undefined, undefined]);
 });

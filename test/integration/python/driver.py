@@ -151,9 +151,7 @@ def perform_as_agent(op: str, token: str, service: str, key: str, times: int) ->
         if op == "commit":
             receipt = client.commit(token, service, each, each)
         else:
-            receipt = guard.run(
-                token, each, each, (lambda _: None) if times else act, voidable=True, exclusive=not times
-            )
+            receipt = guard.run(token, each, each, (lambda _: None) if times else act, voidable=True)
     cpu = (time.process_time() - began) * 1e6
     return {"outcome": receipt.outcome, "replayed": receipt.replayed, "result": receipt.result.decode(), "cpu": cpu}
 

@@ -48,6 +48,7 @@ func outsideAnswers(w *world) {
 		first := w.expect(a.begin(w.answered(key, status))(), want.first)
 		inGo := guard.Attempt{
 			Service: externalService, Carrier: parsed.Carrier, Key: key, PayloadDigest: digest[:],
+			KeyScope: guard.ServiceScope,
 		}.UpstreamKey()
 		if first.Reason == "" && first.UpstreamKey != inGo {
 			w.t.Errorf("%d: the upstream's key is %s, and in Go %s", status, first.UpstreamKey, inGo)

@@ -136,7 +136,7 @@ async function performAsAgent({ op, token, service, key, times }: Request): Prom
   const call = (key: string) => {
     const effect = { token, key, payload: key };
     if (op === "commit") return client.commit(service, effect);
-    return guard.run({ ...effect, voidable: true, exclusive: !times }, times ? () => {} : act);
+    return guard.run({ ...effect, voidable: true }, times ? () => {} : act);
   };
   const began = process.cpuUsage();
   for (let n = 1; n < times; n++) await call(`${key}-${n}`);

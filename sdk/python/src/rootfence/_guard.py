@@ -31,7 +31,7 @@ from ._messages import (
 )
 from ._resolver import Resolver
 from ._settlement import settlement, with_result
-from ._token import narrow, parse_token
+from ._token import has_scoped_keys, narrow, parse_token
 
 Act = Callable[[Attempt], Result | None]
 
@@ -69,7 +69,7 @@ class Guard:
         read: bool = False,
         voidable: bool | None = None,
         void_scope: str = "",
-        exclusive: bool = False,
+        distinct: bool = False,
     ) -> Receipt:
         """Admit the effect, check its permit, call `act` and settle. A replay gets the first receipt, and does not act.
 
@@ -81,8 +81,8 @@ class Guard:
         `read` says that the request only reads, which counts if the service declares that reads have no effects.
         `voidable` says whether the service's resolver can stop the attempt. By default it can only if run_resolver has
         been called on this guard. `void_scope` tells the resolver where to void the attempt, in at most 128 bytes.
-        `exclusive` is for an act that sends `upstream_key`: while another carrier's request with the same one has no
-        answer, this gets IN_PROGRESS.
+        `distinct` says that other carriers' calls with this key and payload are other effects. By default they share
+        `upstream_key`, and this gets IN_PROGRESS while one of them has no answer.
         """
         digest = hashlib.sha256(to_bytes(payload)).digest()
         effect = {
@@ -94,18 +94,20 @@ class Guard:
             "voidable": self._has_resolver if voidable is None else voidable,
             "voidScope": void_scope,
         }
-        if exclusive:  # A node of version 2 refuses the field.
-            effect["exclusive"] = True
+        scope = ""
+        if has_scoped_keys(token):  # An older root keeps its upstream keys, and its nodes may refuse this field.
+            scope, effect["exclusive"] = "~c" if distinct else "~s", not distinct
         carrier = parse_token(token).carrier
         for _ in range(_MAX_ROUNDS):
-            # "~g" marks a guard's permit, which the command line does not settle as its holder.
-            admitted = self._admit({**effect, "holder": secrets.token_urlsafe(16) + "~g"})
+            # "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
+            holder = f"{secrets.token_urlsafe(16)}{scope}~g"
+            admitted = self._admit({**effect, "holder": holder})
             if isinstance(admitted, Receipt):
                 receipt = admitted
             elif admitted.get("proceed") is not True and (unused := self._check(admitted["permit"])):
                 receipt = unused
             else:
-                derived = upstream_key(self._service, carrier, key, digest)
+                derived = upstream_key(holder, self._service, carrier, key, digest)
                 attempt = Attempt(admitted["attemptId"], carrier, key, operation, derived, void_scope)
                 return self._act(admitted, attempt, act, read)
             if not frees_key(receipt.outcome):

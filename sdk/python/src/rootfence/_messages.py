@@ -83,10 +83,15 @@ class Resolution:
     result: Result | None = None
 
 
-def upstream_key(service: str, carrier: str, key: str, payload_digest: bytes) -> str:
-    birth_root = carrier.rsplit("/", 2)[0]
+def upstream_key(holder: str, service: str, carrier: str, key: str, payload_digest: bytes) -> str:
+    """The end of the holder says which calls share the key, so that a resolver derives the one that was sent."""
     # No name and no key holds a zero byte.
-    names = f"rootfence upstream key\0{service}\0{birth_root}\0{key}\0"
+    scope = carrier.rsplit("/", 2)[0]
+    if holder.endswith("~s~g"):
+        scope = f"{service}\0{scope}"
+    elif holder.endswith("~c~g"):
+        scope = f"{service}\0\0{carrier}"
+    names = f"rootfence upstream key\0{scope}\0{key}\0"
     digest = hashlib.sha256(names.encode() + payload_digest).digest()
     return str(uuid.UUID(bytes=digest[:16], version=4))
 

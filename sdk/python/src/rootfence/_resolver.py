@@ -107,7 +107,7 @@ def _attempt_of(service: str, permit: Json) -> Attempt:
         carrier=permit["carrier"],
         key=permit["key"],
         operation=permit.get("operation", ""),
-        upstream_key=upstream_key(service, permit["carrier"], permit["key"], digest),
+        upstream_key=upstream_key(permit.get("holder", ""), service, permit["carrier"], permit["key"], digest),
         void_scope=permit.get("voidScope", ""),
         external_ref=permit.get("externalRef", ""),
         holder_state=permit.get("holderState", ""),

@@ -12,7 +12,8 @@ _PREFIX = "rft1_"
 _MAX_BYTES = 8192
 _MAX_ROOT = 128
 # Cluster, generation, key id and slot come before the length of the root's id.
-_ROOT_LENGTH_AT = 8 + 2 + 2 + 2
+_GENERATION_AT = 8
+_ROOT_LENGTH_AT = _GENERATION_AT + 2 + 2 + 2
 _FORM = re.compile(r"(rft1_([\w-]+)(\.[!-~]*))\.([0-9a-f]{8})", re.ASCII)
 
 
@@ -36,6 +37,11 @@ class Token:
 def parse_token(token: str) -> Token:
     """Check a token's form and checksum. The Error is UNAUTHENTICATED or TOO_LARGE."""
     return _split(token)[0]
+
+
+def has_scoped_keys(token: str) -> bool:
+    """Tell whether the id of the carrier's birth root was first created at cluster version 3 or later."""
+    return _decode(_split(token)[1].removeprefix(_PREFIX))[_GENERATION_AT] >= 0x80
 
 
 def narrow(token: str, *services: str) -> str:

@@ -1,0 +1,89 @@
+//go:build integration
+
+package rolling
+
+import (
+	"crypto/rand"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
+)
+
+func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
+	var lastKey atomic.Value
+	api := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		lastKey.Store(r.Header.Get("Idempotency-Key"))
+	}))
+	defer api.Close()
+	f := fleet.Start(t, local.Spec{Release: buildLastRelease(t), Shards: 2, Services: []local.Service{
+		local.Protected("eu", api.URL+"/eu"), local.Protected("us", api.URL+"/us"),
+	}})
+	spawn := func(parent string) (child *apiv1.SpawnedCarrier) {
+		spec := &apiv1.CarrierSpec{Name: rand.Text(), Kind: "task", Services: []string{"eu", "us"}}
+		f.Until("a child is spawned", func() bool {
+			spawned, err := f.Client.Spawn(f.Ctx, &apiv1.SpawnRequest{Token: parent, Carriers: []*apiv1.CarrierSpec{spec}})
+			if err == nil {
+				child = spawned.Carriers[0]
+			}
+			return err == nil
+		})
+		return child
+	}
+	// pay has a new child of the parent send the same request as every other, and returns the API's key.
+	pay := func(parent, service string) any {
+		lastKey.Store("")
+		nodes, child := f.Cluster.File.Nodes, spawn(parent)
+		at := slices.IndexFunc(nodes, func(n client.ClusterNode) bool { return n.Name == f.Nodes(service)[0] })
+		f.Until("the payment is made", func() bool {
+			request := must.Get(http.NewRequestWithContext(f.Ctx, http.MethodPost, nodes[at].ProxyURL+"/pay",
+				strings.NewReader("100")))
+			request.Header = http.Header{"Rootfence-Token": {child.Token}, "Idempotency-Key": {"k"}, "If-Match": {`"1"`}}
+			response, err := http.DefaultClient.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+		return lastKey.Load()
+	}
+	old := f.Root("old", 2, "eu", "us")
+	first := pay(old[0].Token, "eu")
+	same := func(who, parent string, want any) {
+		t.Helper()
+		if got := pay(parent, "eu"); got != want || got == "" {
+			t.Errorf("%s pays with the key %q, and the first payment had %q", who, got, want)
+		}
+	}
+	for _, node := range f.Cluster.File.Nodes {
+		f.Must(f.Cluster.Terminate(node.Name))
+		f.Must(f.Cluster.Upgrade(node.Name))
+		f.Must(f.Cluster.WaitReady(f.Ctx))
+		same("after the upgrade of "+node.Name+", a sibling", old[0].Token, first)
+	}
+	var young *apiv1.SpawnedCarrier
+	var youngRoot string
+	f.Until("the version has risen", func() bool {
+		youngRoot = rand.Text()
+		young = f.Root(youngRoot, 1, "eu", "us")[0]
+		return must.Get(token.Parse(young.Token)).ScopedKeys
+	})
+	same("at the new version, a sibling", old[0].Token, first)
+	youngKey := pay(young.Token, "eu")
+	if youngKey == pay(young.Token, "us") {
+		t.Error("two services of a new root have one key")
+	}
+
+	// A rebound carrier's later children are born under its new root, and have that root's keys.
+	f.Must(f.Rebind(old[1], youngRoot))
+	f.Acknowledge("old")
+	same("a child under the new root", old[1].Token, youngKey)
+	again := must.Get(f.Client.Reauthorize(f.Ctx, &apiv1.ReauthorizeRequest{Root: "old", AfterEpoch: 1}))
+	same("a new epoch", again.Token, first)
+}
