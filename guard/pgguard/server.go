@@ -14,12 +14,13 @@ import (
 // currentScope is an SQL expression that names a session's database: "postgres/SYSTEM/TIMELINE/DATABASE".
 // It survives a restart. A promoted standby and a recovered backup have a new timeline, and a logical replica
 // has another system identifier. On a standby the expression fails.
+// While fsync is off it is null, so nothing commits or is voided that a loss of power could undo.
 //
 // The timeline is that of the write-ahead log, since the control file keeps the old one for a while after a promotion.
 const currentScope = `(SELECT '` + scopePrefix + `' || system_identifier
 		|| '/' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8)
 		|| '/' || (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())
-	FROM pg_catalog.pg_control_system())`
+	FROM pg_catalog.pg_control_system() WHERE pg_catalog.current_setting('fsync') = 'on')`
 
 const scopePrefix = "postgres/"
 
@@ -27,16 +28,23 @@ const scopePrefix = "postgres/"
 // Behind a pooler such transactions can hold every connection to the server, and then no resolver gets through.
 const limitIdleTime = ";SET LOCAL idle_in_transaction_session_timeout = '5s'"
 
-var errOtherServer = errors.New("the database has failed over since the attempt was admitted, so it was rolled back")
+var (
+	errOtherServer = errors.New("the database has failed over since the attempt was admitted, so it was rolled back")
+	errNoFsync     = errors.New("the server has fsync off, so a loss of power could undo what the ledger says; " +
+		"turn it on")
+)
 
 // learnScope asks which database the next attempts will be admitted for.
 func (db *DB) learnScope(ctx context.Context) error {
-	var scope string
+	var scope *string
 	if err := db.pool.QueryRow(ctx, "SELECT "+currentScope).Scan(&scope); err != nil {
 		return fmt.Errorf("cannot read the server's identity; connect to the primary, and let this role "+
 			"call pg_control_system, pg_current_wal_insert_lsn and pg_walfile_name: %w", err)
 	}
-	db.scope.Store(&scope)
+	if scope == nil {
+		return errNoFsync
+	}
+	db.scope.Store(scope)
 	return nil
 }
 

@@ -65,6 +65,8 @@ type transaction struct {
 
 func (t transaction) VoidScope() string { return *t.scope.Load() }
 
+func (transaction) SendsNoKey() {}
+
 func (t transaction) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 	attempt.VoidScope = t.scopeOf(attempt)
 	result, commitErr, err := t.transact(ctx, attempt, t.options, t.work)
@@ -131,7 +133,7 @@ func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, comm
 	var refusal *pgconn.PgError
 	if errors.As(commitErr, &refusal) && refusal.SchemaName == "rootfence" {
 		if refusal.Code == notNullViolation && refusal.ColumnName == "committed" {
-			return guard.Result{}, guard.NotDone(errors.Join(errOtherServer, finish(ctx, db.learnScope)))
+			return guard.Result{}, guard.NotDone(cmp.Or(finish(ctx, db.learnScope), errOtherServer))
 		}
 		if refusal.ConstraintName == primaryKey {
 			commitErr = guard.ErrVoided

@@ -18,7 +18,10 @@ import (
 // A job's id would not do: an insert that is repeated makes two rows, which are twins.
 const firstKey = "work"
 
+var errMayStillLand = reason.InProgress.Errorf("a call of an earlier run may still land, so its permit is open")
+
 // keys runs a job's effect under its carrier's first key that has not ended in a worker's error.
+// It goes on to the next key only once that permit has closed, so two runs never overlap at an upstream.
 // All twins go through the same keys in the same order, and only the one whose run failed may act under the next.
 type keys struct {
 	guard  *guard.Guard
@@ -38,7 +41,8 @@ type ending struct {
 // do calls act at most once. It admits the attempt as it would for the upstream like, which may be nil.
 func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) ending {
 	var notOurs error
-	for n := k.used; ; n++ {
+	// The last failed run's key is asked for again, since its permit may be open.
+	for n := max(k.used, 1) - 1; ; n++ {
 		effect := k.effect.For(like)
 		effect.Key = firstKey
 		if n > 0 {
@@ -56,13 +60,15 @@ func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) endi
 		case !done.Replayed:
 			k.used = n + 1
 			return ending{receipt: receipt}
-		case string(receipt.Result) != k.job:
+		case n >= k.used && string(receipt.Result) != k.job:
 			// The later keys are still asked for, since one of them may have succeeded.
 			notOurs = river.JobCancel(fmt.Errorf("a twin has run and failed, and only that one is retried: %s",
 				receipt.Result))
 			act = func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
 				return guard.Result{}, guard.NotDone(notOurs)
 			}
+		case receipt.Outcome == ident.Open.String():
+			return ending{err: errMayStillLand}
 		}
 	}
 }

@@ -208,6 +208,24 @@ func TestAnswersSurviveACrashOfAServerThatCommitsAsynchronously(t *testing.T) {
 	}
 }
 
+func TestNothingIsDecidedWhileFsyncIsOff(t *testing.T) {
+	r := start(t)
+	db := r.open(r.pg.Pool)
+	r.pg.Exec("ALTER SYSTEM SET fsync = off")
+	r.pg.Exec("SELECT pg_reload_conf()")
+	r.pg.Await("off", "SHOW fsync")
+	_, openErr := pgguard.Open(r.Ctx, r.pg.Pool, r.Client, service)
+	for _, err := range []error{openErr, r.act(db, "a", note("a"))} {
+		if err == nil || !strings.Contains(err.Error(), "fsync off") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if found, err := db.Resolve(r.Ctx, guard.Attempt{ID: "b"}); err == nil {
+		t.Errorf("an attempt resolves as %s", found.Outcome)
+	}
+	r.pg.Want("0", "SELECT count(*) FROM notes")
+}
+
 func TestTheDocumentedPrivilegesAreCheckedAndEnough(t *testing.T) {
 	r := start(t)
 	r.pg.Exec("CREATE ROLE app LOGIN PASSWORD 'app'; GRANT INSERT ON notes TO app; DROP SCHEMA rootfence CASCADE")

@@ -76,6 +76,9 @@ func (r *rig) keysOf(job int64) (rows []string) {
 	return rows
 }
 
+// snoozedAgain holds once a job has been delivered after its first run, even if that was snoozed too.
+const snoozedAgain = "(metadata ->> 'snoozes')::int >= 2"
+
 func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 	r := start(t)
 	closed := httptest.NewServer(nil)
@@ -106,6 +109,26 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 		}
 		return firstRuns[job.Args.Customer](ctx)
 	})
+	isMarked := func(name string) bool { return name == "finished" || name == "snooze in Act" }
+	for name, job := range jobs {
+		if isMarked(name) {
+			r.reaches(job, "state = 'completed'")
+		} else {
+			r.reaches(job, snoozedAgain)
+		}
+	}
+	r.ran(int64(len(jobs)) + 2)
+	holding := map[string]bool{}
+	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"}) {
+		r.Must(err)
+		holding[permit.Carrier] = true
+	}
+	for name, job := range jobs {
+		if marked := isMarked(name); holding[r.carrier(job).Id] == marked {
+			t.Errorf("%s: its permit is open: %t", name, marked)
+		}
+	}
+	r.declareATime()
 	for name, job := range jobs {
 		r.reaches(job, "state = 'completed'")
 		// A twin knows nothing of the used keys, and must find the same success.
@@ -113,18 +136,6 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 		r.reaches(twin, "state = 'completed' AND "+receiptID+" = '"+r.field(job, receiptID)+"'")
 	}
 	r.ran(2 * int64(len(jobs)))
-	r.Pending(fleet.Revocation("run"))
-	holding := map[string]bool{}
-	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"}) {
-		r.Must(err)
-		holding[permit.Carrier] = true
-	}
-	for name, job := range jobs {
-		if marked := name == "finished" || name == "snooze in Act"; holding[r.carrier(job).Id] == marked {
-			t.Errorf("%s: its permit is open: %t", name, marked)
-		}
-	}
-	r.declareATime()
 	r.Acknowledge("run")
 	for name, job := range jobs {
 		r.Certified("run", r.carrier(job), certificate.Indeterminate, 1)
@@ -154,7 +165,7 @@ func post(ctx context.Context, url string) error {
 	return response.Body.Close()
 }
 
-func TestAWorkerWhoseRequestMayStillLandRunsAgainAndHoldsTheRevoke(t *testing.T) {
+func TestAWorkerWhoseRequestMayStillLandDoesNotRunAgainAndHoldsTheRevoke(t *testing.T) {
 	r := start(t)
 	waiting, giveUp := context.WithCancel(r.Ctx)
 	api := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
@@ -169,7 +180,8 @@ func TestAWorkerWhoseRequestMayStillLandRunsAgainAndHoldsTheRevoke(t *testing.T)
 		}
 		return post(waiting, api.URL)
 	})
-	r.reaches(job, "state = 'completed' AND metadata #>> '{rootfence_receipt,key}' = 'work#2'")
+	r.reaches(job, snoozedAgain)
+	r.ran(1)
 	r.Pending(fleet.Revocation("run"))
 
 	// A twin would find the first key free, and act once more.
@@ -183,7 +195,9 @@ func TestAWorkerWhoseRequestMayStillLandRunsAgainAndHoldsTheRevoke(t *testing.T)
 
 	r.declareATime()
 	r.Acknowledge("run")
-	r.Certified("run", r.carrier(job), certificate.Indeterminate, 1)
+	r.reaches(job, cancelledAsRevoked)
+	r.ran(1)
+	r.Certified("run", r.carrier(job), certificate.Indeterminate, 0)
 }
 
 func TestACancelledWorkerHoldsNoRevokeAndCanBeRetriedUntilThen(t *testing.T) {
