@@ -28,6 +28,7 @@ const (
 	metaOutcome  = metaPrefix + "outcome"
 	metaReplayed = metaPrefix + "replayed"
 	metaOmitted  = metaPrefix + "omitted"
+	metaDropped  = metaPrefix + "dropped"
 	metaStatus   = metaPrefix + "status"
 )
 
@@ -184,7 +185,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		return seen, nil
 	}
 	done, err := g.effects.Do(talk.agentWaits, effect, act)
-	meta := mcpwire.Fields{metaKey: effect.Key}
+	meta := talk.noteDropped(mcpwire.Fields{metaKey: effect.Key})
 	if done != nil {
 		meta[metaOutcome], meta[metaReplayed] = done.Receipt.Outcome, done.Replayed
 		if done.Receipt.Id != "" {
@@ -260,7 +261,7 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 		reply.Text.Release()
 		return refuse(err)
 	}
-	return newAnswer(reply, observe(reply).Kind).response(q, mcpwire.Fields{})
+	return newAnswer(reply, observe(reply).Kind).response(q, talk.noteDropped(mcpwire.Fields{}))
 }
 
 // effect returns the request as the guard admits it. Its Key is "" if the agent gave none.
@@ -274,7 +275,9 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	if q.token == "" {
 		return effect, errNoToken
 	}
-	effect = guard.Effect{Token: q.token, Key: q.meta.Text(metaKey), Operation: q.method, Read: methods[q.method].read}
+	effect = guard.Effect{
+		Token: q.token, Key: q.meta.Text(metaKey), Operation: q.method, Read: methods[q.method].read, Distinct: true,
+	}
 	// A call that is sent again with the input that the server asked for is the same effect.
 	rest := q.params.With(nil)
 	for _, name := range []string{"_meta", "inputResponses", "requestState", "task"} {

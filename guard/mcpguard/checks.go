@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -23,7 +24,7 @@ var errOnlyChecked = errors.New("the permit was only a check")
 // tryPermit gives a permit back unused, and reports whether there was one. A key that has run gets its replay.
 func (g *Gateway) tryPermit(ctx context.Context, effect guard.Effect) (*apiv1.CommitResponse, bool, error) {
 	admitted := false
-	effect.Operation, effect.Voidable, effect.VoidScope = "check", true, checkScope
+	effect.Operation, effect.Voidable, effect.VoidScope, effect.Distinct = "check", true, checkScope, true
 	done, err := g.effects.Do(ctx, effect, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
 		admitted = true
 		return guard.Result{}, guard.NotDone(errOnlyChecked)
@@ -74,6 +75,7 @@ func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, 
 	}
 	return v.err != nil || slices.ContainsFunc(v.open, func(a guard.Attempt) bool {
 		// The sink may not have been told yet that a call became a task.
-		return a.Carrier == agent.Carrier && (a.ExternalRef == "" || taskOf(a).Session == session)
+		own := a.Carrier == agent.Carrier || agent.Carrier == ident.Carrier{Birth: a.Carrier.Birth}
+		return own && (a.ExternalRef == "" || taskOf(a).Session == session)
 	})
 }

@@ -27,7 +27,7 @@ type conversation struct {
 }
 
 func (c *conversation) attach(sent toolserver.Request, fenced func() context.Context) toolserver.Request {
-	c.fenced = fenced
+	c.fenced, sent.Fenced = fenced, fenced
 	if c.queue != nil {
 		sent.Notify = c.notify
 	}
@@ -46,6 +46,14 @@ func (c *conversation) notify(message mcpwire.Object) {
 		}
 	}
 	c.queue.put(c.withHandles(message))
+}
+
+// noteDropped adds to the names of an answer how many notifications the agent was too slow for.
+func (c *conversation) noteDropped(meta mcpwire.Fields) mcpwire.Fields {
+	if c.queue != nil && c.queue.dropped.Load() > 0 {
+		meta[metaDropped] = c.queue.dropped.Load()
+	}
+	return meta
 }
 
 func (c *conversation) withHandles(message mcpwire.Object) mcpwire.Object {

@@ -79,6 +79,7 @@ func taskWantsInput(t *testing.T, r *rig) {
 }
 
 func longWaitForResult(t *testing.T, r *rig) {
+	r.shareProcess(t)
 	a := r.agent(t, sessions)
 	r.setTask(t, `"status":"working"`)
 	task, waited := a.startTask(""), make(chan reply)
@@ -168,6 +169,7 @@ func unreadAnswer(t *testing.T, r *rig) {
 }
 
 func abandonedCalls(t *testing.T, r *rig) {
+	r.shareProcess(t)
 	a, other := r.agent(t, r.version).warm(), r.agent(t, r.version)
 	// The padding is no part of what a key stands for.
 	params := `{"name":"do","arguments":` + holdOrders("slow") +

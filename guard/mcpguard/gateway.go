@@ -28,6 +28,9 @@ import (
 // DefaultTimeout is how long the tool server has to answer a call.
 const DefaultTimeout = 5 * time.Minute
 
+// DefaultMaxProcesses is how many roots can have a process of a Command at once.
+const DefaultMaxProcesses = 64
+
 const sessionEnded = "this session has ended, and the request was not run; send initialize again"
 
 // Config says which tool server a gateway protects. It has either a URL or a Command.
@@ -39,6 +42,10 @@ type Config struct {
 	// Command starts a server that speaks on its standard input and output, and starts it again if it ends.
 	// It gets this process's environment without the ROOTFENCE_ variables.
 	Command []string
+	// MaxProcesses bounds the processes of the Command that serve one root each. It is DefaultMaxProcesses if zero.
+	MaxProcesses int
+	// SharedProcess is the owner's word that one process may serve all roots, so that each sees what the others store.
+	SharedProcess bool
 	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
 	Inherit *os.File
 	// Timeout is DefaultTimeout if it is zero.
@@ -77,9 +84,14 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 		knownSenders: inflight.New(maxKnownSenders), otherSenders: make(chan struct{}, maxOtherSenders),
 	}
 	gateway.listeners = newListeners(&gateway.known)
+	processes := cmp.Or(max(config.MaxProcesses, 0), DefaultMaxProcesses)
+	if config.SharedProcess {
+		processes = 0
+	}
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
 		Audience: gateway.listeners, Sink: &sinkView{guard: g}, Log: cmp.Or(config.Log, slog.Default()),
+		Processes: processes,
 	})
 	if err != nil {
 		return nil, err

@@ -18,6 +18,9 @@ import (
 
 const maxListeners = 4096
 
+var errFellBehind = reason.Overloaded.Errorf("notifications were dropped, since this stream was read too slowly; " +
+	"listen again, and read anew what you follow")
+
 // listener is an agent's stream of the notifications that belong to no call.
 type listener struct {
 	agent toolserver.Agent
@@ -202,6 +205,11 @@ func (g *Gateway) stream(ctx context.Context, out *responder, l *listener) error
 			out.keepAlive()
 		case <-arrived:
 			held = l.queue.take()
+		}
+		if l.queue.dropped.Load() > 0 {
+			// A session's stream has no way to say so, but a new session starts from what is current.
+			g.listeners.leave(l.agent.Session)
+			return errFellBehind
 		}
 		if held == nil {
 			continue

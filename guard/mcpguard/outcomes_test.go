@@ -193,6 +193,7 @@ func holdOrders(name string) string { return fmt.Sprintf(`{"say":[%s],"wait":%q}
 func (a *agent) release(name string) { a.call("", fmt.Sprintf(`{"release":%q}`, name), "") }
 
 func outlastsCaller(t *testing.T, r *rig) {
+	r.shareProcess(t)
 	a, other := r.agent(t, r.version).warm(), r.agent(t, r.version)
 	ctx, hangUp := context.WithCancel(t.Context())
 	a.hold(ctx, "held")

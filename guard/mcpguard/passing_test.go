@@ -94,6 +94,7 @@ func paramHeaders(t *testing.T, r *rig) {
 }
 
 func largeResults(t *testing.T, r *rig) {
+	r.shareProcess(t)
 	a, other := r.agent(t, r.version), r.agent(t, r.version).warm()
 	held := other.hold(t.Context(), "held")
 	got := a.call("17", `{"size":17825793}`, "")
@@ -118,6 +119,7 @@ func logMessage(text string) string {
 }
 
 func ownMessages(t *testing.T, r *rig) {
+	r.shareProcess(t)
 	// Both use the same request id and progress token.
 	a, b := r.agent(t, r.version).warm(), r.agent(t, r.version).warm()
 	held := b.hold(t.Context(), "held")

@@ -156,6 +156,8 @@ func (out *responder) Write(p []byte) (int, error) {
 type queue struct {
 	// ready has a value when there may be messages to take.
 	ready chan struct{}
+	// dropped counts the messages that did not fit. The agent must be told of them.
+	dropped atomic.Int64
 
 	mu       sync.Mutex
 	messages [][]byte
@@ -170,6 +172,7 @@ func (b *queue) put(message mcpwire.Object) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.size >= maxQueued {
+		b.dropped.Add(1)
 		return false
 	}
 	b.messages, b.size = append(b.messages, text), b.size+len(text)

@@ -67,6 +67,8 @@ type orders struct {
 	Size          int
 	// Exit ends a stdio server, and Break an HTTP connection in mid-answer.
 	Exit, Break bool
+	// PID returns the id of the process.
+	PID bool
 	// Resume ends the stream before the response, which a client gets when it resumes that.
 	Resume bool
 }
@@ -155,6 +157,8 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	switch {
 	case o.Exit:
 		os.Exit(1)
+	case o.PID:
+		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid()})
 	case o.Ask != "":
 		return s.ask(o.Ask, say)
 	case o.Error != nil:

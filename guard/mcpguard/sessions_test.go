@@ -85,6 +85,7 @@ func negotiatedSession(t *testing.T, r *rig) {
 }
 
 func sessionEndsWithProcess(t *testing.T, r *rig) {
+	r.shareProcess(t)
 	a := r.agent(t, sessions).warm()
 	r.agent(t, stateless).call("", `{"exit":true}`, reason.OutcomeUnknown)
 	a.expectEnded("k")

@@ -24,6 +24,7 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "one is its root's at every gateway", allSetups, taskAtOtherGateways)
 	forEach(t, cluster, "another run has one of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "another run has one with no date", []setup{stdioStateless}, undatedTask)
+	forEach(t, cluster, "a URL gives its id out again", []setup{httpStateless, httpWithoutIDs}, taskOfARestartedURL)
 	forEach(t, cluster, "a list has only the root's own", []setup{httpSessions, httpWithoutIDs}, listedTasks)
 }
 
@@ -184,7 +185,26 @@ func undatedTask(t *testing.T, r *rig) {
 	a.call("", `{"result":{"resultType":"task","taskId":"t1"}}`, "")
 	r.restart(t)
 	r.setTask(t, `"status":"completed","createdAt":null,"result":{}`)
-	a.expectOutcomes("committed")
+	a.RevokeAndBeHeldUp()
+	// The resolver has come round when it has asked about a later task.
+	b := r.agent(t, r.version)
+	b.startTask("")
+	b.expectOutcomes("committed")
+	a.RevokeAndBeHeldUp()
+	a.Force()
+}
+
+func taskOfARestartedURL(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	task := a.startTask("")
+	r.setTask(t, `"status":"completed","createdAt":"dusk","result":{}`)
+	for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel"} {
+		a.ask(method, task).expect(t, reason.NotFound)
+	}
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	a.RevokeAndBeHeldUp()
+	a.Force()
 }
 
 func listedTasks(t *testing.T, r *rig) {

@@ -62,6 +62,11 @@ On SIGINT or SIGTERM it waits for the calls under way, so that their permits set
 		"a `FILE` with the headers that the URL trusts, one to a line")
 	flags.DurationVar(&f.Timeout, "timeout", mcpguard.DefaultTimeout,
 		"how long a tool may take; after that its permit stays open")
+	flags.IntVar(&f.MaxProcesses, "max-processes", mcpguard.DefaultMaxProcesses,
+		"how many roots can have a process of the command at once")
+	flags.BoolVar(&f.SharedProcess, "shared-process", false,
+		"one process of the command serves all roots, so each sees what the others store in it")
+	command.MarkFlagsMutuallyExclusive("upstream", "max-processes", "shared-process")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7399", "the `address` for agents; off loopback it needs TLS")
 	flags.StringVar(&f.certificateFile, "tls-certificate", "",
 		"a PEM `FILE` with the certificate that agents are served with")
@@ -76,6 +81,9 @@ On SIGINT or SIGTERM it waits for the calls under way, so that their permits set
 func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error {
 	if f.Timeout < time.Second {
 		return fmt.Errorf("--timeout is %v; give at least 1s", f.Timeout)
+	}
+	if f.MaxProcesses < 1 {
+		return fmt.Errorf("--max-processes is %d; give at least 1", f.MaxProcesses)
 	}
 	lock, err := f.lock()
 	if err != nil {

@@ -37,6 +37,8 @@ type Request struct {
 	ParamHeaders http.Header
 	// Notify gets the notifications that belong to this call, and must not block. It may be nil.
 	Notify func(mcpwire.Object)
+	// Fenced returns a context that ends at a fence on the agent's root. It may be nil.
+	Fenced func() context.Context
 	// Ask returns the agent's response to a request that the server makes during this call. It may be nil.
 	Ask func(context.Context, mcpwire.Object) mcpwire.Object
 }

@@ -72,13 +72,13 @@ func (s *Server) dialURL(ctx context.Context) (*link, error) {
 }
 
 // dialCommand starts the server, in the stateless protocol if it has that.
-func (s *Server) dialCommand(ctx context.Context, tryStateless bool) (*link, error) {
+func (s *Server) dialCommand(ctx context.Context, tryStateless bool, notice func(mcpwire.Object)) (*link, error) {
 	p, output, err := startProcess(s.command, s.inherit, s.log)
 	if err != nil {
 		return nil, err
 	}
 	l := &link{process: p, run: rand.Text(), greeted: Offer{Stdio: true}}
-	c := &conn{transport: p, unrelated: s.notice}
+	c := &conn{transport: p, unrelated: notice}
 	go p.read(output, s.room, func(message mcpwire.Object) { c.dispatch(message, nil) })
 	discovered := func() bool {
 		c.setVersion(mcpwire.Stateless, "")
@@ -104,7 +104,7 @@ func (s *Server) dialCommand(ctx context.Context, tryStateless bool) (*link, err
 	p.stop()
 	if tryStateless && ended {
 		// Some servers end when their first request is not initialize.
-		return s.dialCommand(ctx, false)
+		return s.dialCommand(ctx, false, notice)
 	}
 	return nil, err
 }

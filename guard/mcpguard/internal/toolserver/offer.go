@@ -19,7 +19,7 @@ type Offer struct {
 	Discovered, Initialized mcpwire.Object
 	// PrivateSessions means that the server gives sessions ids, so that each agent can have one of its own.
 	PrivateSessions bool
-	// Stdio means that all agents share one process, whose log messages are for none of them.
+	// Stdio means that agents share a process, whose log messages are for none of them.
 	Stdio bool
 	// Pages has the results of tools/list by their cursors, the first under "". It is nil if the server has no tools.
 	Pages map[string]json.RawMessage

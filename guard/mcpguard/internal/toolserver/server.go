@@ -23,6 +23,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
 )
 
 const (
@@ -47,6 +48,7 @@ type Audience interface {
 type Sink interface {
 	IsRevoked(ctx context.Context, token string) bool
 	// MayHaveOpenTask reports whether a resolver may still need the agent's session that has this id at the server.
+	// A carrier with no ordinal stands for all of its root's.
 	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
 }
 
@@ -54,6 +56,8 @@ type Sink interface {
 type Config struct {
 	URL, CredentialFile string
 	Command             []string
+	// Processes bounds the processes of the command that serve one root each. With 0, all roots share one.
+	Processes int
 	// Inherit is given to the command as its file descriptor 3. It may be nil.
 	Inherit  *os.File
 	Audience Audience
@@ -77,6 +81,7 @@ type Server struct {
 	offer      atomic.Pointer[Offer]
 	connecting singleflight.Group
 	sessions   sessions
+	roots      rootProcesses
 	// toolsChanged asks for the tools to be listed again.
 	toolsChanged chan struct{}
 
@@ -95,6 +100,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 	}
 	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
+	s.roots = rootProcesses{server: s, limit: config.Processes, byRoot: map[ident.Root]*rootProcess{}}
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
 		return nil, errors.New("the tool server needs either a URL or a command; give one")
@@ -120,7 +126,9 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 func (s *Server) Offer() *Offer { return s.offer.Load() }
 
 // HasOwnTools reports whether the agent's session may have other tools than Offer lists.
-func (s *Server) HasOwnTools(agent Agent) bool { return s.sessions.hasOwnTools(agent) }
+func (s *Server) HasOwnTools(agent Agent) bool {
+	return s.sessions.hasOwnTools(agent) || s.roots.hasOwnTools(agent.Carrier.Birth)
+}
 
 // Close ends every session, and the server if it is a command. No call may be under way.
 func (s *Server) Close() {
@@ -175,7 +183,7 @@ func (s *Server) connect(old *link) (l *link, err error) {
 			s.log.Warn("the tool server has ended; starting it again")
 			old.process.stop()
 		}
-		l, err = s.dialCommand(ctx, true)
+		l, err = s.dialCommand(ctx, true, s.notice)
 	}
 	if err != nil {
 		return nil, err
@@ -310,6 +318,9 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 		return Reply{SessionLost: true}, Route{}, nil
 	}
 	request.root = client.slot()
+	if l.process != nil && s.roots.limit > 0 && client.Carrier.Birth != "" {
+		return s.roots.call(ctx, client, request)
+	}
 	c := cmp.Or(l.session, l.stateless)
 	if client.Session == "" {
 		c = l.own()

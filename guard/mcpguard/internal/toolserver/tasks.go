@@ -1,6 +1,7 @@
 package toolserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -42,14 +43,17 @@ func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, re
 		return Reply{}, s.unreachable(err)
 	}
 	request.root = client.slot()
-	if c := s.follow(l, client.Agent, task.Route); c != nil {
-		reply, err := c.call(ctx, request)
+	if c := s.follow(cmp.Or(s.roots.linkOf(task.Run), l), client.Agent, task.Route); c != nil {
+		reply, err := task.callOn(ctx, c, request)
 		if !c.lostSession(ctx, reply) {
 			return reply, err
 		}
 		reply.Text.Release()
 	}
-	// A server may keep its tasks over a restart, or give their ids out again.
+	// A server may keep its tasks over a restart, or give their ids out again. Only the date tells which.
+	if task.CreatedAt == "" {
+		return Reply{}, ErrTaskLost
+	}
 	switch found, _, err := s.Call(ctx, client, task.Request("tasks/get", nil)); {
 	case err != nil:
 		return Reply{}, ErrNotSent
@@ -60,6 +64,28 @@ func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, re
 	}
 	reply, _, err := s.Call(ctx, client, request)
 	return reply, err
+}
+
+// callOn makes sure of the task's date at a URL with no sessions, which can restart unseen and give the id out again.
+func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, error) {
+	if t.Run != "" || t.Session != "" || t.CreatedAt == "" {
+		return c.call(ctx, request)
+	}
+	check, isGet := t.Request("tasks/get", nil), request.Method == "tasks/get"
+	if isGet {
+		check = request
+	}
+	found, err := c.call(ctx, check)
+	switch date := found.Result().Text("createdAt"); {
+	case date != "" && date != t.CreatedAt:
+		found.Text.Release()
+		return Reply{}, ErrTaskLost
+	case isGet:
+		return found, err
+	case err != nil || found.Response == nil:
+		return Reply{}, ErrNotSent
+	}
+	return c.call(ctx, request)
 }
 
 // follow returns nil if the route leads nowhere.

@@ -1,0 +1,243 @@
+package toolserver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/guard/internal/recent"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
+)
+
+// rootCheckInterval is how often the sink is asked whether a root still needs its process.
+const rootCheckInterval = time.Second
+
+var errNoRoom = fmt.Errorf("%w: each of its processes is busy for another root; try again", ErrNotSent)
+
+// rootProcess is the run of a command that serves one root's carriers, and no other's.
+type rootProcess struct {
+	root ident.Root
+	// ready is closed once link or err is set, and gone once the process has ended.
+	ready, gone chan struct{}
+	link        *link
+	err         error
+	life        context.Context
+	end         context.CancelFunc
+	// ownTools means that it has announced a change to its tools.
+	ownTools atomic.Bool
+
+	// The table's lock guards the rest.
+	users    int
+	lastUsed time.Time
+	// mayWork means that a task or a call with no result may still run in it.
+	mayWork bool
+	// tokens has the carriers that have used it and are not known to be revoked.
+	tokens map[ident.Carrier]string
+}
+
+func (p *rootProcess) started() bool {
+	select {
+	case <-p.ready:
+		return p.err == nil
+	default:
+		return false
+	}
+}
+
+// rootProcesses is the table of a command's processes. Only an admitted call adds to it.
+type rootProcesses struct {
+	server *Server
+	limit  int
+
+	mu     sync.Mutex
+	byRoot map[ident.Root]*rootProcess
+	// lostUpTo has, by root, the Number of the last session that began before the root lost a process.
+	lostUpTo recent.Map[uint64]
+	// untold has the carriers that have yet to hear of such a loss.
+	untold recent.Map[bool]
+}
+
+// call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
+func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (Reply, Route, error) {
+	p, err := t.take(client)
+	if p == nil {
+		return Reply{SessionLost: err == nil}, Route{}, err
+	}
+	mayWork := false
+	defer func() { t.release(p, mayWork) }()
+	if !p.started() {
+		var fenced <-chan struct{}
+		if request.Fenced != nil {
+			fenced = request.Fenced().Done()
+		}
+		select {
+		case <-p.ready:
+		case <-ctx.Done():
+		case <-fenced:
+		}
+		if !p.started() {
+			return Reply{}, Route{}, ErrNotSent
+		}
+	}
+	c := p.link.own()
+	reply, err := c.call(ctx, request)
+	result := reply.Result()
+	mayWork = result == nil || result.Has("task") || result.Has("taskId")
+	return reply, Route{Version: c.version, Run: p.link.run}, err
+}
+
+// take returns nil and no error if the client's state is lost.
+func (t *rootProcesses) take(client Client) (*rootProcess, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	root, carrier := client.Carrier.Birth, client.Carrier.String()
+	t.dropIfBroken(t.byRoot[root])
+	upTo, lost := t.lostUpTo.Get(string(root))
+	untold, _ := t.untold.Get(carrier)
+	if untold {
+		t.untold.Put(carrier, false)
+	}
+	if client.Session == "" && untold || client.Session != "" && lost && client.Stamp.Number <= upTo {
+		return nil, nil
+	}
+	p := t.byRoot[root]
+	if p == nil {
+		var victim *rootProcess
+		if len(t.byRoot) >= t.limit {
+			if victim = t.longestIdle(); victim == nil {
+				return nil, errNoRoom
+			}
+			t.drop(victim)
+		}
+		p = &rootProcess{
+			root: root, ready: make(chan struct{}), gone: make(chan struct{}), tokens: map[ident.Carrier]string{},
+		}
+		p.life, p.end = context.WithCancel(t.server.life)
+		t.byRoot[root] = p
+		t.server.workers.Go(func() { t.run(p, victim) })
+	}
+	p.users, p.tokens[client.Carrier] = p.users+1, client.Token
+	return p, nil
+}
+
+func (t *rootProcesses) release(p *rootProcess, mayWork bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.users, p.lastUsed, p.mayWork = p.users-1, time.Now(), p.mayWork || mayWork
+	t.dropIfBroken(p)
+}
+
+func (t *rootProcesses) longestIdle() (oldest *rootProcess) {
+	for _, p := range t.byRoot {
+		if p.users == 0 && !p.mayWork && (oldest == nil || p.lastUsed.Before(oldest.lastUsed)) {
+			oldest = p
+		}
+	}
+	return oldest
+}
+
+func (t *rootProcesses) dropIfBroken(p *rootProcess) {
+	if p != nil && p.started() && p.link.broken() {
+		t.drop(p)
+	}
+}
+
+func (t *rootProcesses) drop(p *rootProcess) {
+	if t.byRoot[p.root] != p {
+		return
+	}
+	delete(t.byRoot, p.root)
+	p.end()
+	if p.started() {
+		t.lostUpTo.Put(string(p.root), t.server.sessions.stamped.Load())
+		for carrier := range p.tokens {
+			t.untold.Put(carrier.String(), true)
+		}
+	}
+}
+
+// run starts a process once the one whose place it takes, if any, has ended. It returns when its own has.
+func (t *rootProcesses) run(p, victim *rootProcess) {
+	s := t.server
+	defer close(p.gone)
+	if victim != nil {
+		<-victim.gone
+	}
+	starting, cancel := context.WithTimeout(p.life, connectTimeout)
+	p.link, p.err = s.dialCommand(starting, s.link.Load().stateless != nil, func(message mcpwire.Object) {
+		if message.Method() == mcpwire.ToolsChanged {
+			p.ownTools.Store(true)
+		}
+		s.notice(message)
+	})
+	cancel()
+	if p.err != nil {
+		s.log.Warn("could not start the tool server for a root; if only one can run, it must be shared", "error", p.err)
+		t.mu.Lock()
+		t.drop(p)
+		t.mu.Unlock()
+		close(p.ready)
+		return
+	}
+	s.watch(p.link)
+	defer s.closeLink(p.link)
+	close(p.ready)
+	for ticks := time.Tick(rootCheckInterval); p.life.Err() == nil; {
+		select {
+		case <-p.life.Done():
+		case <-ticks:
+			t.dropIfOver(p)
+		}
+	}
+}
+
+// dropIfOver ends a process in which nothing runs, once its carriers are revoked or have long been silent.
+func (t *rootProcesses) dropIfOver(p *rootProcess) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropIfBroken(p)
+	lastUsed := p.lastUsed
+	// ask is false if the process has been used meanwhile.
+	ask := func(question func() bool) bool {
+		t.mu.Unlock()
+		yes := question()
+		t.mu.Lock()
+		return yes && p.users == 0 && p.lastUsed.Equal(lastUsed)
+	}
+	sink, anyCarrier := t.server.sink, Agent{Carrier: ident.Carrier{Birth: p.root}}
+	if p.users > 0 || p.mayWork && !ask(func() bool { return !sink.MayHaveOpenTask(p.life, anyCarrier, "") }) {
+		return
+	}
+	p.mayWork = false
+	if time.Since(lastUsed) < maxSessionIdle {
+		for carrier, token := range p.tokens {
+			if !ask(func() bool { return sink.IsRevoked(p.life, token) }) {
+				return
+			}
+			delete(p.tokens, carrier)
+		}
+	}
+	t.drop(p)
+}
+
+// linkOf returns the link of the process with this run, or nil.
+func (t *rootProcesses) linkOf(run string) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.byRoot {
+		if p.started() && p.link.run == run && !p.link.broken() {
+			return p.link
+		}
+	}
+	return nil
+}
+
+func (t *rootProcesses) hasOwnTools(root ident.Root) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.byRoot[root]
+	return p != nil && p.ownTools.Load()
+}

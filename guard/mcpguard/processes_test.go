@@ -1,0 +1,96 @@
+package mcpguard_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestProcesses(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	forEach(t, cluster, "each root has its own until its revoke", stdioSetups, processForEachRoot)
+	forEach(t, cluster, "a root is told that it has lost its own", stdioSetups, processMakesRoom)
+	forEach(t, cluster, "one that ends takes only its root's state", stdioSetups, processEnds)
+	forEach(t, cluster, "the owner may share one", stdioSetups, sharedProcess)
+}
+
+func (a *agent) pid() int { return int(a.call("", `{"pid":true}`, "").result().Int("pid")) }
+
+func awaitEnd(t *testing.T, pid int) {
+	localtest.Eventually(t, func() error {
+		if syscall.Kill(pid, 0) == nil {
+			return errors.New("the process still runs")
+		}
+		return nil
+	})
+}
+
+// shareProcess lets one root's call reach what another's waits on, as at a URL.
+func (r *rig) shareProcess(t *testing.T) {
+	if r.stdio {
+		r.config.SharedProcess = true
+		r.restart(t)
+	}
+}
+
+func processForEachRoot(t *testing.T, r *rig) {
+	a, b := r.agent(t, sessions), r.agent(t, stateless)
+	sibling := &agent{Root: new(*a.Root), t: t, rig: r, version: stateless}
+	sibling.Token = a.Child("sibling", service)
+	ofA, ofB := a.pid(), b.pid()
+	if ofA == ofB || sibling.pid() != ofA {
+		t.Fatalf("two roots have the processes %d and %d, and a sibling of the first %d", ofA, ofB, sibling.pid())
+	}
+	a.Revoke()
+	awaitEnd(t, ofA)
+	if b.pid() != ofB {
+		t.Error("a live root has lost its process")
+	}
+}
+
+func processMakesRoom(t *testing.T, r *rig) {
+	r.config.MaxProcesses = 1
+	r.restart(t)
+	a, b := r.agent(t, sessions), r.agent(t, stateless)
+	ofA := a.pid()
+	b.pid()
+	awaitEnd(t, ofA)
+	a.expectEnded("k")
+	a.pid()
+	b.call("k", "{}", reason.Unavailable).says(t, "did not run the call")
+
+	// A process with a task under way keeps its place.
+	r.setTask(t, `"status":"working"`)
+	b.startTask("k")
+	c := r.agent(t, stateless)
+	c.call("", "{}", reason.Unavailable).says(t, "busy for another root")
+	r.setTask(t, `"status":"completed","result":{}`)
+	b.Revoke()
+	localtest.Eventually(t, func() error {
+		if got := c.ask("tools/call", toolCall("", "{}")); got.reason() != "" {
+			return errors.New(got.String())
+		}
+		return nil
+	})
+}
+
+func processEnds(t *testing.T, r *rig) {
+	a, b := r.agent(t, sessions), r.agent(t, sessions)
+	ofB := b.pid()
+	a.call("", `{"exit":true}`, reason.OutcomeUnknown)
+	a.expectEnded("k")
+	if a.pid() == ofB || b.pid() != ofB {
+		t.Error("the other root no longer has its process to itself")
+	}
+}
+
+func sharedProcess(t *testing.T, r *rig) {
+	r.shareProcess(t)
+	if r.agent(t, sessions).pid() != r.agent(t, stateless).pid() {
+		t.Error("two roots have two processes")
+	}
+}
