@@ -70,6 +70,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The proxy without guesses](the-proxy-without-guesses.md)
 - [A fence evicts the root](a-fence-evicts-the-root.md)
 - [The MCP gateway closes on proof, and evicts a fenced root](mcp-proof-and-eviction.md)
+- [Caveats that became defaults, and those that are assumptions](caveats.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
 - [Lists, running again, and the speed of evidence](incident-commands.md)
 - [Reading a list of roots without guessing](lists-without-guesses.md)
