@@ -213,7 +213,7 @@ func TestNothingIsDecidedWhileFsyncIsOff(t *testing.T) {
 	db := r.open(r.pg.Pool)
 	r.pg.Exec("ALTER SYSTEM SET fsync = off")
 	r.pg.Exec("SELECT pg_reload_conf()")
-	r.pg.Await("off", "SHOW fsync")
+	r.pg.Await("off", "SELECT current_setting('fsync')")
 	_, openErr := pgguard.Open(r.Ctx, r.pg.Pool, r.Client, service)
 	for _, err := range []error{openErr, r.act(db, "a", note("a"))} {
 		if err == nil || !strings.Contains(err.Error(), "fsync off") {
