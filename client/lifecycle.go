@@ -31,7 +31,8 @@ func (c *Client) waiter(root string, waitMs uint32) apiv1.AuthorityClient {
 }
 
 // Suspend succeeds once nothing can commit under the roots until they are resumed. After PENDING the suspension
-// goes on, and passing the same request again waits for it. Suspend sets a RequestId in a request that has none.
+// goes on, and passing the same request again waits for it. Suspend sets a RequestId in a request that has none,
+// so suspending the roots again after a resume takes a new request.
 func (c *Client) Suspend(ctx context.Context, request *apiv1.SuspendRequest) (*apiv1.SuspendResponse, error) {
 	if request != nil && request.RequestId == "" {
 		request.RequestId = rand.Text()

@@ -1,13 +1,15 @@
 /* One root, two partitions and two operators, who each suspend it once. Anyone who has seen a suspension's number may
    ask to end it, and that request may arrive at any later time. The root's manifest reaches partition 0, and a spawn
    may add partition 1. A partition's leader drafts atomic effects ahead of its log, and opens permits.
-   Nothing may land between a suspension's acknowledgement and a request to end it or a later one.
+   Nothing may land between a suspension's acknowledgement and a request to end it or a later one, and no
+   suspension may stand that nobody has a number for.
    Each -D flag below removes one rule and must produce a counterexample:
      SPAWN_WHILE_SUSPENDED    let the manifest grow during a suspension
      ACK_WITH_OPEN_PERMIT     acknowledge without waiting for permits
      ACK_ANY_STEP             take an earlier suspension at a partition for this one
      RESUME_ANY               let a Resume end whichever suspension stands
      SAME_NUMBER              give a suspension the number of one that still stands
+     LATE_SUSPEND             let a late copy of a request suspend again
      DRAFT_PASSES_SUSPENSION  propose a draft that a suspension has overtaken */
 #define PARTS 2
 #define STOPPED(s) ((s) % 2 == 1)
@@ -16,7 +18,7 @@
 /* The shard. A step is odd while a suspension stands. */
 byte step;
 bool reaches[PARTS];
-chan feed[PARTS] = [4] of { byte };
+chan feed[PARTS] = [6] of { byte };
 
 /* The partitions. */
 byte applied[PARTS];
@@ -59,6 +61,15 @@ proctype resume(byte order; byte number) {
   }
 }
 
+proctype lateCopy() {
+  atomic {
+#ifdef LATE_SUSPEND
+    if :: !STOPPED(step) -> step++; tell() :: else fi;
+#endif
+    assert(NUMBER(step) <= made)
+  }
+}
+
 proctype suspend() {
   byte mine, order;
   bool second;
@@ -69,7 +80,7 @@ proctype suspend() {
     step = 2 * NUMBER(step) + 1;
 #endif
     made++; order = made; mine = step; second = reaches[1]; tell();
-    run resume(order, NUMBER(step))
+    run resume(order, NUMBER(step)); run lateCopy()
   };
 end0:
   HELD(0);                                     /* each partition answers at its own time */

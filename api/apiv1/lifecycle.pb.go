@@ -199,7 +199,7 @@ func (x *FinishRequest) GetWaitMs() uint32 {
 	return 0
 }
 
-// The fields mean what they do in RevokeRequest.
+// The fields mean what they do in RevokeRequest. A request id also suspends an epoch only once.
 type SuspendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Roots         []*commonv1.RootEpoch  `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`

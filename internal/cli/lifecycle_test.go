@@ -120,10 +120,15 @@ func repeatedCalls(s *shift) {
 	s.are("live", "cy's")
 	s.labelled("cy's next", "user=cy")
 
-	s.run("suspend", "cy's", "--reason", "first").ends(0)
-	resume := &apiv1.ResumeRequest{Roots: []*apiv1.RootEpoch{{Root: "cy's", Epoch: 1}}}
+	suspend := &apiv1.SuspendRequest{Roots: []*apiv1.RootEpoch{{Root: "cy's", Epoch: 1}}}
+	_, err = s.api.Suspend(s.Context(), suspend)
+	s.must(err)
+	resume := &apiv1.ResumeRequest{Roots: suspend.Roots}
 	_, err = s.api.Resume(s.Context(), resume)
 	s.must(err)
+	_, err = s.api.Suspend(s.Context(), suspend)
+	s.want(err, reason.Invalid)
+	s.run("root", "show", "cy's").ends(0, `state +live`)
 	s.run("suspend", "cy's", "--reason", "second").ends(0)
 	_, err = s.api.Resume(s.Context(), resume)
 	s.want(err, reason.Invalid)

@@ -92,6 +92,7 @@ func TestSuspensionScripts(t *testing.T) {
 		{"permit is checked while suspended", three, permitIsCheckedWhileSuspended},
 		{"suspension is late", three, suspensionIsLate},
 		{"resume is late", three, resumeIsLate},
+		{"suspension is repeated after its end", three, suspensionIsRepeated},
 		{"suspended root reaches for another service", three, suspendedRootReachesOut},
 		{"rebound carrier has two roots to suspend", three, reboundCarrierIsSuspended},
 		{"suspended root is revoked, and then resumed", three, suspendedRootIsRevoked},
@@ -263,6 +264,16 @@ func resumeIsLate(w *world) {
 	w.unpause(root, second)
 	w.sleep(50 * ms)
 	w.tryEveryService(carrier)
+}
+
+func suspensionIsRepeated(w *world) {
+	root, carrier := w.agent()
+	w.history.Suspend(root)
+	request := &pb.Suspend{Roots: [][]byte{[]byte(root.ID)}, RequestId: "once"}
+	w.unpause(root, insist(w, w.shard(root.ID), request).States[0].Revocation.Suspension.GetNumber())
+	insist(w, w.shard(root.ID), request)
+	w.sleep(50 * ms)
+	w.useEveryService(carrier)
 }
 
 // The manifests are empty, so no partition hears of the suspensions.

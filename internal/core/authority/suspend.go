@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -56,11 +58,20 @@ func (m *machine) withholdSpared(parent ident.Carrier, b born) born {
 	return b
 }
 
-// needsSuspension is false for a repeat. Any other request gets a new number, also if the root is suspended, so
-// that the late end of the older suspension does not undo it.
+// rememberedRequests is how many later suspensions of an epoch a late copy of a request may come after.
+const rememberedRequests = 256
+
+func digestRequest(s *pb.Suspend) uint64 {
+	sum := sha256.Sum256([]byte(s.RequestId))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// needsSuspension is false for a repeat, also after a resume. Any other request gets a new number,
+// also if the root is suspended, so that the late end of the older suspension does not undo it.
 func needsSuspension(record *pb.RootRecord, s *pb.Suspend) bool {
 	last := record.Suspension
-	repeat := isSuspended(record) && last.Actor == s.Actor && last.Reason == s.Reason && last.RequestId == s.RequestId
+	repeat := slices.Contains(last.GetRequests(), digestRequest(s)) ||
+		s.MadeUpId && isSuspended(record) && last.Actor == s.Actor && last.Reason == s.Reason
 	return record.Cut == nil && !repeat
 }
 
@@ -68,7 +79,8 @@ func (m *machine) planSuspend(s *pb.Suspend) (_ result, writes bool) {
 	if err := m.unknownAmong(s.Roots); err != nil {
 		return result{refusal: err}, false
 	}
-	return result{}, slices.ContainsFunc(s.Roots, func(key []byte) bool { return needsSuspension(m.peek(viewRoot(key)), s) })
+	needs := func(key []byte) bool { return needsSuspension(m.peek(viewRoot(key)), s) }
+	return result{}, slices.ContainsFunc(s.Roots, needs)
 }
 
 func (m *machine) suspend(s *pb.Suspend, timeMs int64) result {
@@ -77,9 +89,10 @@ func (m *machine) suspend(s *pb.Suspend, timeMs int64) result {
 	}
 	for _, root := range asRoots(s.Roots) {
 		if record := m.peek(root); needsSuspension(record, s) {
+			requests := append(slices.Clone(record.Suspension.GetRequests()), digestRequest(s))
 			m.takeStep(root, &pb.SuspensionRecord{
-				Step: 2*uint64(suspensionNumber(record)) + 1, Actor: s.Actor, Reason: s.Reason, RequestId: s.RequestId,
-				TimeMs: timeMs,
+				Step: 2*uint64(suspensionNumber(record)) + 1, Actor: s.Actor, Reason: s.Reason, TimeMs: timeMs,
+				Requests: requests[max(len(requests)-rememberedRequests, 0):],
 			})
 			m.note(timeMs, s.Actor, "suspend", root.String(), s.Reason)
 		}
@@ -109,7 +122,8 @@ func (m *machine) resume(r *pb.Resume, timeMs int64) result {
 	}
 	for i, root := range asRoots(r.Roots) {
 		if m.endsSuspension(r, i) {
-			m.takeStep(root, &pb.SuspensionRecord{Step: m.peek(root).Suspension.Step + 1})
+			last := m.peek(root).Suspension
+			m.takeStep(root, &pb.SuspensionRecord{Step: last.Step + 1, Requests: last.Requests})
 			m.note(timeMs, r.Actor, "resume", root.String(), fmt.Sprint("suspension ", r.Numbers[i]))
 		}
 	}

@@ -3,6 +3,7 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -36,8 +37,9 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 	} else if err != nil {
 		return nil, err
 	}
+	id := cmp.Or(r.RequestId, rand.Text())
 	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
-		return &pb.Suspend{Roots: keysOf(c.items), Actor: actor, Reason: r.Reason, RequestId: r.RequestId}
+		return &pb.Suspend{Roots: keysOf(c.items), Actor: actor, Reason: r.Reason, RequestId: id, MadeUpId: id != r.RequestId}
 	})
 	if err != nil {
 		return nil, err
@@ -82,8 +84,8 @@ func concludeSuspend(changes []*suspensionChange) (*apiv1.SuspendResponse, error
 	var failure *reason.Error
 	switch {
 	case len(resumed) > 0:
-		failure = reason.Invalid.Errorf("%d of %d epochs were resumed before their suspension had taken hold: %s; "+
-			"see the audit log for who did that", len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
+		failure = reason.Invalid.Errorf("%d of %d epochs have been resumed since this request suspended them: %s; "+
+			"to suspend them again, send a new requestId", len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf("%d of %d epochs are being suspended, and effects may still land: %s; "+
 			"the suspension goes on, so repeat this call", len(pending), len(states), phrase.SomeOf(pending, spellStep))

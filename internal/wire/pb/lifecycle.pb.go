@@ -430,11 +430,14 @@ func (x *Blocks) GetBlocks() []*BlockRecord {
 
 // Suspends the epochs, or none if one is unknown. Reply: SuspensionStates.
 type Suspend struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
-	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	RequestId     string                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Roots  [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Actor  string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It suspends an epoch once. It is never empty.
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The caller gave no id, so a suspension that stands with the same actor and reason is taken for its own.
+	MadeUpId      bool `protobuf:"varint,5,opt,name=made_up_id,json=madeUpId,proto3" json:"made_up_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +498,13 @@ func (x *Suspend) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *Suspend) GetMadeUpId() bool {
+	if x != nil {
+		return x.MadeUpId
+	}
+	return false
 }
 
 // Ends each epoch's suspension, if that has the number in the same place. Reply: SuspensionStates.
@@ -562,11 +572,12 @@ func (x *Resume) GetActor() string {
 type SuspensionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It rises at each change: 2n-1 while suspension n stands, and 2n once that has ended.
-	Step          uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
-	Actor         string `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	TimeMs        int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Step   uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Actor  string `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Digests of the request ids of the latest suspensions, oldest first.
+	Requests      []uint64 `protobuf:"fixed64,4,rep,packed,name=requests,proto3" json:"requests,omitempty"`
+	TimeMs        int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,11 +633,11 @@ func (x *SuspensionRecord) GetReason() string {
 	return ""
 }
 
-func (x *SuspensionRecord) GetRequestId() string {
+func (x *SuspensionRecord) GetRequests() []uint64 {
 	if x != nil {
-		return x.RequestId
+		return x.Requests
 	}
-	return ""
+	return nil
 }
 
 func (x *SuspensionRecord) GetTimeMs() int64 {
@@ -1018,23 +1029,24 @@ const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"ListBlocks\"D\n" +
 	"\x06Blocks\x12:\n" +
-	"\x06blocks\x18\x01 \x03(\v2\".rootfence.internal.v1.BlockRecordR\x06blocks\"l\n" +
+	"\x06blocks\x18\x01 \x03(\v2\".rootfence.internal.v1.BlockRecordR\x06blocks\"\x8a\x01\n" +
 	"\aSuspend\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"N\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1c\n" +
+	"\n" +
+	"made_up_id\x18\x05 \x01(\bR\bmadeUpId\"N\n" +
 	"\x06Resume\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\rR\anumbers\x12\x14\n" +
-	"\x05actor\x18\x03 \x01(\tR\x05actor\"\x8c\x01\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\"\x89\x01\n" +
 	"\x10SuspensionRecord\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\x12\x17\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1a\n" +
+	"\brequests\x18\x04 \x03(\x06R\brequests\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"R\n" +
 	"\x10SuspensionStates\x12>\n" +
 	"\x06states\x18\x01 \x03(\v2&.rootfence.internal.v1.SuspensionStateR\x06states\"\x7f\n" +

@@ -9,7 +9,8 @@ var lifecycleMutants = []mutant{
 		{sink + "suspend.go", "record.GetFenceIndex() != 0 || isSuspended(record)", "record.GetSuspensionStep() > 0"},
 	}},
 	{"RESUME_ANY", []edit{{shard + "suspend.go", " && suspensionNumber(record) == r.Numbers[i]", ""}}},
-	{"SAME_NUMBER", []edit{{shard + "suspend.go", " && last.RequestId == s.RequestId", ""}}},
+	{"SAME_NUMBER", []edit{{shard + "suspend.go", "s.MadeUpId && ", ""}}},
+	{"LATE_SUSPEND", []edit{{shard + "suspend.go", ", Requests: last.Requests}", "}"}}},
 	{"DRAFT_PASSES_SUSPENSION", []edit{
 		{sink + "suspend.go", "if item.Suspension.GetStep()%2 == 1 {", "if false {"},
 	}},

@@ -31,8 +31,8 @@ export function suspensionView(signal) {
   /** @param {RootEpoch[]} roots */
   function suspendForm(roots) {
     const why = el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 });
-    const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const suspend = async () => {
+      const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
       const { suspensions } = await call("Authority/Suspend", { roots, reason: why.value.trim(), requestId }, signal);
       return suspensions[0]?.number ?? -1;
     };
