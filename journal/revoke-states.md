@@ -14,7 +14,7 @@ its evidence has not come within 500 ms. Before, it was written at once.
 What became of the modes:
 
 - **Slow** is the state `draining`, which a timer leads to.
-- **Mass** is gone. Evidence waits in a window of 512 KiB, in order, so it cannot hold up a cut and cannot starve.
+- **Mass** is now one comparison, with [a bound on time](mass-revoke.md). Evidence waits in a window of 512 KiB, in order, so it cannot hold up a cut and cannot starve.
 - **Storm** only ever let rebinds share entries. It stays in the batcher, which no revoke consults.
 
 The leader's 99 methods became seven jobs that share the machine, the timers and the batcher.

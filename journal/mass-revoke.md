@@ -1,0 +1,48 @@
+# A mass revoke, and a steady sweep
+
+**Problem.** 36,000 roots at once were acknowledged in 3.4 s and certified in 13. With 400,000 roots and 400 revokes a second, certificates took over a minute.
+A spike put timestamps on each root's phases, and found four causes at the authority.
+
+| cause | change |
+|---|---|
+| Leaves gave way to acknowledgements at a fixed rate, which a sweep outruns | They give way for a bounded *time*, 1.5 s, at any rate |
+| Rebinds shared the cuts' queues, and cost 2.4 of the 3.4 s | A rebind costs nothing until its turn. While cuts pile up, 64 carriers go to each shard every 50 ms |
+| A root's dozen leaves were a hundred objects on each replica | Leaves with nothing that the shard must know are one string of bytes |
+| Each certificate was a call, and the calls all waited for late roots | `StreamCertificates` sends them as they become final |
+
+The price of the second is that fewer racing rebinds win. Rebind first, and wait for the answer.
+
+A certificate's carriers are now spelled by hand, which a fuzz test holds against the JSON package. That took JSON from a quarter of issuing one to a sixth.
+A third is the signature's two passes of SHA-512, which the format fixes.
+
+## Figures
+
+Each is one run with timestamps compiled in, on 18 of a machine's 32 virtual cores, while builds and tests kept the others busy. That is too few for these workloads,
+so the runs of 36,000 roots had 40,000 effects a second in place of 150,000. No effect failed in any. Times are p99.
+
+| | acknowledged | certified |
+|---|--:|--:|
+| 400,000 roots, 400 revokes a second for 30 s, 150,000 effects a second | 30 ms | 34 ms |
+| 36,000 at once, where leaves never give way | 7.5 s | 8.9 s |
+| **the same, where they give way** | **1.9 s** | **8.1 s** |
+| with no rebinds, where leaves never give way | 2.0 s | 5.8 s |
+| **the same, where they give way** | **1.2 s** | **5.7 s** |
+
+The rows where leaves never give way also had a window of 1 MiB for evidence, and the fixed timeouts described below.
+
+**The goals for 36,000 roots, 1 s and 4 s, or 0.5 s and 3 s with no rebinds, are missed here.** The cores were full: a shard's goroutine was awake all of the time, and
+ran for about a fifth of it. Alone, its work for one root is 18 µs until the acknowledgement and 46 in all (`BenchmarkMassRevoke`), or 0.4 s for a shard's 9,000.
+The certificates need about 20 core-seconds.
+
+## Wrong guesses
+
+- **That the mass mode could simply go,** once leaves were made off the partitions' goroutines (79d4045 is without it). Replies with leaves go ahead of requests in a shard's mailbox. So the
+  shards' questions to each other about holders timed out and were asked again, and roots that had drained after 1.9 s were acknowledged after 7.
+  An answer could also grow too old before a busy leader came to use it. Timeouts now grow with a call's size, and an answer is always used once.
+- **That cheaper evidence would allow a wider window for it.** With 1 MiB, two shards changed their leaders, as they had in the spike. It stays at 512 KiB. One
+  run with that size also had a change of leader, before leaves gave way.
+
+## Left as it is
+
+- The manifest is still hashed in the cut's entry, on the shard's goroutine: 4 µs for 300 carriers. Hashing elsewhere would put a step between the cut and its fences.
+- The spike's own base64, its reused envelopes and its codec that copies a reply once were not taken. Each saves a few percent, with code that a library should own.
