@@ -13,7 +13,7 @@ The spike kept a cut-down copy of the record there. The real one costs more memo
 
 ## At the front
 
-The spike's fixed window refused bursts that would have fitted. So the front now queues spawns with the scheduler that groups use, and has three requests under way to each shard.
+The spike's fixed window refused bursts that would have fitted. So the front now queues spawns with the scheduler that groups use, and keeps a window of them under way to each shard.
 It checks one MAC before the queue, so that nobody can fill another root's share, and the other dozen only when the spawn's turn comes.
 
 A window alone would refuse spawns during an election. At first a request gave up its turn after 40 ms (8aab41c). That opened the window just when the machine was slowest.
@@ -30,8 +30,11 @@ Each is one run of about 780,000 spawns a second for 10 to 14 s, on 18 of a mach
 | 768 | 40,000 | 128,000 of 230,000 | 172 ms | 5, 157 ms |
 | 768 again, with a profile | 40,000 | 129,000 of 246,000 | 636 ms | 7, 584 ms |
 
-**The goals of 100 ms and 90% are missed here, and these runs cannot choose a window.** The cores were full, and the last two rows differ more than the windows do. The default, 1,536,
-lies between the two, and between the spike's: on 32 cores, 768 acknowledged in 66 ms and confirmed 287,000 a second, and 2,048 in 110 ms and 354,000.
+**The goals of 100 ms and 90% are missed here, and these runs cannot choose a window.** The cores were full, and the last two rows differ more than the windows do. In the spike, on 32 cores,
+768 acknowledged in 66 ms and confirmed 287,000 a second, and 2,048 in 110 ms and 354,000.
+
+These windows were made by counting each spawn several times over, which also cut a busy root's rate to a quarter of what a group allows. So the queue now counts them once,
+and gives out up to 2,048 whenever fewer than 768 are under way.
 
 In the first row the authority's nodes spent 17 µs for each spawn that they confirmed, refusals included. A refusal costs about 2 µs.
 

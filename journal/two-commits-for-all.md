@@ -27,15 +27,21 @@ The simulator needed a deposed leader that wakes just in time to take the late c
 
 ## Figures
 
-These are 25 s of storm.json, on 18 of a machine's 32 virtual cores, while builds and tests ran on the others and on the same disk. Each is one run, with timestamps compiled in.
-The first row has the two rules switched off, and is otherwise the same program.
+These are 25 s of storm.json, on 18 of a machine's 32 virtual cores, while builds and tests ran on the others and on the same disk. Timestamps were compiled in.
+The program is the same, with the two rules switched off or on, in the order off, on, on, off. Times are in ms.
 
-STORMTABLE
+| | acknowledged, p50 | p99 | certified, p50 | p99 |
+|---|--:|--:|--:|--:|
+| three commits | 6.7, 6.8 | 13, 41 | 8.2, 8.3 | 16, 43 |
+| two commits | 6.2, 5.2 | 25, 12 | 8.1, 6.8 | 30, 17 |
+
+All 1,750 revokes are now acknowledged early, where 76 were. That saves about a millisecond, which is one commit on this machine, and would be a round trip more between machines.
+**These runs show no gain at p99,** which the other load decides. Two earlier runs with two commits had p99s of 13 and 18 ms, and 16 and 23 for the certificate.
 
 At the median, a revoke spends 0.3 ms reaching the shard, 1.0 in the cut's commit, 3.5 until the last of twelve fences is confirmed, and 0.5 on the way back.
 A fence's commit takes 1.6 ms even at an idle partition, because 36 logs sync at once on one disk.
 
-**The goal of 10 ms at p99 is missed here.** The slow revokes come in bursts of 20 to 500 ms in which every group's commit is slow, which points at the disk. No step of the protocol stands out in them.
+**The goals of 10 and 15 ms at p99 are missed here.** The slow revokes come in bursts of 20 to 500 ms in which every group's commit is slow, which points at the disk. No step of the protocol stands out in them.
 
 ## What did not help
 

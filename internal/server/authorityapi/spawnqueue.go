@@ -15,8 +15,10 @@ import (
 // costs little, and the shard only ever has a few short requests, which a revoke's steps do not wait long behind.
 
 const (
-	// costFactor makes a request a quarter of what the scheduler would put in an entry: 512 single spawns.
-	costFactor = 4
+	// What the scheduler gives out at once, up to 2,048 spawns, is checked and sent in requests of spawnsPerRequest.
+	// It gives out no more while windowCost is under way.
+	spawnsPerRequest = 512
+	windowCost       = 384 << 10
 	// A shard that has answered nothing for silenceLimit is electing a leader, and more requests cost it nothing.
 	// Until it answers, a request holds up the next for only silentTurn.
 	silenceLimit = 100 * time.Millisecond
@@ -29,6 +31,7 @@ var errTooManySpawns = reason.Overloaded.Errorf(
 // spawnQueue is this node's for one shard.
 type spawnQueue struct {
 	began time.Time
+	send  func([]*spawn)
 
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler[*spawn]
@@ -43,35 +46,67 @@ type spawnQueue struct {
 
 type turn struct {
 	began time.Duration
+	cost  int
 	end   func()
 }
 
 // newSpawnQueue returns a queue that calls send, on a goroutine of its own, with each request's spawns.
 func newSpawnQueue(shard topology.GroupID, send func(topology.GroupID, []*spawn)) *spawnQueue {
-	q := &spawnQueue{began: time.Now()}
+	q := &spawnQueue{began: time.Now(), send: func(spawns []*spawn) { send(shard, spawns) }}
 	q.timer = time.AfterFunc(time.Hour, func() { q.step(func() {}) })
 	q.timer.Stop()
-	start := func(spawns []*spawn, end func()) {
-		t := &turn{time.Since(q.began), end}
-		if q.turns, q.asking = append(q.turns, t), q.asking+1; q.asking == 1 {
-			q.heard = t.began
+	q.scheduler = schedule.New(q.start, func(late []*spawn) { refuse(late, errTooManySpawns) })
+	return q
+}
+
+func (s *spawn) cost() int { return schedule.Cost(1+len(s.children)/4, 0) }
+
+func (q *spawnQueue) start(all []*spawn, ended func()) {
+	now, left := time.Since(q.began), len(all)
+	if q.asking == 0 {
+		q.heard = now
+	}
+	if left == 0 {
+		ended()
+	}
+	for spawns := range slices.Chunk(all, spawnsPerRequest) {
+		t := &turn{began: now, end: func() {
+			if left -= len(spawns); left == 0 {
+				ended()
+			}
+		}}
+		for _, s := range spawns {
+			t.cost += s.cost()
 		}
+		q.turns, q.asking = append(q.turns, t), q.asking+1
 		go func() {
-			send(shard, spawns)
+			q.send(spawns)
 			q.step(func() {
 				q.asking, q.heard = q.asking-1, time.Since(q.began)
 				q.endTurn(t)
 			})
 		}()
 	}
-	q.scheduler = schedule.New(start, func(late []*spawn) { refuse(late, errTooManySpawns) })
-	return q
+	q.holdIfFull()
+}
+
+// holdIfFull uses the scheduler's own way to wait for work on other goroutines.
+func (q *spawnQueue) holdIfFull() {
+	cost, drafts := 0, 0
+	for _, t := range q.turns {
+		cost += t.cost
+	}
+	if cost >= windowCost {
+		drafts = math.MaxInt32
+	}
+	q.scheduler.Drafting(drafts)
 }
 
 func (q *spawnQueue) endTurn(t *turn) {
 	if at := slices.Index(q.turns, t); at >= 0 {
 		q.turns = slices.Delete(q.turns, at, at+1)
 		t.end()
+		q.holdIfFull()
 	}
 }
 
@@ -87,8 +122,7 @@ func (q *spawnQueue) add(spawns []*spawn, arrived time.Time) {
 	var refused []*spawn
 	q.step(func() {
 		for _, s := range spawns {
-			cost := costFactor * schedule.Cost(1+len(s.children)/4, 0)
-			if !q.scheduler.Add(s.parent.Carrier.Birth, cost, arrived.Sub(q.began), s) {
+			if !q.scheduler.Add(s.parent.Carrier.Birth, s.cost(), arrived.Sub(q.began), s) {
 				refused = append(refused, s)
 			}
 		}

@@ -44,7 +44,7 @@ func manyRoots(i int) string { return fmt.Sprint("root", i) }
 
 func TestABurstOfSpawnsWaitsAndAnOverloadIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := queueFor(15 * time.Millisecond)
+		q := queueFor(20 * time.Millisecond)
 		if refused := offer(q, 20_000, manyRoots); refused > 0 {
 			t.Errorf("%d of a burst that fits in 200 ms were refused", refused)
 		}
@@ -56,7 +56,7 @@ func TestABurstOfSpawnsWaitsAndAnOverloadIsRefused(t *testing.T) {
 
 func TestOneRootsSpawnsDoNotCrowdOutAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := queueFor(15 * time.Millisecond)
+		q := queueFor(20 * time.Millisecond)
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		flood.Go(func() { offer(q, 200_000, func(int) string { return "flood" }) })
@@ -79,6 +79,23 @@ func TestSpawnsOutlastAnElection(t *testing.T) {
 				}
 			})
 			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
+	})
+}
+
+func TestABusyRootSpawnsAtAGroupsRateBesideOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueFor(3 * time.Millisecond)
+		var callers sync.WaitGroup
+		for range 2000 {
+			callers.Go(func() {
+				// That is 35,000 a second, and 5,000 under other roots.
+				if refused := offer(q, 40, func(i int) string { return manyRoots(max(i, 34)) }); refused > 0 {
+					t.Errorf("%d were refused", refused)
+				}
+			})
+			time.Sleep(time.Millisecond)
 		}
 		callers.Wait()
 	})
