@@ -89,6 +89,8 @@ func (c *Certificate) judge(ev *evidence) error {
 		return fmt.Errorf("it is called final, but still waits for %s", c.WaitingOn[0])
 	case c.Counts.Indeterminate > 0:
 		c.Verdict = VerdictIndeterminate
+	case len(c.Observed) > 0:
+		c.Verdict = VerdictNotFullyFenced
 	default:
 		c.Verdict = VerdictQuiescent
 	}

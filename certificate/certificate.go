@@ -24,9 +24,11 @@ type Verdict string
 
 // The verdicts.
 const (
-	// VerdictQuiescent is final, with no indeterminate carrier.
+	// VerdictQuiescent is final, with no indeterminate carrier and no observed service.
 	VerdictQuiescent Verdict = "quiescent"
-	// VerdictIndeterminate is final, with at least one.
+	// VerdictNotFullyFenced would be quiescent, but for an observed service.
+	VerdictNotFullyFenced Verdict = "not-fully-fenced"
+	// VerdictIndeterminate is final, with at least one indeterminate carrier.
 	VerdictIndeterminate Verdict = "indeterminate"
 	// VerdictPending is provisional.
 	VerdictPending Verdict = "pending"
@@ -69,6 +71,9 @@ type Certificate struct {
 	Final bool `json:"final"`
 	// Incomplete is set if a restore ended the epoch. It is then forced and indeterminate.
 	Incomplete *Incomplete `json:"incomplete,omitzero"`
+	// Observed has the services that let requests without a token through at some time in the epoch's life.
+	// Its agents may have sent some, which no fence stops and no leaf counts.
+	Observed []string `json:"observed,omitzero"`
 	// Forced says that a permit under this epoch was abandoned, so the revoke ended unacknowledged.
 	Forced    bool    `json:"forced"`
 	Verdict   Verdict `json:"verdict"`

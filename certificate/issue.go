@@ -55,6 +55,8 @@ type Input struct {
 	Final bool
 	// Incomplete takes the place of all leaves and releases.
 	Incomplete *Incomplete
+	// Observed is sorted. See Certificate.
+	Observed []string
 	// FirstFormat is for a certificate that became final under version 1, and must keep its bytes.
 	FirstFormat bool
 
@@ -160,6 +162,9 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 	}}
 	if len(in.Layouts) > 0 {
 		s.Predicate.Layouts = in.Layouts
+	}
+	if len(in.Observed) > 0 {
+		s.Predicate.Observed = in.Observed
 	}
 	if in.FirstFormat {
 		s.PredicateType = firstPredicateType

@@ -38,6 +38,9 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	if lost := c.Incomplete; lost != nil {
 		line("unknown", fmt.Sprintf("what happened in the cluster %s after %s", lost.Cluster, lost.KnownUntil))
 	}
+	if len(c.Observed) > 0 {
+		line("observed", strings.Join(c.Observed, ", ")+": not fully fenced, since requests without a token could pass")
+	}
 	line("carriers", c.Counts.String())
 	writeSome(line, "stands on", c.Grounds)
 	if c.Follows != "" {

@@ -74,6 +74,7 @@ func (c *Certificate) input() (*Input, error) {
 		Services: c.Services, Layouts: c.Layouts, Final: c.Final, Revision: c.Revision, Follows: c.Follows,
 		Incomplete: c.Incomplete,
 	}
+	in.Observed = c.Observed
 	for i := range c.Carriers {
 		if in.Manifest[i], err = c.Carriers[i].entry(c.Scopes); err != nil {
 			return nil, err

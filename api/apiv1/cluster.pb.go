@@ -865,9 +865,11 @@ type NodeStatus struct {
 	// Whether it has an archive. Without one, nothing is ever deleted.
 	Archives bool `protobuf:"varint,55,opt,name=archives,proto3" json:"archives,omitempty"`
 	// How long its disk would last at the recent rate. Absent if the disk is not filling.
-	DiskDaysLeft  *float64 `protobuf:"fixed64,56,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskDaysLeft *float64 `protobuf:"fixed64,56,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
+	// The requests without a token that it has let pass since it started, by service.
+	UnfencedRequests map[string]uint64 `protobuf:"bytes,120,rep,name=unfenced_requests,json=unfencedRequests,proto3" json:"unfenced_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1024,6 +1026,13 @@ func (x *NodeStatus) GetDiskDaysLeft() float64 {
 		return *x.DiskDaysLeft
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnfencedRequests() map[string]uint64 {
+	if x != nil {
+		return x.UnfencedRequests
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1204,10 +1213,12 @@ type Health struct {
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Everything that needs attention, in words. Empty when the cluster is healthy.
-	Problems       []string       `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
-	Nodes          []*NodeHealth  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Groups         []*GroupHealth `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	ClusterVersion uint32         `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Problems []string       `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	Nodes    []*NodeHealth  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Groups   []*GroupHealth `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The services in observe mode.
+	Observed       []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`
+	ClusterVersion uint32   `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1273,6 +1284,13 @@ func (x *Health) GetNodes() []*NodeHealth {
 func (x *Health) GetGroups() []*GroupHealth {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Health) GetObserved() []string {
+	if x != nil {
+		return x.Observed
 	}
 	return nil
 }
@@ -2342,6 +2360,123 @@ func (x *DeclareRequest) GetAdd() bool {
 	return false
 }
 
+// In observe mode, a service's proxy or gateway lets requests without a token through.
+type ObserveRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Absent to only look.
+	On            *bool `protobuf:"varint,2,opt,name=on,proto3,oneof" json:"on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObserveRequest) Reset() {
+	*x = ObserveRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObserveRequest) ProtoMessage() {}
+
+func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
+func (*ObserveRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ObserveRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ObserveRequest) GetOn() bool {
+	if x != nil && x.On != nil {
+		return *x.On
+	}
+	return false
+}
+
+type ObserveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "off", "starting", "on" or "ending". The cluster completes a start or an end by itself.
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The requests without a token that the nodes which answered have let pass, since each started.
+	Requests uint64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	// The nodes that did not answer. An end waits for them.
+	Unconfirmed   []string `protobuf:"bytes,3,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObserveResponse) Reset() {
+	*x = ObserveResponse{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObserveResponse) ProtoMessage() {}
+
+func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
+func (*ObserveResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ObserveResponse) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ObserveResponse) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *ObserveResponse) GetUnconfirmed() []string {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 type MapChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The map with the change in it.
@@ -2354,7 +2489,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2501,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2514,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -2414,7 +2549,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2561,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2574,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Key) GetName() string {
@@ -2497,7 +2632,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2644,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2657,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -2559,7 +2694,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2706,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2719,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -2616,7 +2751,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2763,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2776,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type ListKeysResponse struct {
@@ -2653,7 +2788,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2800,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2813,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2697,7 +2832,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2844,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2857,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -2805,7 +2940,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x81\x05\n" +
+	"\x14GetNodeStatusRequest\"\xa3\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -2826,7 +2961,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06issuer\x18\x17 \x01(\tR\x06issuer\x125\n" +
 	"\x16partitionable_services\x18F \x03(\tR\x15partitionableServices\x12\x1a\n" +
 	"\barchives\x187 \x01(\bR\barchives\x12)\n" +
-	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
+	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12[\n" +
+	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x1aC\n" +
+	"\x15UnfencedRequestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
 	"\x0f_disk_days_left\"\xaa\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
@@ -2843,7 +2982,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	" \x03(\tR\blearners\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x04R\x03lag\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\rR\aversion\"\x12\n" +
-	"\x10GetHealthRequest\"\xf0\x01\n" +
+	"\x10GetHealthRequest\"\x8c\x02\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2851,7 +2990,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"mapVersion\x12\x1a\n" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x12.\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x18.rootfence.v1.NodeHealthR\x05nodes\x121\n" +
-	"\x06groups\x18\x05 \x03(\v2\x19.rootfence.v1.GroupHealthR\x06groups\x12'\n" +
+	"\x06groups\x18\x05 \x03(\v2\x19.rootfence.v1.GroupHealthR\x06groups\x12\x1a\n" +
+	"\bobserved\x18x \x03(\tR\bobserved\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"f\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
@@ -2937,7 +3077,15 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0eDeclareRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12>\n" +
 	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x10\n" +
-	"\x03add\x18\x03 \x01(\bR\x03add\"Y\n" +
+	"\x03add\x18\x03 \x01(\bR\x03add\"F\n" +
+	"\x0eObserveRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x13\n" +
+	"\x02on\x18\x02 \x01(\bH\x00R\x02on\x88\x01\x01B\x05\n" +
+	"\x03_on\"e\n" +
+	"\x0fObserveResponse\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\x12 \n" +
+	"\vunconfirmed\x18\x03 \x03(\tR\vunconfirmed\"Y\n" +
 	"\tMapChange\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12 \n" +
 	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmed\"\xab\x01\n" +
@@ -2964,7 +3112,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xab\x0e\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xf3\x0e\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -2993,7 +3141,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\fListWebhooks\x12!.rootfence.v1.ListWebhooksRequest\x1a\".rootfence.v1.ListWebhooksResponse\x12M\n" +
 	"\vSetProvider\x12 .rootfence.v1.SetProviderRequest\x1a\x1c.rootfence.v1.ProviderChange\x12S\n" +
 	"\x0eRemoveProvider\x12#.rootfence.v1.RemoveProviderRequest\x1a\x1c.rootfence.v1.ProviderChange\x12X\n" +
-	"\rListProviders\x12\".rootfence.v1.ListProvidersRequest\x1a#.rootfence.v1.ListProvidersResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\rListProviders\x12\".rootfence.v1.ListProvidersRequest\x1a#.rootfence.v1.ListProvidersResponse\x12F\n" +
+	"\aObserve\x12\x1c.rootfence.v1.ObserveRequest\x1a\x1d.rootfence.v1.ObserveResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_cluster_proto_rawDescOnce sync.Once
@@ -3007,7 +3156,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
@@ -3040,104 +3189,110 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*AddServiceRequest)(nil),       // 28: rootfence.v1.AddServiceRequest
 	(*GrowServiceRequest)(nil),      // 29: rootfence.v1.GrowServiceRequest
 	(*DeclareRequest)(nil),          // 30: rootfence.v1.DeclareRequest
-	(*MapChange)(nil),               // 31: rootfence.v1.MapChange
-	(*Key)(nil),                     // 32: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 33: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 34: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 35: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 36: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 37: rootfence.v1.RevokeKeyRequest
-	nil,                             // 38: rootfence.v1.GetMapResponse.LeadersEntry
-	(*commonv1.Declarations)(nil),   // 39: rootfence.v1.Declarations
-	(*SetWebhookRequest)(nil),       // 40: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 41: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 42: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 43: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 44: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 45: rootfence.v1.ListProvidersRequest
-	(*WebhookChange)(nil),           // 46: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 47: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 48: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 49: rootfence.v1.ListProvidersResponse
+	(*ObserveRequest)(nil),          // 31: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 32: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 33: rootfence.v1.MapChange
+	(*Key)(nil),                     // 34: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 35: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 36: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 37: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 38: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 39: rootfence.v1.RevokeKeyRequest
+	nil,                             // 40: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 41: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	(*commonv1.Declarations)(nil),   // 42: rootfence.v1.Declarations
+	(*SetWebhookRequest)(nil),       // 43: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 44: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 45: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 46: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 47: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 48: rootfence.v1.ListProvidersRequest
+	(*WebhookChange)(nil),           // 49: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 50: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 51: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 52: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	38, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	40, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	6,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	4,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	5,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
 	6,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
 	3,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	39, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	42, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	7,  // 8: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	12, // 9: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	15, // 10: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	17, // 11: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	4,  // 12: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	11, // 13: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	12, // 14: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	16, // 15: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	4,  // 16: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	4,  // 17: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	3,  // 18: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	5,  // 19: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	39, // 20: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 21: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	32, // 22: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	32, // 23: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 24: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	10, // 25: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	13, // 26: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	18, // 27: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	35, // 28: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	8,  // 29: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	20, // 30: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	22, // 31: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	23, // 32: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	24, // 33: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	27, // 34: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	25, // 35: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	26, // 36: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	28, // 37: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	29, // 38: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	30, // 39: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	33, // 40: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	37, // 41: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	40, // 42: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	41, // 43: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	42, // 44: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	43, // 45: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	44, // 46: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	45, // 47: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	1,  // 48: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 49: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 50: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	19, // 51: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	36, // 52: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 53: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	21, // 54: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	31, // 55: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	31, // 56: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	31, // 57: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	31, // 58: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	31, // 59: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	31, // 60: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	31, // 61: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	31, // 62: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	31, // 63: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	34, // 64: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	34, // 65: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	46, // 66: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	46, // 67: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	47, // 68: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	48, // 69: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	48, // 70: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	49, // 71: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	48, // [48:72] is the sub-list for method output_type
-	24, // [24:48] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	41, // 10: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	15, // 11: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	17, // 12: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	4,  // 13: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	11, // 14: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	12, // 15: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	16, // 16: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	4,  // 17: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	4,  // 18: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	3,  // 19: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	5,  // 20: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	42, // 21: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 22: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	34, // 23: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	34, // 24: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	0,  // 25: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	10, // 26: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	13, // 27: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	18, // 28: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	37, // 29: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	8,  // 30: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	20, // 31: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	22, // 32: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	23, // 33: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	24, // 34: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	27, // 35: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	25, // 36: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	26, // 37: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	28, // 38: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	29, // 39: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	30, // 40: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	35, // 41: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	39, // 42: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	43, // 43: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	44, // 44: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	45, // 45: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	46, // 46: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	47, // 47: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	48, // 48: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	31, // 49: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	1,  // 50: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 51: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 52: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	19, // 53: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	38, // 54: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 55: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	21, // 56: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	33, // 57: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	33, // 58: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	33, // 59: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	33, // 60: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	33, // 61: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	33, // 62: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	33, // 63: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	33, // 64: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	33, // 65: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	36, // 66: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	36, // 67: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	49, // 68: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	49, // 69: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	50, // 70: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	51, // 71: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	51, // 72: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	52, // 73: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	32, // 74: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	50, // [50:75] is the sub-list for method output_type
+	25, // [25:50] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -3148,13 +3303,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,7 @@ const (
 	Cluster_SetProvider_FullMethodName     = "/rootfence.v1.Cluster/SetProvider"
 	Cluster_RemoveProvider_FullMethodName  = "/rootfence.v1.Cluster/RemoveProvider"
 	Cluster_ListProviders_FullMethodName   = "/rootfence.v1.Cluster/ListProviders"
+	Cluster_Observe_FullMethodName         = "/rootfence.v1.Cluster/Observe"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -83,6 +84,8 @@ type ClusterClient interface {
 	SetProvider(ctx context.Context, in *SetProviderRequest, opts ...grpc.CallOption) (*ProviderChange, error)
 	RemoveProvider(ctx context.Context, in *RemoveProviderRequest, opts ...grpc.CallOption) (*ProviderChange, error)
 	ListProviders(ctx context.Context, in *ListProvidersRequest, opts ...grpc.CallOption) (*ListProvidersResponse, error)
+	// Waits a few seconds for a change to be complete. To only look, an auditor's or a revoker's key is enough.
+	Observe(ctx context.Context, in *ObserveRequest, opts ...grpc.CallOption) (*ObserveResponse, error)
 }
 
 type clusterClient struct {
@@ -333,6 +336,16 @@ func (c *clusterClient) ListProviders(ctx context.Context, in *ListProvidersRequ
 	return out, nil
 }
 
+func (c *clusterClient) Observe(ctx context.Context, in *ObserveRequest, opts ...grpc.CallOption) (*ObserveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ObserveResponse)
+	err := c.cc.Invoke(ctx, Cluster_Observe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -371,6 +384,8 @@ type ClusterServer interface {
 	SetProvider(context.Context, *SetProviderRequest) (*ProviderChange, error)
 	RemoveProvider(context.Context, *RemoveProviderRequest) (*ProviderChange, error)
 	ListProviders(context.Context, *ListProvidersRequest) (*ListProvidersResponse, error)
+	// Waits a few seconds for a change to be complete. To only look, an auditor's or a revoker's key is enough.
+	Observe(context.Context, *ObserveRequest) (*ObserveResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -452,6 +467,9 @@ func (UnimplementedClusterServer) RemoveProvider(context.Context, *RemoveProvide
 }
 func (UnimplementedClusterServer) ListProviders(context.Context, *ListProvidersRequest) (*ListProvidersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListProviders not implemented")
+}
+func (UnimplementedClusterServer) Observe(context.Context, *ObserveRequest) (*ObserveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Observe not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -906,6 +924,24 @@ func _Cluster_ListProviders_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_Observe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ObserveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).Observe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_Observe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).Observe(ctx, req.(*ObserveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1008,6 +1044,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListProviders",
 			Handler:    _Cluster_ListProviders_Handler,
+		},
+		{
+			MethodName: "Observe",
+			Handler:    _Cluster_Observe_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -586,6 +586,95 @@ func (x *SettleResponse) GetReceipt() *commonv1.Receipt {
 	return nil
 }
 
+type PassUnfencedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request has been counted already.
+	Again         bool `protobuf:"varint,1,opt,name=again,proto3" json:"again,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassUnfencedRequest) Reset() {
+	*x = PassUnfencedRequest{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassUnfencedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassUnfencedRequest) ProtoMessage() {}
+
+func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
+func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PassUnfencedRequest) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+type PassUnfencedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          bool                   `protobuf:"varint,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassUnfencedResponse) Reset() {
+	*x = PassUnfencedResponse{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassUnfencedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassUnfencedResponse) ProtoMessage() {}
+
+func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
+func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PassUnfencedResponse) GetPass() bool {
+	if x != nil {
+		return x.Pass
+	}
+	return false
+}
+
 // One call: an id that the answer echoes, and exactly one request.
 type SinkCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +689,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +701,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +714,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -673,7 +762,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +774,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +787,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -733,7 +822,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +834,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +847,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -835,7 +924,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +936,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +949,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -923,7 +1012,11 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12 \n" +
 	"\vdeclaration\x18\x06 \x01(\tR\vdeclaration\"A\n" +
 	"\x0eSettleResponse\x12/\n" +
-	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"\xee\x01\n" +
+	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"+\n" +
+	"\x13PassUnfencedRequest\x12\x14\n" +
+	"\x05again\x18\x01 \x01(\bR\x05again\"*\n" +
+	"\x14PassUnfencedResponse\x12\x12\n" +
+	"\x04pass\x18\x01 \x01(\bR\x04pass\"\xee\x01\n" +
 	"\bSinkCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.rootfence.v1.CommitRequestR\x06commit\x120\n" +
@@ -950,13 +1043,14 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\aleaders\x18\x02 \x03(\v2&.rootfence.v1.SinkAnswers.LeadersEntryR\aleaders\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xbc\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x93\x04\n" +
 	"\x04Sink\x12C\n" +
 	"\x06Commit\x12\x1b.rootfence.v1.CommitRequest\x1a\x1c.rootfence.v1.CommitResponse\x12@\n" +
 	"\x05Admit\x12\x1a.rootfence.v1.AdmitRequest\x1a\x1b.rootfence.v1.AdmitResponse\x12R\n" +
 	"\vCheckPermit\x12 .rootfence.v1.CheckPermitRequest\x1a!.rootfence.v1.CheckPermitResponse\x12C\n" +
 	"\x06Settle\x12\x1b.rootfence.v1.SettleRequest\x1a\x1c.rootfence.v1.SettleResponse\x12R\n" +
-	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12@\n" +
+	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12U\n" +
+	"\fPassUnfenced\x12!.rootfence.v1.PassUnfencedRequest\x1a\".rootfence.v1.PassUnfencedResponse\x12@\n" +
 	"\x06Stream\x12\x17.rootfence.v1.SinkBatch\x1a\x19.rootfence.v1.SinkAnswers(\x010\x01B*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
@@ -971,7 +1065,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -981,46 +1075,50 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CheckPermitResponse)(nil),          // 5: rootfence.v1.CheckPermitResponse
 	(*SettleRequest)(nil),                // 6: rootfence.v1.SettleRequest
 	(*SettleResponse)(nil),               // 7: rootfence.v1.SettleResponse
-	(*SinkCall)(nil),                     // 8: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 9: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 10: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 11: rootfence.v1.SinkAnswers
-	nil,                                  // 12: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 13: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 14: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 15: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 16: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 17: rootfence.v1.ListPermitsResponse
+	(*PassUnfencedRequest)(nil),          // 8: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 9: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 10: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 11: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 12: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 13: rootfence.v1.SinkAnswers
+	nil,                                  // 14: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 15: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 16: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 17: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 18: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 19: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	13, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	13, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	14, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	13, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	15, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	15, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	16, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	15, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
 	0,  // 4: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
 	2,  // 5: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
 	4,  // 6: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
 	6,  // 7: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	8,  // 8: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	15, // 9: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	13, // 10: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	14, // 11: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	10, // 12: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	12, // 13: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	10, // 8: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	17, // 9: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	15, // 10: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	16, // 11: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	12, // 12: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	14, // 13: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
 	0,  // 14: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
 	2,  // 15: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
 	4,  // 16: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
 	6,  // 17: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	16, // 18: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	9,  // 19: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 20: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 21: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 22: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 23: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	17, // 24: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	11, // 25: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
+	18, // 18: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	8,  // 19: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	11, // 20: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 21: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 22: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 23: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 24: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	19, // 25: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	9,  // 26: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	13, // 27: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1037,7 +1135,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

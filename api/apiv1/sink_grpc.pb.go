@@ -20,12 +20,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sink_Commit_FullMethodName      = "/rootfence.v1.Sink/Commit"
-	Sink_Admit_FullMethodName       = "/rootfence.v1.Sink/Admit"
-	Sink_CheckPermit_FullMethodName = "/rootfence.v1.Sink/CheckPermit"
-	Sink_Settle_FullMethodName      = "/rootfence.v1.Sink/Settle"
-	Sink_ListPermits_FullMethodName = "/rootfence.v1.Sink/ListPermits"
-	Sink_Stream_FullMethodName      = "/rootfence.v1.Sink/Stream"
+	Sink_Commit_FullMethodName       = "/rootfence.v1.Sink/Commit"
+	Sink_Admit_FullMethodName        = "/rootfence.v1.Sink/Admit"
+	Sink_CheckPermit_FullMethodName  = "/rootfence.v1.Sink/CheckPermit"
+	Sink_Settle_FullMethodName       = "/rootfence.v1.Sink/Settle"
+	Sink_ListPermits_FullMethodName  = "/rootfence.v1.Sink/ListPermits"
+	Sink_PassUnfenced_FullMethodName = "/rootfence.v1.Sink/PassUnfenced"
+	Sink_Stream_FullMethodName       = "/rootfence.v1.Sink/Stream"
 )
 
 // SinkClient is the client API for Sink service.
@@ -43,6 +44,8 @@ type SinkClient interface {
 	CheckPermit(ctx context.Context, in *CheckPermitRequest, opts ...grpc.CallOption) (*CheckPermitResponse, error)
 	Settle(ctx context.Context, in *SettleRequest, opts ...grpc.CallOption) (*SettleResponse, error)
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
+	// Says whether a request without a token may go on, because the service is in observe mode, and counts it.
+	PassUnfenced(ctx context.Context, in *PassUnfencedRequest, opts ...grpc.CallOption) (*PassUnfencedResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error)
 }
@@ -105,6 +108,16 @@ func (c *sinkClient) ListPermits(ctx context.Context, in *commonv1.ListPermitsRe
 	return out, nil
 }
 
+func (c *sinkClient) PassUnfenced(ctx context.Context, in *PassUnfencedRequest, opts ...grpc.CallOption) (*PassUnfencedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PassUnfencedResponse)
+	err := c.cc.Invoke(ctx, Sink_PassUnfenced_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sinkClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Sink_ServiceDesc.Streams[0], Sink_Stream_FullMethodName, cOpts...)
@@ -133,6 +146,8 @@ type SinkServer interface {
 	CheckPermit(context.Context, *CheckPermitRequest) (*CheckPermitResponse, error)
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
+	// Says whether a request without a token may go on, because the service is in observe mode, and counts it.
+	PassUnfenced(context.Context, *PassUnfencedRequest) (*PassUnfencedResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error
 	mustEmbedUnimplementedSinkServer()
@@ -159,6 +174,9 @@ func (UnimplementedSinkServer) Settle(context.Context, *SettleRequest) (*SettleR
 }
 func (UnimplementedSinkServer) ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPermits not implemented")
+}
+func (UnimplementedSinkServer) PassUnfenced(context.Context, *PassUnfencedRequest) (*PassUnfencedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PassUnfenced not implemented")
 }
 func (UnimplementedSinkServer) Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -274,6 +292,24 @@ func _Sink_ListPermits_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sink_PassUnfenced_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PassUnfencedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SinkServer).PassUnfenced(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sink_PassUnfenced_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SinkServer).PassUnfenced(ctx, req.(*PassUnfencedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Sink_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(SinkServer).Stream(&grpc.GenericServerStream[SinkBatch, SinkAnswers]{ServerStream: stream})
 }
@@ -307,6 +343,10 @@ var Sink_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPermits",
 			Handler:    _Sink_ListPermits_Handler,
+		},
+		{
+			MethodName: "PassUnfenced",
+			Handler:    _Sink_PassUnfenced_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

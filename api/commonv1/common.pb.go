@@ -184,6 +184,8 @@ type Revocation struct {
 	// The epoch is archived, and this answer did not wait for the archive. It has the state and the counts, and
 	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so.
 	Brief bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
+	// The epoch's services that let requests without a token through at some time in its life. No revoke stops those.
+	Observed []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`
 	// It is forced because its cluster was lost, and a restore ended it.
 	Incomplete bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Set while a live epoch is suspended. Only the answer to Suspend says whether that has taken hold everywhere.
@@ -353,6 +355,13 @@ func (x *Revocation) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *Revocation) GetObserved() []string {
+	if x != nil {
+		return x.Observed
+	}
+	return nil
 }
 
 func (x *Revocation) GetIncomplete() bool {
@@ -1278,7 +1287,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xb5\x05\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xd1\x05\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1303,7 +1312,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x0ffenced_services\x18\x10 \x03(\tR\x0efencedServices\x12!\n" +
 	"\fopen_permits\x18\x11 \x01(\rR\vopenPermits\x12 \n" +
 	"\vunconfirmed\x18\x12 \x01(\bR\vunconfirmed\x12\x14\n" +
-	"\x05brief\x187 \x01(\bR\x05brief\x12\x1e\n" +
+	"\x05brief\x187 \x01(\bR\x05brief\x12\x1a\n" +
+	"\bobserved\x18x \x03(\tR\bobserved\x12\x1e\n" +
 	"\n" +
 	"incomplete\x188 \x01(\bR\n" +
 	"incomplete\x128\n" +

@@ -179,7 +179,7 @@ func (h *headerRules) passes(name string, values []string) (bool, error) {
 	case isDefault || h.allowedByOwner.has(name):
 		if slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, token.Prefix) }) {
 			return false, reason.Invalid.Errorf("the header %s holds a carrier's token, which the API must not get; "+
-				"send it only as Rootfence-Token", name)
+				"send it once, as Rootfence-Token or as Authorization: Bearer", name)
 		}
 		return true, nil
 	case leftOut.has(name):

@@ -4,6 +4,8 @@
 // only while the upstream works, never while an agent sends or reads. guard.Classify says what an answer settles.
 // The upstream sees the operator's credential and never an agent's, and agents never see the operator's.
 // What the proxy cannot pass as it is, it refuses with an error.
+//
+// The one exception is observe mode, in which requests without a token pass unfenced. See unfenced.go.
 package httpguard
 
 import (
@@ -69,7 +71,8 @@ type Proxy struct {
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 
-	room *spool.Room
+	room     *spool.Room
+	unfenced *unfenced
 	// redirects has the requests with which clients may follow recent redirects.
 	redirects recent.Map[struct{}]
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
@@ -89,7 +92,7 @@ func New(config Config) (*Proxy, error) {
 		upstream: upstream, bases: bases{upstream.URL}, timeout: cmp.Or(config.Timeout, DefaultTimeout),
 		log: cmp.Or(config.Log, slog.Default()), margin: int64(max(upstream.LongestSecret()-1, 0)),
 	}
-	p.room = spool.NewRoom(p.log)
+	p.room, p.unfenced = spool.NewRoom(p.log), newUnfenced(p.timeout)
 	p.buffers.New = func() any { return new(make([]byte, bufferSize+p.margin)) }
 	if p.headers, err = newHeaderRules(config.AllowHeaders, config.VaryingHeaders, upstream.Credential); err != nil {
 		return nil, err

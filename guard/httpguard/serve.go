@@ -36,6 +36,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
+	if gate.TakeBearer(r.Header); gate.LacksToken(r.Header) {
+		return h.passUnfenced(w, r)
+	}
 	c, err := h.readHead(r)
 	if err != nil {
 		return err

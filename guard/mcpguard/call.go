@@ -39,7 +39,8 @@ const (
 )
 
 var errNoToken = reason.Unauthenticated.Errorf(
-	"the call has no token; send the carrier's in the %s header or as %s in _meta", gate.TokenHeader, metaToken)
+	"the call has no token; send the carrier's in the %s header, as Authorization: Bearer, or as %s in _meta",
+	gate.TokenHeader, metaToken)
 
 // method is what the gateway knows of a method that it passes on.
 type method struct {
@@ -112,6 +113,8 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	run, overdue := g.fence, time.After(g.timeout+answerDelay)
 	if m.aboutTask && m.read {
 		run, overdue = g.poll, nil
+	} else if q.token == "" {
+		run = g.passUnfenced
 	}
 	go func() {
 		r := run(q, effect, talk)
@@ -272,7 +275,7 @@ func (q *request) effect() (effect guard.Effect, err error) {
 				"%s in _meta is empty or not a string; set it to text, or leave it out", name)
 		}
 	}
-	if q.token == "" {
+	if q.token == "" && !q.lacksToken() {
 		return effect, errNoToken
 	}
 	effect = guard.Effect{

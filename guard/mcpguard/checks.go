@@ -38,7 +38,7 @@ func (g *Gateway) tryPermit(ctx context.Context, effect guard.Effect) (*apiv1.Co
 // checkAuthority returns nil if the carrier could act now.
 func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error {
 	if carrierToken == "" {
-		return errNoToken
+		return g.checkObserved(ctx)
 	}
 	_, admitted, err := g.tryPermit(ctx, guard.Effect{Token: carrierToken, Key: rand.Text()})
 	if !admitted && (err == nil || reason.Of(err).Uncertain()) {

@@ -3,6 +3,8 @@
 // No request of an agent is sent twice, or without an open permit unless it only asks how a task of its own
 // is doing. A caller with no token is answered from what the server told the gateway itself. Cancelling a call
 // settles nothing, so it is never passed on. Values pass as they were written, and no agent sees another's messages.
+//
+// The one exception is observe mode, in which requests without a token pass unfenced. See unfenced.go.
 package mcpguard
 
 import (
@@ -121,6 +123,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 			http.StatusForbidden)
 		return
 	}
+	gate.TakeBearer(r.Header)
 	client, known := readSession(r.Header)
 	if !known || g.listeners.HasLeft(client.Agent) || client.Session != "" && client.Stamp.Run != g.server.Run() {
 		http.Error(w, sessionEnded, http.StatusNotFound)

@@ -1,6 +1,7 @@
 package mcpguard
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -85,6 +86,9 @@ func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) 
 
 // askSinkForTask looks at the replay of the carrier's own call, and then at the open permits of its root.
 func (g *Gateway) askSinkForTask(ctx context.Context, q *request, name string) (task, error) {
+	if q.token == "" {
+		return task{}, cmp.Or(g.checkObserved(ctx), error(errNotOwnTask))
+	}
 	root := q.client.Carrier.Birth
 	if call := callOf(name); call.Key != "" {
 		call.Token = q.token

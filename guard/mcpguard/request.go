@@ -175,6 +175,8 @@ func newRequest(
 	q.token = cmp.Or(q.meta.Text(metaToken), header.Get(gate.TokenHeader))
 	if parsed, err := token.Parse(q.token); err == nil {
 		q.client.Carrier, q.client.Token = parsed.Carrier, q.token
+	} else if q.token == "" {
+		q.client.Carrier = gate.Nobody
 	}
 	version := cmp.Or(q.meta.Text(mcpwire.MetaVersion), header.Get(mcpwire.VersionHeader), client.Version)
 	if slices.Contains(mcpwire.SessionVersions, version) {

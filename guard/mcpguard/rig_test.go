@@ -135,6 +135,8 @@ type agent struct {
 	t                testing.TB
 	rig              *rig
 	version, session string
+	// authority, if set, is sent in place of Rootfence-Token.
+	authority http.Header
 }
 
 var roots atomic.Int32
@@ -236,6 +238,10 @@ func (x exchange) finish() (last reply, before []mcpwire.Object) {
 
 func (a *agent) header() http.Header {
 	header := http.Header{"Rootfence-Token": {a.Token}, mcpwire.VersionHeader: {a.version}, "Cookie": {"agent"}}
+	if a.authority != nil {
+		header.Del("Rootfence-Token")
+		maps.Copy(header, a.authority)
+	}
 	if a.session != "" {
 		header.Set(mcpwire.SessionHeader, a.session)
 	}

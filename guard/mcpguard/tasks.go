@@ -63,7 +63,7 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Ro
 	g.known.remember(t)
 	g.known.byPlace.Put(placeOf(route, at.ID), t)
 	lifetime := cmp.Or(announced.Int("ttlMs"), announced.Int("ttl"))
-	if lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
+	if attempt.ID != "" && lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
 		g.tasks.watch(attempt.ID, at, time.Duration(lifetime)*time.Millisecond)
 	}
 	return externalRef(at)

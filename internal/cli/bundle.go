@@ -23,7 +23,7 @@ func newBundleCommand() *cobra.Command {
 Every revoke must be final. The file appears only once it has been verified. An auditor
 checks it offline with ` + "`rootfence verify FILE --trust TRUSTFILE`" + `.
 
-Exit status: 0 if all are quiescent; 3 if it was written, and any is indeterminate; 1 if nothing was written.`,
+Exit status: 0 if all are quiescent; 3 if it was written, and any is not; 1 if nothing was written.`,
 		Example: `  rootfence bundle --from incident --out incident.zip
   rootfence bundle --issuer ci-bot --incident "INC-2291" --out INC-2291.zip`,
 	}

@@ -23,7 +23,7 @@ With --out it writes them as ` + "`rootfence revoke`" + ` does. Without, it show
 tree or, with --json, prints its signed envelope. After ` + "`rootfence permit amend`" + ` it fetches the
 amended certificate, and --revision the ones that it follows.
 
-Exit status: 0 if all are quiescent; 3 if any is pending or indeterminate; 1 otherwise.`,
+Exit status: 0 if all are quiescent; 3 if any is not; 1 otherwise.`,
 		Example: `  rootfence certificate run-42
   rootfence certificate run-42 --epoch 1 --json > run-42.dsse.json
   rootfence certificate --issuer ci-bot --out incident`,

@@ -285,6 +285,9 @@ func (r *revokeReport) writeText(w io.Writer) error {
 	for _, line := range slices.Concat(pendingLines(r.set), waits, survivorLines(r.set), r.earlierLines()) {
 		say(w, "  %s", line)
 	}
+	for _, line := range observedLines(r.set) {
+		say(w, "  %s", line)
+	}
 	for _, epoch := range r.set {
 		if epoch.Forced {
 			say(w, "  %s is forced: %s", incident.Name(epoch), whyForced(epoch))
@@ -301,6 +304,15 @@ func (r *revokeReport) writeText(w io.Writer) error {
 	}
 	writeAdvice(w, r.Next)
 	return nil
+}
+
+// observedLines names the epochs whose agents could, or still can, go round the fence.
+func observedLines(set incident.Epochs) []string {
+	observed := set.Where(func(epoch *apiv1.Revocation) bool { return len(epoch.Observed) > 0 })
+	return groupedLines(observed, func(epoch *apiv1.Revocation) string {
+		return "not fully fenced, since observe mode let requests without a token through at " +
+			strings.Join(epoch.Observed, ", ")
+	})
 }
 
 // earlierLines names the epochs that another revoke cut first, since only the first reason is kept.
@@ -331,7 +343,7 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
 	}
 	say(w, "Carriers: %s.", carriers)
 	for _, s := range saved {
-		if s.Verdict == certificate.VerdictIndeterminate || s.Counts.Rebound > 0 {
+		if s.Final && s.Verdict != certificate.VerdictQuiescent || s.Counts.Rebound > 0 {
 			say(w, "  look at %s/%d (%s): %s", s.Root, s.Epoch, s.Counts, s.File)
 		}
 	}

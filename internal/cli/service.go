@@ -18,7 +18,7 @@ func newServiceCommand() *cobra.Command {
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(
 		newServiceAddCommand(cluster, output), newServiceGrowCommand(cluster, output),
-		newDeclareCommand(cluster, output))
+		newDeclareCommand(cluster, output), newServiceObserveCommand(cluster, output))
 	return command
 }
 

@@ -73,6 +73,9 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 	}
 	fmt.Fprintln(w)
 	writeStorage(w, health)
+	if len(health.Observed) > 0 {
+		say(w, "In observe mode, and so not fully fenced: %s.", strings.Join(health.Observed, ", "))
+	}
 	say(w, "The cluster version is %d.", versionOf(health.ClusterVersion))
 	if versionOf(health.ClusterVersion) < topology.LowestVersion {
 		say(w, "The node that answered runs version 1, and sees each upgraded node as silent. Upgrade every node.")

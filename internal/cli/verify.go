@@ -15,7 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
-// exitNotQuiescent is the status for valid evidence with a pending or indeterminate verdict.
+// exitNotQuiescent is the status for valid evidence with any other verdict.
 const exitNotQuiescent = 3
 
 type verifyOptions struct {
@@ -43,7 +43,7 @@ func newVerifyCommand() *cobra.Command {
 It checks every signature and recomputes every carrier's bucket from the evidence.
 For a bundle it also checks the signed index and each certificate's ledger rows.
 
-Exit status: 0 if valid and quiescent; 3 if valid, but pending or indeterminate; 1 otherwise.`,
+Exit status: 0 if valid and quiescent; 3 if valid, with another verdict; 1 otherwise.`,
 		Example: `  rootfence verify run-42.dsse.json --trust trust.json --tree
   rootfence verify run-42.dsse.json --trust trust.json --ledger run-42.jsonl
   rootfence verify incident.zip --trust trust.json --json`,

@@ -1,2 +1,2 @@
-// Package automation tests, on real processes, the webhooks that a cluster sends and the events that it receives.
+// Package automation tests, on real processes, webhooks, the events of identity providers, and observe mode.
 package automation

@@ -64,15 +64,11 @@ func (g *Gate) Do(request context.Context, effect guard.Effect, act guard.Func) 
 	if err != nil {
 		return nil, err
 	}
-	if err := g.places.Enter(parsed.Carrier); err != nil {
+	size := int64(len(effect.Payload))
+	if err := g.enter(parsed.Carrier, size); err != nil {
 		return nil, err
 	}
-	defer g.places.Leave(parsed.Carrier)
-	root, size := parsed.Carrier.Home(), int64(len(effect.Payload))
-	if !g.payloads.Take(root, size) {
-		return nil, errNoRoom
-	}
-	defer g.payloads.GiveBack(root, size)
+	defer g.leave(parsed.Carrier, size)
 	ctx, cancel := connlimit.NewContext(context.Background(), connlimit.FromContext(request)), func() {}
 	if g.timeout > 0 {
 		ctx, cancel = context.WithTimeout(ctx, g.timeout)
@@ -95,6 +91,23 @@ func (g *Gate) Do(request context.Context, effect guard.Effect, act guard.Func) 
 			"ask the service's operator whether attempt %s happened", receipt.Outcome, receipt.AttemptId)
 	}
 	return done, err
+}
+
+// enter takes a place, and room for a payload of that size.
+func (g *Gate) enter(carrier ident.Carrier, size int64) error {
+	if err := g.places.Enter(carrier); err != nil {
+		return err
+	}
+	if !g.payloads.Take(carrier.Home(), size) {
+		g.places.Leave(carrier)
+		return errNoRoom
+	}
+	return nil
+}
+
+func (g *Gate) leave(carrier ident.Carrier, size int64) {
+	g.payloads.GiveBack(carrier.Home(), size)
+	g.places.Leave(carrier)
 }
 
 // Close refuses new effects, and returns once those under way have ended.

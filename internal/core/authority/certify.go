@@ -144,7 +144,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 		Layouts:  manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
 		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
 	}
-	in.Incomplete = incomplete(d.Loss)
+	in.Incomplete, in.Observed = incomplete(d.Loss), d.Root.Revocation.Observed
 	if d.Cut.Packed {
 		in.Services = d.Root.Services
 	}

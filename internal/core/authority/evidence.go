@@ -249,6 +249,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 			}
 		}
 	}
+	record.Observed = m.observed.during(record)
 	e.Final, record.Final, record.Forced = true, true, e.Forced
 	if record.Acknowledged && e.Forced {
 		panic(fmt.Sprintf("authority: %s was acknowledged, and has an abandoned permit", root))

@@ -74,6 +74,7 @@ type machine struct {
 	history  historyIndex
 	outbox   outbox
 	signals  signals
+	observed observedMarks
 	signatures
 
 	stored store.Reader
@@ -116,6 +117,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		history:        openHistoryIndex(state),
 		outbox:         openOutbox(state),
 		signals:        openSignals(state),
+		observed:       openObservedMarks(state),
 		signatures:     openSignatures(state),
 	}
 	m.openReserve()
@@ -128,9 +130,9 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [19]table {
+func (m *machine) tables() [20]table {
 	return [...]table{
-		m.outbox.states, m.outbox.events, m.signals.table,
+		m.outbox.states, m.outbox.events, m.signals.table, m.observed.table,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
 		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing, m.expiries, m.blocks,
 	}
@@ -230,6 +232,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_SignalDone:
 		m.signals.add(c.SignalDone.Digest, timeMs)
+		return result{}
+	case *pb.ShardEntry_MarkObserved:
+		m.observed.apply(c.MarkObserved)
 		return result{}
 	case *pb.ShardEntry_Outbox:
 		m.applyOutbox(c.Outbox, timeMs)

@@ -83,6 +83,7 @@ func (m *machine) announce(root ident.Root, record *pb.RootRecord, revision uint
 		Root: root.Name(), Epoch: root.Epoch(), State: "acknowledged", Carriers: record.Carriers,
 		RevokedBy: record.Cut.Actor, Reason: record.Cut.Reason, RevokedAt: formatTime(record.Cut.TimeMs),
 		Rebound: record.Survivors.GetRebound(), Indeterminate: record.Survivors.GetIndeterminate(),
+		Observed: record.Observed,
 	}}
 	if record.Forced {
 		event.Revocation.State = "forced"

@@ -116,6 +116,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	record := &pb.RootRecord{Services: a.Services, Labels: a.Labels, Issuer: a.Actor, CreatedMs: timeMs}
 	record.Layouts, record.TtlMs = a.Layouts, a.TtlMs
 	record.ScopedKeys = m.version >= topology.ThirdVersion
+	record.EndingsBefore = m.observed.Endings
 	action := "create-root"
 	if a.AfterEpoch > 0 {
 		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))

@@ -67,7 +67,7 @@ func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revo
 	out := &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
 		Acknowledged: r.acknowledged(root, record), Forced: record.Forced, Incomplete: record.Loss != nil,
-		Suspension: describeSuspension(root, record),
+		Suspension: describeSuspension(root, record), Observed: r.observed.during(record),
 	}
 	var partitions []uint32
 	out.Carriers, partitions = r.extent(root, record)

@@ -85,6 +85,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.setProvider(c.SetProvider.GetProvider())
 	case *pb.ChangeControl_RemoveProvider:
 		return d.removeProvider(c.RemoveProvider.GetName()), d.needThirdVersion("identity providers")
+	case *pb.ChangeControl_Observe:
+		return d.observe(c.Observe)
 	case *pb.ChangeControl_CreateKey:
 		return d.createKey(c.CreateKey)
 	case *pb.ChangeControl_RevokeKey:

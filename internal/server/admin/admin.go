@@ -65,7 +65,9 @@ type Config struct {
 	// Archives says that the node has an archive. DiskDaysLeft may be nil, and may return nil.
 	Archives     bool
 	DiskDaysLeft func() *float64
-	Log          *slog.Logger
+	// Unfenced counts the requests without a token that have passed, by service. It may be nil.
+	Unfenced func() map[string]uint64
+	Log      *slog.Logger
 }
 
 // Server implements apiv1.ClusterServer. Its errors have reasons.
@@ -89,6 +91,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer answering.Wait()
 	answering.Go(func() { s.answerQuestions(ctx) })
 	answering.Go(func() { s.monitor(ctx) })
+	answering.Go(func() { s.advanceObservations(ctx) })
 
 	pause.Every(ctx, upkeepInterval, func() {
 		if !s.config.Cache.Current() {
@@ -145,13 +148,17 @@ func (s *Server) commit(
 	if err := s.config.Cache.Adopt(state); err != nil {
 		return nil, nil, err
 	}
-	answers := s.survey(ctx, state)
+	return state, behind(state, s.survey(ctx, state)), nil
+}
+
+// behind returns the nodes that have not said that they know the state.
+func behind(state *pb.ControlState, answers map[topology.NodeID]*pb.Probe) (names []string) {
 	for _, n := range state.Map.Nodes {
 		if !n.Removed && answers[topology.NodeID(n.Id)].GetVersion() < state.Version {
-			unconfirmed = append(unconfirmed, n.Name)
+			names = append(names, n.Name)
 		}
 	}
-	return state, unconfirmed, nil
+	return names
 }
 
 // urgent keeps an operator's call from queuing behind the load that it may be about.

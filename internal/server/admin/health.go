@@ -47,7 +47,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 
 	health := &apiv1.Health{
 		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.ClusterVersion()),
-		Groups: c.groups,
+		Groups: c.groups, Observed: observedServices(s.config.Cache.State()),
 	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {

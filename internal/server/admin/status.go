@@ -34,6 +34,9 @@ func (s *Server) status() *apiv1.NodeStatus {
 	if status.Archives = s.config.Archives; s.config.DiskDaysLeft != nil {
 		status.DiskDaysLeft = s.config.DiskDaysLeft()
 	}
+	if s.config.Unfenced != nil {
+		status.UnfencedRequests = s.config.Unfenced()
+	}
 	if s.config.Cache.Diverged() {
 		status.Problems = append(status.Problems, "node "+status.Name+" has a map or keys that the cluster never had, "+
 			"so it refuses API keys; restore its state.json, delete control.state in its data directory, "+

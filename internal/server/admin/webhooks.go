@@ -26,19 +26,19 @@ func (s *Server) SetWebhook(ctx context.Context, request *apiv1.SetWebhookReques
 	}
 	giveUp := time.Now().Add(callTimeout)
 	for failures := 1; ; failures++ {
-		var behind []string
+		var late []string
 		for shard, gauges := range s.shardGauges(ctx) {
 			if gauges.GetWebhooksRevision() < state.WebhooksRevision {
-				behind = append(behind, shard)
+				late = append(late, shard)
 			}
 		}
-		if len(behind) == 0 {
+		if len(late) == 0 {
 			return &apiv1.WebhookChange{}, nil
 		}
 		if time.Now().After(giveUp) || !backoff.Wait(ctx, failures) {
-			slices.Sort(behind)
+			slices.Sort(late)
 			return nil, reason.OutcomeUnknown.Errorf("the webhook is set, but %s may not queue events for it yet; "+
-				"send the same request again", strings.Join(behind, ", "))
+				"send the same request again", strings.Join(late, ", "))
 		}
 	}
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Services []string
 	// Upstreams has, by service, the external services whose Commit this node carries out.
 	Upstreams map[string]guard.Upstream
+	// Observes says whether a service's requests without a token may pass. It may be nil.
+	Observes func(service string) (bool, error)
 	// Lock is the one that their guards run under, or nil.
 	Lock *guard.Lock
 
@@ -76,6 +78,7 @@ func New(config Config) *Front {
 	f.sinks = sinkapi.New(sinkapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
 		Workers:  workers,
+		Observes: config.Observes,
 		Services: config.Services, Upstreams: config.Upstreams, Lock: config.Lock, Log: log,
 	})
 	f.authority = authorityapi.New(authorityapi.Config{
@@ -103,6 +106,9 @@ func (f *Front) Servers(callers rpcserver.Callers) (*grpc.Server, http.Handler) 
 
 // Sink returns a hosted service's sink for use in this process, or nil for another service.
 func (f *Front) Sink(service string) guard.Sink { return f.sinks.Sink(service) }
+
+// Unfenced counts the requests without a token that this node has let pass, by service.
+func (f *Front) Unfenced() map[string]uint64 { return f.sinks.Unfenced() }
 
 // Run runs the upstreams' resolvers until ctx ends. It then ends the streams
 // and the waits, and returns once the external effects under way have settled.

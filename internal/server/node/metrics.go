@@ -27,6 +27,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	c.collectNode(series{out: out})
 	c.pools.collect(out)
+	for service, n := range c.front.Unfenced() {
+		series{out, prometheus.Labels{"service": service}}.counter("unfenced_requests_total",
+			"Requests without a token that passed in observe mode.", n)
+	}
 }
 
 // series sends samples that share their labels.

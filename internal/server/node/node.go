@@ -181,12 +181,13 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
+		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
 		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
 	n.lock = n.holderLock(services)
 	n.front = front.New(front.Config{
-		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache,
+		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache, Observes: n.cache.Observes,
 		Authority: c.Authority, Signers: signers, ActiveSigner: active,
 		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
 	})

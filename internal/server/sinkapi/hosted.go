@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -30,6 +31,8 @@ type hosted struct {
 	// verified is set for the guard of an embedded upstream, whose every token has passed prepare as a Commit.
 	verified bool
 	excess   *excess
+	// unfenced counts the requests without a token that have passed.
+	unfenced atomic.Uint64
 }
 
 func (s *Server) host(name string) *hosted {

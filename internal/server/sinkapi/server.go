@@ -33,6 +33,8 @@ type Config struct {
 	Services []string
 	// Upstreams has, by service, the external services whose Commit this node carries out.
 	Upstreams map[string]guard.Upstream
+	// Observes says whether a service's requests without a token may pass. If it is nil, none may.
+	Observes func(service string) (bool, error)
 	// Lock is the one that their guards run under, or nil.
 	Lock *guard.Lock
 	Log  *slog.Logger

@@ -38,18 +38,19 @@ type message struct {
 }
 
 type data struct {
-	Cluster       string `json:"cluster"`
-	Root          string `json:"root"`
-	Epoch         uint32 `json:"epoch"`
-	State         string `json:"state"`
-	RevokedBy     string `json:"revokedBy"`
-	Reason        string `json:"reason"`
-	RevokedAt     string `json:"revokedAt"`
-	Carriers      uint32 `json:"carriers"`
-	Rebound       uint32 `json:"rebound"`
-	Indeterminate uint32 `json:"indeterminate"`
-	Revision      uint32 `json:"revision,omitempty"`
-	WaitingOn     []wait `json:"waitingOn,omitempty"`
+	Cluster       string   `json:"cluster"`
+	Root          string   `json:"root"`
+	Epoch         uint32   `json:"epoch"`
+	State         string   `json:"state"`
+	RevokedBy     string   `json:"revokedBy"`
+	Reason        string   `json:"reason"`
+	RevokedAt     string   `json:"revokedAt"`
+	Carriers      uint32   `json:"carriers"`
+	Rebound       uint32   `json:"rebound"`
+	Indeterminate uint32   `json:"indeterminate"`
+	Observed      []string `json:"observed,omitempty"`
+	Revision      uint32   `json:"revision,omitempty"`
+	WaitingOn     []wait   `json:"waitingOn,omitempty"`
 }
 
 type wait struct {
@@ -69,7 +70,7 @@ func render(cluster string, encoded []byte) (id string, body []byte, err error) 
 	d := data{
 		Cluster: cluster, Root: r.Root, Epoch: r.Epoch, State: revocation.State(r), Revision: event.Revision,
 		RevokedBy: r.RevokedBy, Reason: r.Reason, RevokedAt: r.RevokedAt,
-		Carriers: r.Carriers, Rebound: r.Rebound, Indeterminate: r.Indeterminate,
+		Carriers: r.Carriers, Rebound: r.Rebound, Indeterminate: r.Indeterminate, Observed: r.Observed,
 	}
 	for _, w := range r.WaitingOn {
 		d.WaitingOn = append(d.WaitingOn, wait{w.Step, w.Service, w.Carrier, w.AttemptId})

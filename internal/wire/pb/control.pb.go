@@ -35,6 +35,7 @@ type ControlState struct {
 	Webhooks         []*apiv1.Webhook  `protobuf:"bytes,120,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
 	WebhooksRevision uint64            `protobuf:"varint,121,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
 	Providers        []*apiv1.Provider `protobuf:"bytes,122,rep,name=providers,proto3" json:"providers,omitempty"`
+	Observations     []*Observation    `protobuf:"bytes,123,rep,name=observations,proto3" json:"observations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *ControlState) GetWebhooksRevision() uint64 {
 func (x *ControlState) GetProviders() []*apiv1.Provider {
 	if x != nil {
 		return x.Providers
+	}
+	return nil
+}
+
+func (x *ControlState) GetObservations() []*Observation {
+	if x != nil {
+		return x.Observations
 	}
 	return nil
 }
@@ -247,6 +255,7 @@ type ChangeControl struct {
 	//	*ChangeControl_RemoveWebhook
 	//	*ChangeControl_SetProvider
 	//	*ChangeControl_RemoveProvider
+	//	*ChangeControl_Observe
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -433,6 +442,15 @@ func (x *ChangeControl) GetRemoveProvider() *apiv1.RemoveProviderRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetObserve() *apiv1.ObserveRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_Observe); ok {
+			return x.Observe
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -504,6 +522,10 @@ type ChangeControl_RemoveProvider struct {
 	RemoveProvider *apiv1.RemoveProviderRequest `protobuf:"bytes,123,opt,name=remove_provider,json=removeProvider,proto3,oneof"`
 }
 
+type ChangeControl_Observe struct {
+	Observe *apiv1.ObserveRequest `protobuf:"bytes,124,opt,name=observe,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -533,6 +555,8 @@ func (*ChangeControl_RemoveWebhook) isChangeControl_Change() {}
 func (*ChangeControl_SetProvider) isChangeControl_Change() {}
 
 func (*ChangeControl_RemoveProvider) isChangeControl_Change() {}
+
+func (*ChangeControl_Observe) isChangeControl_Change() {}
 
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
@@ -892,7 +916,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/webhooks.proto\"\xb8\x02\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/webhooks.proto\"\x80\x03\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -900,13 +924,14 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\v2 .rootfence.internal.v1.StoredKeyR\x04keys\x121\n" +
 	"\bwebhooks\x18x \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x12+\n" +
 	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
-	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\"D\n" +
+	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12F\n" +
+	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\"D\n" +
 	"\tStoredKey\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.rootfence.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xe1\b\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x9b\t\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -929,7 +954,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"setWebhook\x12K\n" +
 	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12E\n" +
 	"\fset_provider\x18z \x01(\v2 .rootfence.v1.SetProviderRequestH\x00R\vsetProvider\x12N\n" +
-	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x12\x1f\n" +
+	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x128\n" +
+	"\aobserve\x18| \x01(\v2\x1c.rootfence.v1.ObserveRequestH\x00R\aobserve\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
@@ -988,56 +1014,60 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.ClusterMap)(nil),            // 11: rootfence.v1.ClusterMap
 	(*apiv1.Webhook)(nil),               // 12: rootfence.v1.Webhook
 	(*apiv1.Provider)(nil),              // 13: rootfence.v1.Provider
-	(*apiv1.Key)(nil),                   // 14: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 15: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 16: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 17: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 18: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 19: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 20: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 21: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 22: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 23: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 24: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 25: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 26: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 27: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 28: rootfence.v1.RemoveProviderRequest
-	(*apiv1.AuditEvent)(nil),            // 29: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 30: rootfence.v1.NodeStatus
+	(*Observation)(nil),                 // 14: rootfence.internal.v1.Observation
+	(*apiv1.Key)(nil),                   // 15: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 16: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 17: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 18: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 19: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 20: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 21: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 22: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 23: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 24: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 25: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 26: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 27: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 28: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 29: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 30: rootfence.v1.ObserveRequest
+	(*apiv1.AuditEvent)(nil),            // 31: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 32: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	11, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	1,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
 	12, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
 	13, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	14, // 4: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	15, // 5: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	16, // 6: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	17, // 7: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	18, // 8: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	19, // 9: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	20, // 10: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	21, // 11: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	1,  // 12: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	22, // 13: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	23, // 14: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	24, // 15: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	25, // 16: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	26, // 17: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	27, // 18: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	28, // 19: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	29, // 20: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 21: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	29, // 22: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 23: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	30, // 24: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	10, // 25: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	15, // 5: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	16, // 6: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	17, // 7: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	18, // 8: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	19, // 9: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	20, // 10: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	21, // 11: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	22, // 12: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	1,  // 13: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	23, // 14: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	24, // 15: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	25, // 16: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	26, // 17: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	27, // 18: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	28, // 19: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	29, // 20: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	30, // 21: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	31, // 22: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 23: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	31, // 24: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 25: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	32, // 26: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	10, // 27: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1045,6 +1075,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 	if File_rootfence_internal_v1_control_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_control_proto_msgTypes[3].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
@@ -1061,6 +1092,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RemoveWebhook)(nil),
 		(*ChangeControl_SetProvider)(nil),
 		(*ChangeControl_RemoveProvider)(nil),
+		(*ChangeControl_Observe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

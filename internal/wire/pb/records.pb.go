@@ -44,6 +44,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Pin
 	//	*ShardEntry_Outbox
 	//	*ShardEntry_SignalDone
+	//	*ShardEntry_MarkObserved
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
 	//	*ShardEntry_Archive
@@ -218,6 +219,15 @@ func (x *ShardEntry) GetSignalDone() *SignalDone {
 	return nil
 }
 
+func (x *ShardEntry) GetMarkObserved() *MarkObserved {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_MarkObserved); ok {
+			return x.MarkObserved
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetStoreRevisions() *StoreRevisions {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_StoreRevisions); ok {
@@ -374,6 +384,10 @@ type ShardEntry_SignalDone struct {
 	SignalDone *SignalDone `protobuf:"bytes,121,opt,name=signal_done,json=signalDone,proto3,oneof"`
 }
 
+type ShardEntry_MarkObserved struct {
+	MarkObserved *MarkObserved `protobuf:"bytes,122,opt,name=mark_observed,json=markObserved,proto3,oneof"`
+}
+
 type ShardEntry_StoreRevisions struct {
 	StoreRevisions *StoreRevisions `protobuf:"bytes,25,opt,name=store_revisions,json=storeRevisions,proto3,oneof"`
 }
@@ -443,6 +457,8 @@ func (*ShardEntry_Pin) isShardEntry_Command() {}
 func (*ShardEntry_Outbox) isShardEntry_Command() {}
 
 func (*ShardEntry_SignalDone) isShardEntry_Command() {}
+
+func (*ShardEntry_MarkObserved) isShardEntry_Command() {}
 
 func (*ShardEntry_StoreRevisions) isShardEntry_Command() {}
 
@@ -1169,6 +1185,8 @@ type RootRecord struct {
 	ScopedKeys bool              `protobuf:"varint,30,opt,name=scoped_keys,json=scopedKeys,proto3" json:"scoped_keys,omitempty"`
 	TtlMs      uint32            `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	Suspension *SuspensionRecord `protobuf:"bytes,101,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// The shard's ObservedMarks.endings when the epoch began.
+	EndingsBefore uint64 `protobuf:"varint,121,opt,name=endings_before,json=endingsBefore,proto3" json:"endings_before,omitempty"`
 	// The rest is set from the cut on.
 	Cut        *CutRecord `protobuf:"bytes,7,opt,name=cut,proto3" json:"cut,omitempty"`
 	Carriers   uint32     `protobuf:"varint,8,opt,name=carriers,proto3" json:"carriers,omitempty"`
@@ -1183,6 +1201,8 @@ type RootRecord struct {
 	Slow bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Webhooks have an event that says that its revoke is stuck.
 	AnnouncedStuck bool `protobuf:"varint,120,opt,name=announced_stuck,json=announcedStuck,proto3" json:"announced_stuck,omitempty"`
+	// Set when it becomes final: as in Revocation.
+	Observed []string `protobuf:"bytes,122,rep,name=observed,proto3" json:"observed,omitempty"`
 	// Some evidence is stored. It is set only for an epoch that began after version 1.
 	HasEvidence bool `protobuf:"varint,18,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	// Each shared carrier has its Holding.named, and the survivors are those.
@@ -1314,6 +1334,13 @@ func (x *RootRecord) GetSuspension() *SuspensionRecord {
 	return nil
 }
 
+func (x *RootRecord) GetEndingsBefore() uint64 {
+	if x != nil {
+		return x.EndingsBefore
+	}
+	return 0
+}
+
 func (x *RootRecord) GetCut() *CutRecord {
 	if x != nil {
 		return x.Cut
@@ -1375,6 +1402,13 @@ func (x *RootRecord) GetAnnouncedStuck() bool {
 		return x.AnnouncedStuck
 	}
 	return false
+}
+
+func (x *RootRecord) GetObserved() []string {
+	if x != nil {
+		return x.Observed
+	}
+	return nil
 }
 
 func (x *RootRecord) GetHasEvidence() bool {
@@ -2127,7 +2161,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x99\f\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xe5\f\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2145,7 +2179,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12>\n" +
 	"\x06outbox\x18x \x01(\v2$.rootfence.internal.v1.OutboxCommandH\x00R\x06outbox\x12D\n" +
 	"\vsignal_done\x18y \x01(\v2!.rootfence.internal.v1.SignalDoneH\x00R\n" +
-	"signalDone\x12P\n" +
+	"signalDone\x12J\n" +
+	"\rmark_observed\x18z \x01(\v2#.rootfence.internal.v1.MarkObservedH\x00R\fmarkObserved\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
 	"\aarchive\x187 \x01(\v2#.rootfence.internal.v1.ArchiveEntryH\x00R\aarchive\x12H\n" +
@@ -2214,8 +2249,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xcd\n" +
-	"\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x90\v\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2233,7 +2267,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12G\n" +
 	"\n" +
 	"suspension\x18e \x01(\v2'.rootfence.internal.v1.SuspensionRecordR\n" +
-	"suspension\x122\n" +
+	"suspension\x12%\n" +
+	"\x0eendings_before\x18y \x01(\x04R\rendingsBefore\x122\n" +
 	"\x03cut\x18\a \x01(\v2 .rootfence.internal.v1.CutRecordR\x03cut\x12\x1a\n" +
 	"\bcarriers\x18\b \x01(\rR\bcarriers\x12\x1e\n" +
 	"\n" +
@@ -2245,7 +2280,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tsurvivors\x18\x0f \x01(\v2 .rootfence.internal.v1.SurvivorsR\tsurvivors\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\bR\facknowledged\x12\x12\n" +
 	"\x04slow\x18\x11 \x01(\bR\x04slow\x12'\n" +
-	"\x0fannounced_stuck\x18x \x01(\bR\x0eannouncedStuck\x12!\n" +
+	"\x0fannounced_stuck\x18x \x01(\bR\x0eannouncedStuck\x12\x1a\n" +
+	"\bobserved\x18z \x03(\tR\bobserved\x12!\n" +
 	"\fhas_evidence\x18\x12 \x01(\bR\vhasEvidence\x12#\n" +
 	"\rholders_named\x18U \x01(\bR\fholdersNamed\x129\n" +
 	"\aarchive\x187 \x01(\v2\x1f.rootfence.internal.v1.LocationR\aarchive\x12-\n" +
@@ -2379,29 +2415,30 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
 	(*OutboxCommand)(nil),     // 36: rootfence.internal.v1.OutboxCommand
 	(*SignalDone)(nil),        // 37: rootfence.internal.v1.SignalDone
-	(*StoreRevisions)(nil),    // 38: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 39: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 40: rootfence.internal.v1.Empty
-	(*RenewRoot)(nil),         // 41: rootfence.internal.v1.RenewRoot
-	(*Expire)(nil),            // 42: rootfence.internal.v1.Expire
-	(*Finish)(nil),            // 43: rootfence.internal.v1.Finish
-	(*SetBlock)(nil),          // 44: rootfence.internal.v1.SetBlock
-	(*BlockRecord)(nil),       // 45: rootfence.internal.v1.BlockRecord
-	(*Suspend)(nil),           // 46: rootfence.internal.v1.Suspend
-	(*Resume)(nil),            // 47: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 48: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 49: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 50: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 51: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 52: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 53: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 54: rootfence.internal.v1.Location
-	(Residence)(0),            // 55: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 56: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 57: rootfence.v1.Survivor
-	(*Release)(nil),           // 58: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 59: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 60: rootfence.internal.v1.Extent
+	(*MarkObserved)(nil),      // 38: rootfence.internal.v1.MarkObserved
+	(*StoreRevisions)(nil),    // 39: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 40: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 41: rootfence.internal.v1.Empty
+	(*RenewRoot)(nil),         // 42: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 43: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 44: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 45: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 46: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 47: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 48: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 49: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 50: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 51: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 52: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 53: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 54: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 55: rootfence.internal.v1.Location
+	(Residence)(0),            // 56: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 57: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 58: rootfence.v1.Survivor
+	(*Release)(nil),           // 59: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 60: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 61: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2416,54 +2453,55 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
 	36, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
 	37, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
-	38, // 12: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 13: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	39, // 14: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	40, // 15: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	9,  // 16: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	41, // 17: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
-	42, // 18: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
-	43, // 19: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
-	44, // 20: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
-	45, // 21: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
-	46, // 22: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
-	47, // 23: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	0,  // 24: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 25: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 26: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 27: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	48, // 28: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 29: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	49, // 30: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	50, // 31: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 32: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 33: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 34: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	51, // 35: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 36: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 37: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	52, // 38: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	53, // 39: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 40: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	54, // 41: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	55, // 42: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	56, // 43: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	57, // 44: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	50, // 45: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	58, // 46: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	59, // 47: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 48: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 49: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	60, // 50: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	29, // 51: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 52: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 53: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 54: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	38, // 12: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
+	39, // 13: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 14: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	40, // 15: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	41, // 16: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	9,  // 17: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	42, // 18: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	43, // 19: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	44, // 20: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	45, // 21: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	46, // 22: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	47, // 23: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	48, // 24: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	0,  // 25: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 26: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 27: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 28: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	49, // 29: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 30: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	50, // 31: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	51, // 32: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 33: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 34: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 35: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	52, // 36: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 37: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 38: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	53, // 39: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	54, // 40: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 41: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	55, // 42: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	56, // 43: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	57, // 44: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	58, // 45: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	51, // 46: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	59, // 47: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	60, // 48: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 49: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 50: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	61, // 51: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	29, // 52: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 53: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 54: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 55: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2474,6 +2512,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_feed_proto_init()
 	file_rootfence_internal_v1_lifecycle_proto_init()
+	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_outbox_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
@@ -2490,6 +2529,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Pin)(nil),
 		(*ShardEntry_Outbox)(nil),
 		(*ShardEntry_SignalDone)(nil),
+		(*ShardEntry_MarkObserved)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
 		(*ShardEntry_Archive)(nil),

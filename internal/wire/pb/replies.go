@@ -63,6 +63,11 @@ func (*GetAmendments) ReplyType() *PartitionAmendments { return nil }
 func (*GetActivity) ReplyType() *apiv1.Activity { return nil }
 func (*ListCuts) ReplyType() *CutRuns           { return nil }
 
+// Requests for observe mode, to the control group and to a shard.
+
+func (*Observation) ReplyType() *Empty  { return nil }
+func (*MarkObserved) ReplyType() *Empty { return nil }
+
 // Requests to a shard, for an identity provider's event.
 
 func (*SelectSubject) ReplyType() *SubjectPage { return nil }

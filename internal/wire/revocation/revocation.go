@@ -56,6 +56,9 @@ func Remainder(r *apiv1.Revocation) string {
 	add(r.GetRebound(), "rebound carrier", "")
 	add(r.GetIndeterminate(), "indeterminate carrier", "")
 	add(r.GetShared(), "shared carrier", " that may go on under another root")
+	if len(r.GetObserved()) > 0 {
+		left = append(left, strings.Join(r.Observed, ", ")+" not fully fenced")
+	}
 	return strings.Join(left, " and ")
 }
 

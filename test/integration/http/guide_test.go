@@ -12,3 +12,5 @@ import (
 func TestTheGuide(t *testing.T) { guides.Run(t, "docs/guides/http.md") }
 
 func TestTheGuideToProviders(t *testing.T) { guides.Run(t, "docs/providers.md") }
+
+func TestTheGuideToObserving(t *testing.T) { guides.Run(t, "docs/guides/observe.md") }

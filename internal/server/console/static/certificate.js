@@ -5,6 +5,7 @@ import { el } from "./dom.js";
 import { download, fromBase64 } from "./download.js";
 import { count, number, time } from "./format.js";
 import { hasStopped } from "./holders.js";
+import { observedNotice } from "./survivors.js";
 import { outcome } from "./tree.js";
 import { button, card, listing, muted, named, notice, row, TONES } from "./widgets.js";
 
@@ -12,6 +13,7 @@ const FIRST_ROWS = 5;
 
 const VERDICTS = {
   quiescent: ["Quiescent.", "Nothing can act under this epoch again, and every effect is accounted for."],
+  "not-fully-fenced": ["Not fully fenced.", "Nothing can act with this epoch's tokens again."],
   pending: ["Provisional.", "The revoke has not finished. Later versions change only the indeterminate carriers."],
   indeterminate: ["Indeterminate.", "The certificate is final, and it is not known whether some effects happened."],
 };
@@ -48,6 +50,7 @@ function summary(envelope, predicate, name) {
   return card(
     "Certificate",
     notice(TONES[predicate.verdict], verdict, meaning, totals),
+    observedNotice(predicate.observed ?? []),
     amendments.length > 0 &&
       notice(
         "caution",

@@ -9,7 +9,7 @@
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
- *   unconfirmed: boolean, incomplete: boolean, suspension?: Suspension | null}} Revocation
+ *   unconfirmed: boolean, observed: string[], incomplete: boolean, suspension?: Suspension | null}} Revocation
  * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string}} Suspension
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
  *   revocation: Revocation, expiresAt: string}} Root
@@ -33,7 +33,8 @@
  * @typedef {"accepted-before-cut" | "rejected" | "rebound" | "indeterminate"} Bucket
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
- * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "pending" | "indeterminate", carriers: Carrier[],
+ * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
+ *   carriers: Carrier[], observed?: string[],
  *   counts: {effects: number}, grounds?: Ground[], revision?: number, amendments?: Amendment[]}} Predicate
  * @typedef {{service: string, carrier: string, outcome: string, amendedBy: string, note: string,
  *   amendedAt: string}} Amendment

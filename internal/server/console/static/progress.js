@@ -117,7 +117,7 @@ function spellWait({ step, group, carrier, attemptId, operation, holderState }) 
 }
 
 /** @param {Revocation} r */
-const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate === 0;
+const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate + r.observed.length === 0;
 
 /** @param {Revocation} r */
 const revocationRow = (r) =>

@@ -13,12 +13,22 @@ const COMMANDS_PER_STEP = 3;
 export const total = (revocations, field) => revocations.reduce((sum, r) => sum + r[field], 0);
 
 /** An epoch's state, and what its revoke has not stopped. @param {Revocation} revocation */
-export const stateBadges = ({ state, unconfirmed, suspension, rebound, indeterminate, openPermits }) => [
+export const stateBadges = ({ state, unconfirmed, suspension, rebound, indeterminate, openPermits, observed }) => [
   unconfirmed || suspension ? badge("caution", suspension ? "suspended" : "unconfirmed") : status(state),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),
+  observed.length > 0 && badge("caution", "not fully fenced"),
 ];
+
+/** @param {string[]} services */
+export const observedNotice = (services) =>
+  services.length > 0 &&
+  notice(
+    "caution",
+    `Observed: ${services.join(", ")}.`,
+    "Requests without a token could pass there. No revoke stops them, and no certificate counts them.",
+  );
 
 /** @param {Survivor} survivor */
 const survivorLine = ({ name, carrier, why, reboundTo, reboundToEpoch }) =>

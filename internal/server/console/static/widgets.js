@@ -12,7 +12,7 @@ import { address, epochParameters } from "./links.js";
  * @typedef {"good" | "calm" | "plain" | "waiting" | "caution" | "moved" | "bad"} Tone
  */
 
-/** @type {Record<State | Bucket | "quiescent" | "pending", Tone>} */
+/** @type {Record<State | Bucket | "quiescent" | "not-fully-fenced" | "pending", Tone>} */
 export const TONES = {
   live: "calm",
   cut: "waiting",
@@ -24,6 +24,7 @@ export const TONES = {
   rebound: "moved",
   indeterminate: "bad",
   quiescent: "good",
+  "not-fully-fenced": "caution",
   pending: "waiting",
 };
 

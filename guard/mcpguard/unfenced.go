@@ -1,0 +1,57 @@
+package mcpguard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+// A request without a token passes only in observe mode. All such callers count as one root, gate.Nobody.
+
+// lacksToken is false of a request whose token is misplaced. Its agent means to be fenced.
+func (q *request) lacksToken() bool {
+	return gate.LacksToken(q.header) && !bytes.Contains(q.params["_meta"], []byte(token.Prefix))
+}
+
+// checkObserved returns nil if a caller without a token may go on. It counts no request.
+func (g *Gateway) checkObserved(ctx context.Context) error {
+	pass, err := g.guard.PassUnfenced(ctx, true)
+	if err == nil && !pass {
+		return errNoToken
+	}
+	return err
+}
+
+// passUnfenced is fence for such a request. It has no permit, and its key means nothing.
+func (g *Gateway) passUnfenced(q *request, effect guard.Effect, talk *conversation) response {
+	q.keyless = true
+	var given *answer
+	send := func(ctx context.Context, attempt guard.Attempt) error {
+		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(""), attempt.Fenced))
+		switch {
+		case errors.Is(err, toolserver.ErrTaskLost):
+			return errTaskLost
+		case errors.Is(err, toolserver.ErrNotSent):
+			return reason.Unavailable.Errorf("%v; try again", err)
+		case err != nil:
+			return reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(q))
+		}
+		kind := observe(reply).Kind
+		if given = newAnswer(reply, kind); kind == guard.Started {
+			attempt.Key, attempt.PayloadDigest = effect.Key, effect.PayloadDigest
+			g.noteTask(given, attempt, route)
+		}
+		return nil
+	}
+	if err := g.effects.Pass(talk.agentWaits, errNoToken, len(effect.Payload), send); err != nil {
+		return response{message: refusal(q, err, mcpwire.Fields{})}
+	}
+	return given.response(q, mcpwire.Fields{metaOutcome: gate.Unfenced})
+}

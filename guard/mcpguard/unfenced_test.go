@@ -1,0 +1,63 @@
+package mcpguard_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestObserveMode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	operator := localtest.Connect(t, cluster.File).Cluster(client.Options{})
+	observe := func(t *testing.T, on bool, state string) (requests uint64) {
+		localtest.Eventually(t, func() error {
+			reply, err := operator.Observe(t.Context(), &apiv1.ObserveRequest{Service: service, On: &on})
+			if requests = reply.GetRequests(); err == nil && (reply.State != state || len(reply.Unconfirmed) > 0) {
+				err = errors.New(reply.String())
+			}
+			return err
+		})
+		return requests
+	}
+	forEach(t, cluster, "only callers with no token pass", []setup{httpSessions, stdioStateless}, func(t *testing.T, r *rig) {
+		fenced, old, misplaced := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
+		fenced.authority = map[string][]string{"Authorization": {"Bearer " + fenced.Token}}
+		old.authority = map[string][]string{"Authorization": {"Bearer its own"}}
+		misplaced.authority = map[string][]string{"X-Api-Key": {misplaced.Token}}
+		old.call("", "{}", reason.Unauthenticated)
+		fenced.call("k", "{}", "")
+
+		before := observe(t, true, "on")
+		misplaced.call("", "{}", reason.Unauthenticated)
+		for range 2 {
+			if got := old.call("k", "{}", ""); !strings.Contains(got.String(), `"rootfence/outcome":"unfenced"`) {
+				t.Errorf("got %v", got)
+			}
+		}
+		r.expectCalls(t, 3)
+		r.setTask(t, `"status":"working"`)
+		task := old.startTask("")
+		old.ask("tasks/get", task).expect(t, "")
+		fenced.ask("tasks/get", task).expect(t, reason.NotFound)
+		old.ask("tasks/get", `{"taskId":"another"}`).expect(t, reason.NotFound)
+		fenced.expectOutcomes("committed")
+		fenced.call("", "{}", reason.Revoked)
+
+		if counted := observe(t, false, "off") - before; counted != 3 {
+			t.Errorf("%d requests were counted", counted)
+		}
+		old.call("", "{}", reason.Unauthenticated)
+		old.ask("tasks/get", task).expect(t, reason.Unauthenticated)
+		r.expectCalls(t, 4)
+		if sent := string(mcpwire.Encode(r.received(""))); strings.Contains(sent, fenced.Token) {
+			t.Errorf("the server got %s", sent)
+		}
+	})
+}

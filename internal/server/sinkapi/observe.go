@@ -1,0 +1,49 @@
+package sinkapi
+
+import (
+	"context"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// PassUnfenced implements apiv1.SinkServer.
+func (s *Server) PassUnfenced(ctx context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {
+	g := s.gate(rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader))
+	if g.fixed == nil && g.err == nil {
+		return nil, reason.Invalid.Errorf("this node hosts several services; name one in the %s header", rpc.ServiceHeader)
+	}
+	// It needs the key that a check needs.
+	h, err := g.pass(&apiv1.SinkCall{Check: &apiv1.CheckPermitRequest{}})
+	if err != nil {
+		return nil, err
+	}
+	return h.PassUnfenced(ctx, r)
+}
+
+// PassUnfenced implements guard.ObservingSink.
+func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {
+	if h.server.config.Observes == nil {
+		return &apiv1.PassUnfencedResponse{}, nil
+	}
+	pass, err := h.server.config.Observes(h.name)
+	if err != nil {
+		return nil, err
+	}
+	if pass && !r.Again {
+		h.unfenced.Add(1)
+	}
+	return &apiv1.PassUnfencedResponse{Pass: pass}, nil
+}
+
+// Unfenced counts the requests without a token that this node has let pass, by service.
+func (s *Server) Unfenced() map[string]uint64 {
+	counts := map[string]uint64{}
+	for name, h := range s.hosted {
+		if n := h.unfenced.Load(); n > 0 {
+			counts[name] = n
+		}
+	}
+	return counts
+}
