@@ -78,6 +78,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [Nothing stands between `rootfence revoke` and the cut](cut-first.md)
 - [Seeing a root at work, and finding a revoke again](activity-and-incidents.md)
 - [The console revokes what it previewed](console-revokes-what-it-previewed.md)
+- [Events out, and events in](webhooks-and-providers.md)
+- [Observe mode, without a certificate that lies](observe-mode.md)
 
 ## Checking it
 
