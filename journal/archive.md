@@ -1,0 +1,61 @@
+# History leaves by the root, and a group's leader moves it
+
+## Problem
+
+A partition's replica gained 65 to 78 bytes for each effect, and a shard's 15 kB for each revoked root, for ever. At 150,000 effects a second that fills
+any disk in days. Whatever leaves must still give the same answers: a replay its first receipt, a certificate its bytes, and a revoked root `REVOKED`.
+The store that takes it may be slow, down or wrong, and no revoke may wait for it.
+
+## What makes it safe
+
+**Only an ended carrier's key is ever in the archive.** A root's rows leave a partition once every carrier that has one has ended. So what is found
+there can only choose between "replayed" and "revoked", and never starts an effect. If the store does not answer, the call gets `UNAVAILABLE`.
+A live carrier's effect pays one nil check without an archive, and one append to the open batch with one.
+
+A pack is read back before its location is committed, and the tombstone keeps 12 bytes of the item's SHA-256. The store needs only put, ranged get and list.
+Conditional writes would have been simpler for ownership, but stores differ most in those, and a directory on NFS has its own rules.
+
+## Options
+
+These were weighed on paper. Only the first of each pair was built.
+
+| question | chosen | the other, and why not |
+|---|---|---|
+| Who reads the store? | The group's leader, in jobs that it polls. The simulator runs the same code against a failing store. | The API's handlers, as first designed. Every API would need the rules of replay, and the simulator would not run them. |
+| A late spawn, rebind or `Reauthorize` meets a tombstone | The leader *recalls* the record through the log, and the usual code decides. It leaves again later. | An overlay that only the leader has. `Apply` decides these on every replica, so each rule would exist twice. |
+| A revoke names an archived root among live ones | It gets a `brief` entry from the tombstone. | Reading the archive, which makes a revoke wait for the store. |
+| Another root's revoke waits for a carrier's release by an archived root | The tombstone answers. It keeps which carriers have an abandoned permit. | A recall, for the same reason. The mutant `RELEASE_NEEDS_ARCHIVE` is that design. |
+| The audit log's index of terms | It stays on the nodes, and events leave in blocks of 1,000. | Archiving it. Its layout differs between replicas. |
+
+## Deleting freed nothing
+
+Rows are in Pebble's blob files, and each file has chunks of every root that was busy at one checkpoint. With rewriting off, one live root kept the whole file.
+A test that deletes 49 of 50 roots went from 20.6 to 21.8 MB. With rewriting at a quarter of garbage, it falls below a quarter of its size.
+A root's chunks go in one range delete. Without an archive there is no garbage, so nothing is rewritten.
+
+## Figures
+
+FIGURES
+
+## Wrong guesses
+
+- A root seemed free to leave when the carriers born under it had ended. One that was rebound through it still needs its rows, and so does a carrier that
+  gives up a permit after the fence. Both are mutants now (`DROP_HELD`, `TOMBSTONE_FORGETS_GRANTS`).
+- The simulator's check that replicas catch up assumed a log that stops growing. With an archive, a leader seals a batch every few seconds for ever.
+- The first runs against SeaweedFS timed out, and its growing of volumes got the blame. A new server takes one write, and then holds a later one until it is 15 s old.
+- A soak of 100 s showed disks that did not level off. Pebble compacts after 16 checkpoints, and the run had made about that many.
+
+## What it does not do
+
+**The rows of a live root stay**, and so do its upstreams' answers. So does an ended root while a carrier that it held runs under another: one carrier that is
+rebound from run to run keeps them all. Both need a live carrier's key to be in the archive, and then the rule above no longer holds. It would take:
+
+1. a replicated filter of each root's archived keys, at about 2 bytes each, which covers failed rows too;
+2. on a hit, a lookup by the leader before it proposes, and the archive's position in the entry, so that `Apply` can refuse a stale one;
+3. `UNAVAILABLE` for about one new effect in 2,000 while the store is down, because of the filter's false hits;
+4. tallies and digests that go on from a stored state, and a ledger index that can drop a root's oldest rows.
+
+A mistake there repeats an effect, and it puts the store on the path of live effects.
+
+A pack's name is 64 bits of its SHA-256. If two of one group had the same name, the later would replace the earlier, and reads of that would fail.
+At one pack a second, the chance is 3 in 100,000 for a group's first year, and it grows with the square of the time.
