@@ -35,6 +35,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The disk's reserve covers revoking all that is live](disk-reserve.md)
 - [Reads of recent things read no history](reads-and-history.md)
 - [Three costs that grew with history](history-and-amendments.md)
+- [History leaves by the root, and a group's leader moves it](archive.md)
+- [A restore is a new cluster, from a stream that the group itself has sealed](restore.md)
 
 ## Speed
 

@@ -35,13 +35,40 @@ A root's chunks go in one range delete. Without an archive there is no garbage, 
 
 ## Figures
 
-FIGURES
+**Disk and memory.** The drill ran one service and one shard for 12 minutes, at 20,000 effects a second. Of 2,000 roots of 100 carriers, 80 ended and were replaced each second,
+and left after 2 s. The table has the means of all six nodes together, of which about 450 MB are logs. Without an archive, the 14.4 million rows would take about 3 GB.
+
+| minutes | 0 to 2 | 2 to 4 | 4 to 6 | 6 to 8 | 8 to 10 | 10 to 12 |
+|---|--:|--:|--:|--:|--:|--:|
+| disk, MB | 505 | 799 | 847 | 913 | 973 | 929 |
+| memory, MB | 1,227 | 1,642 | 1,857 | 2,004 | 2,049 | 2,138 |
+
+Memory had not quite levelled off. In heap profiles of another run, what grew was the caches of root records, which stop at 32 MiB for each replica.
+The run shared its cores with builds, and 0.2% of its effects failed, in the seconds when the generator was starved too. So it says nothing of latency.
+
+An ended root leaves 62 bytes at each replica of its partitions, before compression, with an id of about 15 bytes. At its shard it leaves about 135: 65 of tombstone,
+60 in the index of lists, and 10 in the audit log's. That misses the goal of 64. At 83 revokes a second, a year is 160 GB for a partition's replica, and 350 GB for
+one copy of all shards. The archive took 180 bytes for each effect, since it has each row twice, and each manifest three times.
+
+**A storm**, of 1,700 revokes in 20 s among 6 million carriers and 100,000 effects a second, on 18 cores. Roots left after 2 s. Two pairs of runs, in opposite orders and on different commits:
+
+| p99, ms | without | with | without | with |
+|---|--:|--:|--:|--:|
+| acknowledgement | 14.0 | 13.1 | 8.3 | 9.5 |
+| certificate | 18.6 | 15.7 | 10.5 | 11.4 |
+| live effects | 18.6 | 14.3 | 13.3 | 13.4 |
+| CPU for each effect, µs | 74.4 | 75.9 | 65.2 | 65.8 |
+
+The archive costs 1 to 2% of CPU. Its effect on a p99 is less than the runs differ by, so two pairs cannot show that it is within 10%.
+
+**Reads from SeaweedFS** on the same machine, of 300 roots of 400 rows, each read once: a replay took 8.6 ms at the median and 20 ms at p99, and a certificate 5.3 and 20 ms.
 
 ## Wrong guesses
 
 - A root seemed free to leave when the carriers born under it had ended. One that was rebound through it still needs its rows, and so does a carrier that
   gives up a permit after the fence. Both are mutants now (`DROP_HELD`, `TOMBSTONE_FORGETS_GRANTS`).
 - The simulator's check that replicas catch up assumed a log that stops growing. With an archive, a leader seals a batch every few seconds for ever.
+  One seed in 2,000 then sent snapshots without end, since it had drawn a leader that may keep no log for them. Seeds with an archive now keep 1 KiB or more.
 - The first runs against SeaweedFS timed out, and its growing of volumes got the blame. A new server takes one write, and then holds a later one until it is 15 s old.
 - A soak of 100 s showed disks that did not level off. Pebble compacts after 16 checkpoints, and the run had made about that many.
 

@@ -11,7 +11,7 @@ Each group writes numbered, signed batches of its new rows and of notes about wh
 
 | option | what is wrong with it |
 |---|---|
-| Upload the store's files, and then the log | Files differ between replicas, and have upstreams' answers. The log has tokens' carriers and keys in a form that only this release's `Apply` can read. |
+| Upload the store's files, and then the log | Files differ between replicas, and have upstreams' answers. So does the log, which only its own release can replay. |
 | A buffer that only the leader has | A change of leader leaves a gap, or two leaders write different batches under one number. Nothing then tells a rollback from a failover. |
 | **The open batch is replicated state, and an entry seals it** | Every replica appends each row once more, and keeps the batches that wait for the store. |
 
@@ -41,10 +41,11 @@ So a node serves after 2 s, and stops as soon as the store shows a rollback. Dis
 
 From the drill, which kills every node after its audit and restores from a directory. Single runs, on 18 cores.
 
-| the lost cluster | archive | serving after | unknown |
-|---|--:|--:|--:|
-| 4 services, 10 million rows, 19,600 ended roots and 4,000 live ones of 100 carriers | 1.9 GB | 1.6 s | 3.0 s |
-| 12 services, 3 million rows, 1,700 ended roots and 18,300 live ones of 300 carriers | | 4.0 s | 4.0 s |
+| the lost cluster | serving after | unknown |
+|---|--:|--:|
+| 4 services, 10 million rows, 19,600 ended roots and 4,000 live ones of 100 carriers | 1.6 s | 3.0 s |
+| 12 services, 3 million rows, 1,700 ended roots and 18,300 live ones of 300 carriers | 4.0 s | 4.0 s |
+| 12 services, 7 million rows, 6,100 ended roots, and 12 million carriers in 40,000 live ones | 7.2 s | 4.2 s |
 
 A restore reads notes and no rows, so its time follows the live carriers and the tombstones. An export of a root that was live reads the stream from its
 first row on, which is slow for a root that had lived long.

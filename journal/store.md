@@ -11,7 +11,7 @@ which never change.
 - **A commit is one batch and one flush.** Pebble installs a flush atomically, so its log would only write every byte twice. The memtable is
   256 KiB, since a large batch bypasses it, and a node's stores share one cache of 64 MiB.
 - **Only the ledger's chunks are moved to blob files**, from 1 KiB up. Index pages and tallies are replaced often. In the same files
-  they would be garbage that only a rewrite of the rows could free. Blob files are rewritten once a compaction meets 512 of them.
+  they would be garbage that only a rewrite of the rows could free. Blob files are rewritten once a compaction meets 512 of them, or [the archive](archive.md) has made a quarter of them garbage.
 - **`Get` is a prefix seek**, because the spikes found that Pebble's own skips the last level's filters.
 
 ## Tuning
