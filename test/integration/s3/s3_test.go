@@ -23,27 +23,35 @@ import (
 
 func TestTheGuide(t *testing.T) { guides.Run(t, "docs/archive.md") }
 
-func TestTheWholeStory(t *testing.T) { archivestory.Tell(t, startServer(t).location) }
+// They share a server, since a new one takes 15 s to accept writes.
+func TestWithSeaweedFS(t *testing.T) {
+	store := startServer(t)
+	t.Run("the whole story", func(t *testing.T) { archivestory.Tell(t, store.newLocation()) })
+	t.Run("a bucket behaves like a directory", store.behavesLikeADirectory)
+	t.Run("wrong credentials are never taken for an empty store", store.namesWrongCredentials)
+	t.Run("reads of many archived roots", store.readsManyRoots)
+	t.Run("a store that hangs delays no revoke and no restart", store.hangs)
+}
 
-func TestABucketBehavesLikeADirectory(t *testing.T) {
-	for _, location := range []string{startServer(t).location, t.TempDir()} {
-		store := must.Get(objectstore.Open(t.Context(), location))
-		must.Do(t, errors.Join(store.Put("a/b/c", []byte("0123456789")), store.Put("a/d", []byte("x"))))
+func (store *server) behavesLikeADirectory(t *testing.T) {
+	for _, location := range []string{store.newLocation(), t.TempDir()} {
+		objects := must.Get(objectstore.Open(t.Context(), location))
+		must.Do(t, errors.Join(objects.Put("a/b/c", []byte("0123456789")), objects.Put("a/d", []byte("x"))))
 		got := fmt.Sprintf("%s %s %q %v %v %v",
-			must.Get(store.Get("a/b/c", 2, 3)), must.Get(store.Get("a/b/c", 8, 100)),
-			must.Get(store.Get("a/b/c", 50, 1)),
-			must.Get(store.List("")), must.Get(store.List("a")), must.Get(store.List("z")))
+			must.Get(objects.Get("a/b/c", 2, 3)), must.Get(objects.Get("a/b/c", 8, 100)),
+			must.Get(objects.Get("a/b/c", 50, 1)),
+			must.Get(objects.List("")), must.Get(objects.List("a")), must.Get(objects.List("z")))
 		if want := `234 89 "" [a] [b d] []`; got != want {
 			t.Errorf("%s: got %s, want %s", location, got, want)
 		}
-		if _, err := store.Get("a/e", 0, 1); !errors.Is(err, archive.ErrMissing) {
+		if _, err := objects.Get("a/e", 0, 1); !errors.Is(err, archive.ErrMissing) {
 			t.Errorf("%s: a missing object gives %v", location, err)
 		}
 	}
 }
 
-func TestWrongCredentialsAreNamedAndNeverTakenForAnEmptyStore(t *testing.T) {
-	location := startServer(t).location
+func (store *server) namesWrongCredentials(t *testing.T) {
+	location := store.newLocation()
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "another key")
 	_, err := must.Get(objectstore.Open(t.Context(), location)).Get("a", 0, 1)
 	if err == nil || errors.Is(err, archive.ErrMissing) || !strings.Contains(err.Error(), "signature") {
@@ -51,9 +59,8 @@ func TestWrongCredentialsAreNamedAndNeverTakenForAnEmptyStore(t *testing.T) {
 	}
 }
 
-func TestAStoreThatHangsDelaysNoRevokeAndNoRestart(t *testing.T) {
-	store := startServer(t)
-	s := archivestory.Begin(t, store.location)
+func (store *server) hangs(t *testing.T) {
+	s := archivestory.Begin(t, store.newLocation())
 	s.Acknowledge("small")
 	replay := archivestory.Deposit(s.Small, "one")
 	envelope, first := s.Envelope("small"), s.Commit("payments", replay).Receipt
@@ -78,10 +85,10 @@ func TestAStoreThatHangsDelaysNoRevokeAndNoRestart(t *testing.T) {
 	}
 }
 
-// It reads each root once, so that no cache answers, and logs how long that took.
-func TestReadsOfManyArchivedRoots(t *testing.T) {
+// readsManyRoots reads each root once, so that no cache answers, and logs how long that took.
+func (store *server) readsManyRoots(t *testing.T) {
 	const roots, carriers, rows = 300, 100, 400
-	s := archivestory.Begin(t, startServer(t).location)
+	s := archivestory.Begin(t, store.newLocation())
 	var replays []*apiv1.CommitRequest
 	for i := range roots {
 		spawned := s.Root(fmt.Sprint("r", i), carriers, "payments")

@@ -29,8 +29,14 @@ const (
 // server is SeaweedFS on loopback, with one bucket.
 type server struct {
 	*exec.Cmd
-	// location is an archive's.
-	location string
+	address  string
+	archives int
+}
+
+// newLocation returns that of an empty archive.
+func (store *server) newLocation() string {
+	store.archives++
+	return fmt.Sprintf("s3://fence/archive/%d?endpoint=http://%s", store.archives, store.address)
 }
 
 // startServer also gives this process, and so the nodes, the server's credentials.
@@ -75,6 +81,6 @@ func startServer(t *testing.T) *server {
 	}
 	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
-	s.location = "s3://fence/production?endpoint=http://" + address
+	s.address = address
 	return s
 }
