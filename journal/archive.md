@@ -62,6 +62,7 @@ one copy of all shards. The archive took 180 bytes for each effect, since it has
 The archive costs 1 to 2% of CPU. Its effect on a p99 is less than the runs differ by, so two pairs cannot show that it is within 10%.
 
 **Reads from SeaweedFS** on the same machine, of 300 roots of 400 rows, each read once: a replay took 8.6 ms at the median and 20 ms at p99, and a certificate 5.3 and 20 ms.
+A second run, on busier cores, had p99s of 32 and 42 ms.
 
 ## Wrong guesses
 
