@@ -61,13 +61,15 @@ func TestAGRPCCallersDeadlineIsKeptFromTheAct(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			callers, stop := context.WithTimeout(t.Context(), time.Second)
 			defer stop()
-			ctx, cancel := context.WithTimeout(grpc.NewContextWithServerTransportStream(callers, grpcCall{ctx: callers}), own)
+			handlers := grpc.NewContextWithServerTransportStream(callers, grpcCall{ctx: callers})
+			ctx, cancel := context.WithTimeout(handlers, own)
 			defer cancel()
 			g, began := newGuard(&fakeSink{}), time.Now()
-			_, _ = g.Do(ctx, effect, guard.Func(func(ctx context.Context, _ guard.Attempt, _ []byte) (guard.Result, error) {
+			act := func(ctx context.Context, _ guard.Attempt, _ []byte) (guard.Result, error) {
 				<-ctx.Done()
 				return guard.Result{}, ctx.Err()
-			}))
+			}
+			_, _ = g.Do(ctx, effect, guard.Func(act))
 			if time.Since(began) != want {
 				t.Errorf("with the service's own timeout of %v, the act ended after %v", own, time.Since(began))
 			}

@@ -13,7 +13,8 @@ import (
 func TestAnAgentIsToldOfDroppedNotifications(t *testing.T) {
 	behind := newQueue()
 	talk := &conversation{queue: behind}
-	large := mcpwire.Notification("notifications/message", mcpwire.Fields{"data": strings.Repeat("x", maxQueued)}.Object())
+	params := mcpwire.Fields{"data": strings.Repeat("x", maxQueued)}
+	large := mcpwire.Notification("notifications/message", params.Object())
 	for _, want := range []any{nil, int64(1), int64(2)} {
 		behind.put(large)
 		if got := talk.noteDropped(mcpwire.Fields{})[metaDropped]; got != want {

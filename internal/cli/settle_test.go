@@ -83,7 +83,8 @@ func aGuardsPermitIsNotTheOperators(s *shift) {
 			s.run("permit", "settle", open.Permit, "--outcome", outcome, "--as-holder").ends(1, "guard holds", "--note")
 		}
 		request := &apiv1.SettleRequest{Permit: open.Permit, Outcome: "failed"}
-		if _, err := s.api.Sink("crm", client.Options{}).Settle(s.Context(), request); reason.Of(err) != reason.Forbidden {
+		_, err := s.api.Sink("crm", client.Options{}).Settle(s.Context(), request)
+		if reason.Of(err) != reason.Forbidden {
 			s.Errorf("the API's answer to a listed permit is %v", err)
 		}
 		s.run("revoke", "guarded", "--reason", "leak", "--yes", "--wait", "0s").ends(3)

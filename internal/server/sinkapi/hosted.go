@@ -156,7 +156,7 @@ func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error
 			"send it to its own service", permit.Service, h.name)
 	}
 	if permit.Listed && kind == sink.Settle {
-		return reason.Forbidden.Errorf("a proxy, a gateway or another guard holds this permit, so nothing was changed; " +
+		return reason.Forbidden.Errorf("a proxy, a gateway or another guard holds this permit; " +
 			"settle it on your own word, with SettlePermit or with --note in place of --as-holder")
 	}
 	*op = OpOn(permit, kind)

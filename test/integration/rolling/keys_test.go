@@ -31,7 +31,8 @@ func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 	spawn := func(parent string) (child *apiv1.SpawnedCarrier) {
 		spec := &apiv1.CarrierSpec{Name: rand.Text(), Kind: "task", Services: []string{"eu", "us"}}
 		f.Until("a child is spawned", func() bool {
-			spawned, err := f.Client.Spawn(f.Ctx, &apiv1.SpawnRequest{Token: parent, Carriers: []*apiv1.CarrierSpec{spec}})
+			request := &apiv1.SpawnRequest{Token: parent, Carriers: []*apiv1.CarrierSpec{spec}}
+			spawned, err := f.Client.Spawn(f.Ctx, request)
 			if err == nil {
 				child = spawned.Carriers[0]
 			}
@@ -47,7 +48,9 @@ func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 		f.Until("the payment is made", func() bool {
 			request := must.Get(http.NewRequestWithContext(f.Ctx, http.MethodPost, nodes[at].ProxyURL+"/pay",
 				strings.NewReader("100")))
-			request.Header = http.Header{"Rootfence-Token": {child.Token}, "Idempotency-Key": {"k"}, "If-Match": {`"1"`}}
+			request.Header = http.Header{
+				"Rootfence-Token": {child.Token}, "Idempotency-Key": {"k"}, "If-Match": {`"1"`},
+			}
 			response, err := http.DefaultClient.Do(request)
 			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 		})
