@@ -73,3 +73,6 @@ const (
 // GuardMark ends the holder of each attempt that a guard admits. A guard settles its own permits,
 // so the sink lets nobody who found one in a list settle it as its holder.
 const GuardMark = "~g"
+
+// ExclusiveMark ends a holder in place of the field "exclusive", which the JSON API of version 2 refuses.
+const ExclusiveMark = "~x" + GuardMark

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -131,7 +132,8 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 			"send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
-	op.Exclusive = r.Exclusive && h.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion
+	exclusive := r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
+	op.Exclusive = exclusive && h.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
 	return cmp.Or(
 		limits.Text("holder", r.Holder, limits.Holder),

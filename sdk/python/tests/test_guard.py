@@ -147,15 +147,15 @@ class TestVoidable(unittest.TestCase):
 
 
 class TestExclusive(unittest.TestCase):
-    def test_it_is_not_sent_for_a_root_of_an_older_cluster(self) -> None:
-        sent: list[bool | None] = []
+    def test_the_holder_says_it_for_a_root_of_an_older_cluster(self) -> None:
+        sent: list[tuple[bool, bool]] = []
 
         def sink(_: str, request: dict[str, Any]) -> Any:
-            sent.append(request.get("exclusive"))
+            sent.append(("exclusive" in request, request["holder"].endswith("~x~g")))
             raise Error("REVOKED", "scripted")
 
         with Guard("mail", sink) as guard:
             for distinct in (False, True):
                 with self.assertRaises(Error):
                     guard.run(TOKEN, "k", "", lambda _: None, distinct=distinct)
-        self.assertEqual(sent, [None, None])
+        self.assertEqual(sent, [(False, True), (False, False)])

@@ -82,12 +82,12 @@ export class Guard {
     const token = narrow(effect.token, this.#service);
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
-    // An older root keeps its upstream keys, and its nodes may refuse the field "exclusive".
+    // An older root keeps its upstream keys. Its nodes may refuse the field "exclusive", so "~x" says that.
     const scoped = hasScopedKeys(token);
     const exclusive = scoped ? { exclusive: !effect.distinct } : {};
-    const scope = effect.distinct ? "~c" : "~s";
+    const [distinct, shared] = scoped ? ["~c", "~s"] : ["", "~x"];
     // "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
-    const mark = `${scoped ? scope : ""}~g`;
+    const mark = `${effect.distinct ? distinct : shared}~g`;
     const request = { token, key, payloadDigest, operation, read, voidable, voidScope, ...exclusive };
     const attempt = {
       carrier,

@@ -96,12 +96,12 @@ test("an attempt is voidable by default only at a guard that has a resolver", as
   assert.deepEqual(voidable, [false, true, true, false]);
 });
 
-test("exclusive is not sent for a root of an older cluster", async () => {
+test("the holder says exclusive for a root of an older cluster", async () => {
   const sent: unknown[] = [];
   const guard = new Guard("mail", async (_, request) => {
-    sent.push(request.exclusive);
+    sent.push(request.exclusive, String(request.holder).endsWith("~x~g"));
     throw new RootfenceError("REVOKED", "scripted");
   });
   for (const distinct of [false, true]) await told(() => guard.run({ token, key: "k", distinct }, () => {}));
-  assert.deepEqual(sent, [undefined, undefined]);
+  assert.deepEqual(sent, [undefined, true, undefined, false]);
 });

@@ -4,16 +4,20 @@ package rolling
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/token"
@@ -56,7 +60,7 @@ func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 		})
 		return lastKey.Load()
 	}
-	old := f.Root("old", 2, "eu", "us")
+	old, twins := f.Root("old", 2, "eu", "us"), f.Root("twins", 2, "us")
 	first := pay(old[0].Token, "eu")
 	same := func(who, parent string, want any) {
 		t.Helper()
@@ -78,6 +82,17 @@ func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 		return must.Get(token.Parse(young.Token)).ScopedKeys
 	})
 	same("at the new version, a sibling", old[0].Token, first)
+	for i, want := range []reason.Reason{"", reason.InProgress} {
+		f.Until("twins of the old root are admitted one at a time", func() bool {
+			_, err := f.Client.Sink("us", client.Options{Timeout: time.Second}).Admit(f.Ctx, &apiv1.AdmitRequest{
+				Token: twins[i].Token, Key: "k", PayloadDigest: make([]byte, sha256.Size), Holder: ident.ExclusiveMark,
+			})
+			if i > 0 && err == nil {
+				t.Fatal("both twins have a permit")
+			}
+			return reason.Of(err) == want
+		})
+	}
 	youngKey := pay(young.Token, "eu")
 	if youngKey == pay(young.Token, "us") {
 		t.Error("two services of a new root have one key")

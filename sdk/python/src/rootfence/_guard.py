@@ -94,8 +94,9 @@ class Guard:
             "voidable": self._has_resolver if voidable is None else voidable,
             "voidScope": void_scope,
         }
-        scope = ""
-        if has_scoped_keys(token):  # An older root keeps its upstream keys, and its nodes may refuse this field.
+        # An older root keeps its upstream keys. Its nodes may refuse the field "exclusive", so "~x" says that.
+        scope = "" if distinct else "~x"
+        if has_scoped_keys(token):
             scope, effect["exclusive"] = "~c" if distinct else "~s", not distinct
         carrier = parse_token(token).carrier
         for _ in range(_MAX_ROUNDS):
