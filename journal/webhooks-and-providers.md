@@ -33,7 +33,7 @@ node read any file. For a poll's token, it would send that file to a URL of the 
 organisation's events match nothing. So a shard keeps a digest of each event for two days, and events over a day old are refused.
 
 **The digest is written last.** Written first, a failure between it and the cuts would make the provider's retry a "repeat", and the revoke would be lost.
-Written last, two copies that arrive at the same moment can both succeed, and a retry after a failure also reaches newer roots. Both revoke more, never less.
+Written last, two copies that reach two nodes at the same moment can both succeed, and a retry after a failure also reaches newer roots. Both revoke more, never less.
 
 RFC 8935 would have a repeat answered like the first copy. It is refused here, so that a replayed token is never taken for a success.
 

@@ -21,7 +21,8 @@ import (
 
 var (
 	errNoToken = reason.Unauthenticated.Errorf(
-		"the request needs one %s header; send the carrier's token in it, or as Authorization: Bearer", gate.TokenHeader)
+		"the request needs one %s header; send the carrier's token in it, or as Authorization: Bearer",
+		gate.TokenHeader)
 	errTrailers = reason.Invalid.Errorf("the request has trailers, which this proxy does not pass; send headers")
 )
 

@@ -26,7 +26,8 @@ func TestObserveMode(t *testing.T) {
 		})
 		return requests
 	}
-	forEach(t, cluster, "only callers with no token pass", []setup{httpSessions, stdioStateless}, func(t *testing.T, r *rig) {
+	setups := []setup{httpSessions, stdioStateless}
+	forEach(t, cluster, "only callers with no token pass", setups, func(t *testing.T, r *rig) {
 		fenced, old, misplaced := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
 		fenced.authority = map[string][]string{"Authorization": {"Bearer " + fenced.Token}}
 		old.authority = map[string][]string{"Authorization": {"Bearer its own"}}

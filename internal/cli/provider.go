@@ -32,8 +32,8 @@ one of the three labels.
 
 With --poll-url, a node asks for the events. It sends the bearer token in
 providers/NAME.token, which must be beside each authority node's node.json.`,
-		Example: `  rootfence provider set corp --issuer https://login.example.com --audience https://fence.example.com \
-    --keys-url https://login.example.com/keys --email-label owner`,
+		Example: `  rootfence provider set corp --issuer https://login.example.com \
+    --audience https://fence.example.com --keys-url https://login.example.com/keys --email-label owner`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			p.Name = args[0]

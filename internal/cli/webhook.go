@@ -50,8 +50,7 @@ node.json. Events wait until that file is there, and "rootfence status" says so.
 				return err
 			}
 			return output.printLine(command, change,
-				"The webhook %[1]s gets every event from now on, signed with each authority node's webhooks/%[1]s.secret.",
-				args[0])
+				"The webhook %[1]s gets every event from now on, signed with webhooks/%[1]s.secret.", args[0])
 		},
 	}
 }
@@ -72,7 +71,8 @@ func newWebhookListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Co
 				return err
 			}
 			if len(list.Unreachable) > 0 {
-				say(command.ErrOrStderr(), "The counts lack %s, which did not answer.", strings.Join(list.Unreachable, ", "))
+				say(command.ErrOrStderr(), "The counts lack %s, which did not answer.",
+					strings.Join(list.Unreachable, ", "))
 			}
 			return output.print(command, list, func(w io.Writer) error {
 				hooks := newTable(w, "NAME", "UNDELIVERED", "URL")

@@ -59,7 +59,8 @@ func (o observed) call(node, path string, header http.Header, want string) {
 			if n.Name != node {
 				return true
 			}
-			request, err := http.NewRequestWithContext(o.Ctx, http.MethodPost, n.ProxyURL+path, strings.NewReader("body"))
+			request, err := http.NewRequestWithContext(o.Ctx, http.MethodPost, n.ProxyURL+path,
+				strings.NewReader("body"))
 			o.Must(err)
 			request.Header = header
 			answer, err := http.DefaultClient.Do(request)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -123,6 +124,34 @@ func TestARepeatIsRefusedByAnyNodeAfterAFailover(t *testing.T) {
 		p.Must(p.Cluster.WaitReady(p.Ctx))
 	}
 	p.wantLive("alice bob")
+}
+
+func TestOfCopiesThatReachANodeTogetherOnlyOneRevokes(t *testing.T) {
+	p := newProvider(t)
+	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
+	const copies = 8
+	for i := range copies {
+		p.root(fmt.Sprint("run-", i), "owner", fmt.Sprint(i))
+	}
+	bearer, statuses := p.sign(revocationType), make([]int, copies)
+	var sending sync.WaitGroup
+	for i := range copies {
+		sending.Go(func() {
+			statuses[i], _ = p.post(0, "revoke", bearer,
+				fmt.Sprintf(`{"sub_id": {"format": "email", "email": "%d"}}`, i))
+		})
+	}
+	sending.Wait()
+	var refused []string
+	for i, status := range statuses {
+		if status == http.StatusUnauthorized {
+			refused = append(refused, fmt.Sprint("run-", i))
+		}
+	}
+	if len(refused) != copies-1 {
+		t.Errorf("the statuses are %v", statuses)
+	}
+	p.wantLive(strings.Join(refused, " "))
 }
 
 func TestKeysThatChangeOrAreOutOfReachLoseNoEvent(t *testing.T) {

@@ -44,7 +44,9 @@ func LacksToken(header http.Header) bool {
 
 // Pass runs a request without a token, within the bounds of effects, if the service is in observe mode.
 // Otherwise it returns refusal.
-func (g *Gate) Pass(ctx context.Context, refusal error, size int, run func(context.Context, guard.Attempt) error) error {
+func (g *Gate) Pass(
+	ctx context.Context, refusal error, size int, run func(context.Context, guard.Attempt) error,
+) error {
 	if err := g.enter(Nobody, int64(size)); err != nil {
 		return err
 	}

@@ -60,7 +60,8 @@ func (m *machine) checkHere(root ident.Root, record *pb.RootRecord) error {
 func tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	t := &pb.RootRecord{
 		Cut: &pb.CutRecord{}, Final: true, Forced: record.Forced, Carriers: record.Carriers,
-		Archive: record.Archive, Residence: pb.Residence_RESIDENCE_ARCHIVED, Observed: record.Observed, Loss: record.Loss,
+		Archive: record.Archive, Residence: pb.Residence_RESIDENCE_ARCHIVED,
+		Observed: record.Observed, Loss: record.Loss,
 	}
 	if s := record.Survivors; s.GetRebound()+s.GetIndeterminate() > 0 {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}
@@ -78,7 +79,8 @@ func briefRevocation(root ident.Root, record *pb.RootRecord, state string) *apiv
 	return &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: state, Acknowledged: !record.Forced, Forced: record.Forced,
 		Carriers: record.Carriers, Rebound: record.Survivors.GetRebound(),
-		Indeterminate: record.Survivors.GetIndeterminate(), Brief: true, Observed: record.Observed, Incomplete: record.Loss != nil,
+		Indeterminate: record.Survivors.GetIndeterminate(), Brief: true,
+		Observed: record.Observed, Incomplete: record.Loss != nil,
 	}
 }
 

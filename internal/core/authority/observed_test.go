@@ -44,7 +44,9 @@ func TestAnAdoptedCarriersServicesCountToo(t *testing.T) {
 	marks := observedMarks{ObservedMarks: &pb.ObservedMarks{Services: map[string]*pb.ObservedMark{
 		"crm": {Period: 1}, "mail": {Period: 1},
 	}}}
-	adopter := &pb.RootRecord{Services: []string{"tickets"}, Adopted: []*pb.Adoption{{Spec: &apiv1.CarrierSpec{Services: mail}}}}
+	adopter := &pb.RootRecord{
+		Services: []string{"tickets"}, Adopted: []*pb.Adoption{{Spec: &apiv1.CarrierSpec{Services: mail}}},
+	}
 	if got := marks.during(adopter); !slices.Equal(got, mail) {
 		t.Errorf("got %v", got)
 	}

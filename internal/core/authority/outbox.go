@@ -37,7 +37,7 @@ type outbox struct {
 func openOutbox(state store.Reader) outbox {
 	o := outbox{
 		states: store.NewTable[pb.Outbox](state, 'O', 1),
-		events: store.NewBytesTable(state, 'W', cachedRecordBytes).Weighed(func(event []byte) int { return len(event) }),
+		events: store.NewBytesTable(state, 'W', cachedRecordBytes).Weighed(func(e []byte) int { return len(e) }),
 	}
 	if o.Outbox = o.states.Get(outboxKey); o.Outbox == nil {
 		o.Outbox = &pb.Outbox{}
@@ -124,7 +124,8 @@ func (o outbox) subscribe(wanted *pb.Subscribe) {
 	}
 	for _, id := range wanted.Webhooks {
 		if o.find(id) == nil {
-			o.Subscriptions = append(o.Subscriptions, &pb.Subscription{Webhook: id, Fresh: &pb.Span{}, Retries: &pb.Span{}})
+			o.Subscriptions = append(o.Subscriptions,
+				&pb.Subscription{Webhook: id, Fresh: &pb.Span{}, Retries: &pb.Span{}})
 		}
 	}
 }

@@ -17,6 +17,9 @@ const (
 	ObserveEnding   = pb.ObservationPhase_OBSERVATION_PHASE_ENDING
 )
 
+// phaseAfter has the phases that wait.
+var phaseAfter = map[pb.ObservationPhase]pb.ObservationPhase{ObserveStarting: ObserveOn, ObserveEnding: ObserveOff}
+
 // FindObservation returns the service's last period, or nil if it was never observed.
 func FindObservation(state *pb.ControlState, service string) *pb.Observation {
 	return find(state.Observations, func(o *pb.Observation) bool { return o.Service == service })
@@ -40,7 +43,8 @@ func (d *draft) observe(request *apiv1.ObserveRequest) (*apiv1.AuditEvent, error
 	case service == nil:
 		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them", name)
 	case !service.External:
-		return nil, reason.Invalid.Errorf("the service %q commits atomically, so it has no proxy or gateway to observe", name)
+		return nil, reason.Invalid.Errorf(
+			"the service %q commits atomically, so it has no proxy or gateway to observe", name)
 	}
 	if err := d.needThirdVersion("observed services"); err != nil {
 		return nil, err
@@ -64,7 +68,7 @@ func (d *draft) observe(request *apiv1.ObserveRequest) (*apiv1.AuditEvent, error
 // It needs no key: it comes from the authority node that has done what the phase waits for.
 func (r *role) advanceObservation(done *pb.Observation, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ControlEntry{}
-	after, waits := map[pb.ObservationPhase]pb.ObservationPhase{ObserveStarting: ObserveOn, ObserveEnding: ObserveOff}[done.Phase]
+	after, waits := phaseAfter[done.Phase]
 	if waits && proto.Equal(FindObservation(r.proposed, done.Service), done) {
 		next := proto.CloneOf(r.proposed)
 		next.Version++

@@ -59,7 +59,8 @@ func (d *draft) setProvider(p *apiv1.Provider) (*apiv1.AuditEvent, error) {
 	}
 	// Every node would refuse a state with fields that it does not know.
 	p = &apiv1.Provider{
-		Name: p.Name, Issuer: p.Issuer, Audiences: p.Audiences, KeysUrl: p.KeysUrl, Events: p.Events, PollUrl: p.PollUrl,
+		Name: p.Name, Issuer: p.Issuer, Audiences: p.Audiences, KeysUrl: p.KeysUrl,
+		Events: p.Events, PollUrl: p.PollUrl,
 		EmailLabel: p.EmailLabel, SubjectLabel: p.SubjectLabel, SessionLabel: p.SessionLabel,
 	}
 	if proto.Equal(FindProvider(d.ControlState, p.Name), p) {

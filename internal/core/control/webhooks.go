@@ -14,7 +14,8 @@ import (
 // needThirdVersion refuses a change that an older node could not read.
 func (d *draft) needThirdVersion(what string) error {
 	if topology.Version(d.Map.ClusterVersion) < topology.ThirdVersion {
-		return reason.Invalid.Errorf("%s need cluster version %d; upgrade every node first", what, topology.ThirdVersion)
+		return reason.Invalid.Errorf("%s need cluster version %d; upgrade every node first",
+			what, topology.ThirdVersion)
 	}
 	return nil
 }

@@ -15,7 +15,8 @@ import (
 )
 
 var phaseNames = map[pb.ObservationPhase]string{
-	control.ObserveOff: "off", control.ObserveStarting: "starting", control.ObserveOn: "on", control.ObserveEnding: "ending",
+	control.ObserveOff: "off", control.ObserveStarting: "starting",
+	control.ObserveOn: "on", control.ObserveEnding: "ending",
 }
 
 func isWaiting(o *pb.Observation) bool {
@@ -41,7 +42,8 @@ func (s *Server) Observe(ctx context.Context, request *apiv1.ObserveRequest) (*a
 	}
 	answers := s.survey(ctx, state)
 	reply := &apiv1.ObserveResponse{
-		State: phaseNames[control.FindObservation(state, request.Service).GetPhase()], Unconfirmed: behind(state, answers),
+		State:       phaseNames[control.FindObservation(state, request.Service).GetPhase()],
+		Unconfirmed: behind(state, answers),
 	}
 	for _, answer := range answers {
 		reply.Requests += answer.GetStatus().GetUnfencedRequests()[request.Service]

@@ -26,7 +26,9 @@ func (s *Server) changeProvider(ctx context.Context, change *pb.ChangeControl) (
 }
 
 // ListProviders implements apiv1.ClusterServer.
-func (s *Server) ListProviders(ctx context.Context, _ *apiv1.ListProvidersRequest) (*apiv1.ListProvidersResponse, error) {
+func (s *Server) ListProviders(
+	ctx context.Context, _ *apiv1.ListProvidersRequest,
+) (*apiv1.ListProvidersResponse, error) {
 	if err := s.require(ctx, access.Operator); err != nil {
 		return nil, err
 	}

@@ -70,7 +70,8 @@ func (c *keyCache) verify(ctx context.Context, url string, token *jose.JSONWebSi
 		}
 		header := token.Signatures[0].Header
 		for _, key := range last.keys {
-			if header.KeyID != "" && key.KeyID != header.KeyID || key.Algorithm != "" && key.Algorithm != header.Algorithm {
+			if header.KeyID != "" && key.KeyID != header.KeyID ||
+				key.Algorithm != "" && key.Algorithm != header.Algorithm {
 				continue
 			}
 			if payload, err := token.Verify(key); err == nil {

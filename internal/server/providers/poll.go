@@ -24,7 +24,7 @@ import (
 const (
 	// tick is how often a node looks for new providers, and whether it is the one to poll.
 	tick = 250 * time.Millisecond
-	// pollTimeout is how long a provider may hold a poll, and pollPause the least time between polls that bring nothing.
+	// pollTimeout is how long a provider may hold a poll, and pollPause the least time between empty ones.
 	pollTimeout, pollPause = 2 * time.Minute, time.Second
 	// lastPause is the longest after failures.
 	lastPause     = 10 * time.Second

@@ -48,10 +48,11 @@ type Config struct {
 // Receiver is an authority node's part in taking events. It is a prometheus.Collector.
 type Receiver struct {
 	prometheus.Collector
-	config   Config
-	keys     *keyCache
-	polls    *relay.Outside
-	revoking chan struct{}
+	config Config
+	keys   *keyCache
+	polls  *relay.Outside
+	// An event holds the one of these that its digest chooses, so a copy waits for it and is then refused.
+	revoking [maxRevoking]chan struct{}
 	events   *prometheus.CounterVec
 	// pollFailures has the last error of each poll that is failing.
 	pollFailures sync.Map
@@ -62,10 +63,13 @@ func New(config Config) *Receiver {
 	events := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_provider_events_total", Help: "Events of identity providers, by what came of them.",
 	}, []string{"provider", "result"})
-	return &Receiver{
-		Collector: events, config: config, keys: newKeyCache(), polls: relay.NewOutside(pollTimeout),
-		revoking: make(chan struct{}, maxRevoking), events: events,
+	r := &Receiver{
+		Collector: events, config: config, keys: newKeyCache(), polls: relay.NewOutside(pollTimeout), events: events,
 	}
+	for i := range r.revoking {
+		r.revoking[i] = make(chan struct{}, 1)
+	}
+	return r
 }
 
 // The error codes of RFC 8935.
@@ -132,15 +136,17 @@ func (r *Receiver) take(ctx context.Context, name string, read func(*apiv1.Provi
 }
 
 func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *signal) (result string, err error) {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", provider.Issuer, s.id))
+	turn := r.revoking[digest[0]%maxRevoking]
 	select {
-	case r.revoking <- struct{}{}:
-		defer func() { <-r.revoking }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}
 	// A revoke that has begun must not stop halfway because the provider hung up.
 	ctx, caller := context.WithoutCancel(ctx), r.config.Caller
-	digest, m := sha256.Sum256(fmt.Appendf(nil, "%q %q", provider.Issuer, s.id)), caller.Map()
+	m := caller.Map()
 	keeper := &relay.Call{To: m.Shard(ident.SlotOf(string(digest[:]))), Urgent: true}
 	state, err := relay.Ask(ctx, caller, &pb.FindSignal{Digest: digest[:]}, keeper)
 	if err != nil || state.Done {

@@ -12,7 +12,8 @@ import (
 func (s *Server) PassUnfenced(ctx context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {
 	g := s.gate(rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader))
 	if g.fixed == nil && g.err == nil {
-		return nil, reason.Invalid.Errorf("this node hosts several services; name one in the %s header", rpc.ServiceHeader)
+		return nil, reason.Invalid.Errorf("this node hosts several services; name one in the %s header",
+			rpc.ServiceHeader)
 	}
 	// It needs the key that a check needs.
 	h, err := g.pass(&apiv1.SinkCall{Check: &apiv1.CheckPermitRequest{}})

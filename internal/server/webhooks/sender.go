@@ -82,7 +82,8 @@ func (s *Sender) Run(ctx context.Context) {
 
 func lanesOf(shard topology.GroupID, hooks []*apiv1.Webhook) (lanes []lane) {
 	for _, hook := range hooks {
-		lanes = append(lanes, lane{shard, hook.Id, hook.Name, hook.Url, false}, lane{shard, hook.Id, hook.Name, hook.Url, true})
+		lanes = append(lanes,
+			lane{shard, hook.Id, hook.Name, hook.Url, false}, lane{shard, hook.Id, hook.Name, hook.Url, true})
 	}
 	return lanes
 }
@@ -127,7 +128,7 @@ func (s *Sender) sendPage(ctx context.Context, l lane) (accepted int, failure er
 	call := &relay.Call{To: m.Group(l.shard), Background: true}
 	page, err := relay.Ask(ctx, s.config.Caller, &pb.ReadEvents{Webhook: l.webhook, Retries: l.retries}, call)
 	if err != nil || len(page.Events) == 0 {
-		return 0, nil
+		return 0, nil //nolint:nilerr // It is not the receiver's.
 	}
 	secrets, err := readSecrets(s.config.Dir, l.name)
 	if err != nil {
@@ -155,12 +156,14 @@ func (s *Sender) sendPage(ctx context.Context, l lane) (accepted int, failure er
 func (s *Sender) Problems(node string) (problems []string) {
 	for _, hook := range s.config.State().Webhooks {
 		if _, err := readSecrets(s.config.Dir, hook.Name); err != nil {
-			problems = append(problems, fmt.Sprintf("node %s cannot sign the events of webhook %s: %v", node, hook.Name, err))
+			problems = append(problems,
+				fmt.Sprintf("node %s cannot sign the events of webhook %s: %v", node, hook.Name, err))
 		}
 	}
 	s.failures.Range(func(l, failure any) bool {
 		if refusal, ok := errors.AsType[deliveryError](failure.(error)); ok {
-			problems = append(problems, fmt.Sprintf("webhook %s has events that it did not accept: %v", l.(lane).name, refusal))
+			problems = append(problems,
+				fmt.Sprintf("webhook %s has events that it did not accept: %v", l.(lane).name, refusal))
 		}
 		return true
 	})
