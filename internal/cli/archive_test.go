@@ -82,6 +82,8 @@ func TestADeployedClusterGetsAnArchiveAndIsRestored(t *testing.T) {
 	work(operator, "ended")
 	work(operator, "live")
 	d.run("1 of 1 acknowledged", "revoke", "ended", "--reason", "done", "--yes", "--cluster", "old/cluster.json")
+	d.run("user=ada", "revoke", "--label", "user=ada", "--block", "--reason", "left", "--yes",
+		"--cluster", "old/cluster.json")
 	d.run("There is no archive", "status", "--cluster", "old/cluster.json")
 	first := must.Get(operator.GetCertificate(t.Context(), &apiv1.RootEpoch{Root: "ended", Epoch: 1})).Envelope
 	stop()
@@ -102,6 +104,7 @@ func TestADeployedClusterGetsAnArchiveAndIsRestored(t *testing.T) {
 	}
 	d.run("key-of-ended", "ledger", "export", "ended", "--cluster", "new/cluster.json")
 	d.run("its cluster was lost, so", "revoke", "live", "--reason", "late", "--yes", "--cluster", "new/cluster.json")
+	d.run("user=ada", "blocks", "--cluster", "new/cluster.json")
 	work(operator, "next")
 	d.run("The archive is sound", "archive", "check", "archive", "--trust", "new/trust.json")
 }

@@ -103,8 +103,8 @@ func (m *machine) noteRecord(root ident.Root, record *pb.RootRecord) {
 	default:
 		m.stream.NoteMessage(noteUnfinished, string(root), &pb.RootRecord{
 			Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers,
-			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss, TtlMs: record.TtlMs,
-			ScopedKeys: record.ScopedKeys,
+			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
+			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
 		})
 	}
 }

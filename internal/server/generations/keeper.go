@@ -161,7 +161,18 @@ type claimed struct {
 	keeper *Keeper
 }
 
+// Put asks again afterwards, since a directory that was unmounted in between has written to the node's own disk.
 func (c claimed) Put(name string, data []byte) error {
+	if err := c.checkClaim(); err != nil {
+		return err
+	}
+	if err := c.Store.Put(name, data); err != nil {
+		return err
+	}
+	return c.checkClaim()
+}
+
+func (c claimed) checkClaim() error {
 	switch r, err := c.keeper.folder.record(); {
 	case errors.Is(err, archive.ErrMissing):
 		return fmt.Errorf("%w; check the archive's location, and that its directory is mounted", err)
@@ -170,5 +181,5 @@ func (c claimed) Put(name string, data []byte) error {
 	case r.Cluster != c.keeper.node.Map.Proto.ClusterId:
 		return errTaken(r)
 	}
-	return c.Store.Put(name, data)
+	return nil
 }

@@ -1,0 +1,40 @@
+package generations
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// unmounting loses its directory just before a write.
+type unmounting struct {
+	archive.Store
+	dir string
+}
+
+func (u unmounting) Put(name string, data []byte) error {
+	return errors.Join(os.Rename(u.dir, u.dir+".away"), u.Store.Put(name, data))
+}
+
+func TestAWriteBesideAnUnmountedArchiveFails(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "archive")
+	store := must.Get(objectstore.Open(t.Context(), dir))
+	node := &config.Node{Map: &topology.Map{Proto: &apiv1.ClusterMap{ClusterId: "ours"}}}
+	keeper := &Keeper{node: node, folder: folder{store, 1}}
+	must.Do(t, keeper.folder.writeJSON(recordFile, &Record{Version: recordVersion, Cluster: "ours"}))
+	must.Do(t, claimed{store, keeper}.Put("pack", []byte("rows")))
+
+	for when, store := range []archive.Store{unmounting{store, dir}, store} {
+		if err := (claimed{store, keeper}).Put("pack", []byte("rows")); !errors.Is(err, archive.ErrMissing) {
+			t.Errorf("write %d got %v", when, err)
+		}
+	}
+}
