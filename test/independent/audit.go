@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,7 +90,10 @@ func (s *story) countOn(ctx context.Context) {
 		newest[e.root] = e
 	}
 	for _, e := range newest {
-		s.runOnce(ctx, s.reauthorize(ctx, e))
+		// The next epoch of a root that expires would do so too.
+		if !slices.Contains(e.reasons, expired) {
+			s.runOnce(ctx, s.reauthorize(ctx, e))
+		}
 	}
 }
 
@@ -154,21 +158,25 @@ func (s *story) readEvidence(ctx context.Context, verifyOneIn int) error {
 	return nil
 }
 
+// exportLedger takes an epoch that has ended.
 func (s *story) exportLedger(ctx context.Context, e *epoch) {
-	e.ledger = nil
+	if e.ledger = s.readLedger(ctx, e); ctx.Err() == nil {
+		e.exports = append(e.exports, summarize(e.ledger))
+	}
+}
+
+func (s *story) readLedger(ctx context.Context, e *epoch) (rows []*apiv1.Receipt) {
 	request := &apiv1.ListAcceptancesRequest{Root: e.root, Epoch: e.number}
 	for more := true; more; {
 		more = false
 		s.insist(ctx, "exporting "+e.String(), func() error {
 			page, err := s.client.ListAcceptances(ctx, request)
 			if err == nil {
-				e.ledger, request.PageToken, more = append(e.ledger,
-					page.Acceptances...), page.NextPageToken, page.NextPageToken != ""
+				rows, request.PageToken = append(rows, page.Acceptances...), page.NextPageToken
+				more = page.NextPageToken != ""
 			}
 			return err
 		})
 	}
-	if ctx.Err() == nil {
-		e.exports = append(e.exports, summarize(e.ledger))
-	}
+	return rows
 }

@@ -69,7 +69,7 @@ func (s *story) noteCertificate(e *epoch, sent instant, reply *apiv1.GetCertific
 	}
 	c, err := keys.open(reply.Envelope)
 	if err != nil || c.Root != e.root || c.Epoch != e.number || c.Final != reply.Final ||
-		c.Revision != reply.Revision || c.Reason != revokeReason || c.RevokedBy != "operator" {
+		c.Revision != reply.Revision || !s.mayHaveEnded(e, c) {
 		s.flag(certificatesVerify, "%s: %v: %+v", e, err, c)
 		return reply.Envelope, nil
 	}
@@ -89,6 +89,16 @@ func (s *story) noteCertificate(e *epoch, sent instant, reply *apiv1.GetCertific
 		e.revisions = append(e.revisions, c)
 	}
 	return envelope, nil
+}
+
+// mayHaveEnded checks who a certificate says has revoked the epoch, and why.
+func (s *story) mayHaveEnded(e *epoch, c *statement) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e.reasons == nil {
+		return c.Reason == revokeReason && c.RevokedBy == "operator"
+	}
+	return slices.Contains(e.reasons, c.Reason) && (c.Reason == revokeReason) == (c.RevokedBy == "operator")
 }
 
 func (s *story) finalCertificate(ctx context.Context, e *epoch) (envelope string) {

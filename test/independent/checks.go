@@ -54,6 +54,9 @@ const (
 	rootsStayInPlace
 	streamsAreExact
 	webhooksArrive
+	suspensionsHold
+	suspensionsEnd
+	blocksHold
 	enoughTraffic
 	checkCount
 )
@@ -112,7 +115,10 @@ var promises = [checkCount]string{
 	streamsAreExact:  "a stream has each final certificate that was asked for, once, and no other",
 	webhooksArrive: "each certificate has one signed event, which is true, comes until it is accepted, and never " +
 		"changes",
-	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
+	suspensionsHold: "from a Suspend's success until its own Resume, the epoch has no effect, child or adoption",
+	suspensionsEnd:  "SUSPENDED is said only during a suspension, and after Resume the same tokens work",
+	blocksHold:      "a block leaves no matching root live, refuses new ones until Unblock, and is not set by a late copy",
+	enoughTraffic:   "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

@@ -77,6 +77,9 @@ type epoch struct {
 	ledger                  []*apiv1.Receipt
 	// events has the webhooks about it.
 	events []event
+	pauses []*pause
+	// reasons has those that its certificate may give, unless an operator's revoke is the only one.
+	reasons []string
 	// exports has each export that was read after its end.
 	exports []export
 	// leaves says that it was due in the archive before its cluster was lost.
@@ -193,8 +196,17 @@ type route struct {
 	calls   []call
 	// acts is what the upstream says really happened.
 	acts []act
+	// suspended has the calls that got SUSPENDED.
+	suspended []interval
 
 	sending
+}
+
+func (l *route) noteCall(c call, err error) {
+	l.calls = append(l.calls, c)
+	if errors.Is(err, reason.Suspended) {
+		l.suspended = append(l.suspended, interval{c.sent, c.got})
+	}
 }
 
 func (l *route) String() string { return l.carrier.id + " at " + l.service }
@@ -230,7 +242,7 @@ func answerTo(err error) answer {
 		return gotFirst
 	case "OUTCOME_UNKNOWN", "IN_PROGRESS", "PENDING", "FORCED":
 		return gotMaybe
-	case "STALE_VIEW", "OVERLOADED", "UNAVAILABLE":
+	case "STALE_VIEW", "OVERLOADED", "UNAVAILABLE", "SUSPENDED":
 		return gotNothing
 	case "REVOKED":
 		return gotRevoked

@@ -52,6 +52,7 @@ func judge(h *history, outages []outage, f *findings) {
 	}
 	j.judgeServiceState(rows)
 	j.judgePlaces(rows)
+	j.judgePauses(rows)
 	j.judgeHolders()
 	j.judgeAuthority()
 }
@@ -259,6 +260,7 @@ func (j *judgement) judgeRow(l *route, k *keyStory, r row, revokedAt instant) {
 		j.flag(nothingAfterAcknowledgement, "%s was first sent at %s, and %s had ended at %s",
 			r.Id, clock(k.origin), r.under, clock(j.ends[r.under]))
 	}
+	j.judgePausedEffect(r, k.origin, k.confirmed)
 	if k.origin > revokedAt {
 		j.flag(revokedIsFinal, "%s was told REVOKED at %s, and row %s was first sent at %s",
 			l, clock(revokedAt), r.Id, clock(k.origin))

@@ -108,6 +108,13 @@ func (s *sample) replayBare(second int64) *call {
 	return &s.safe.calls[1]
 }
 
+// pause suspends the first epoch between two seconds.
+func (s *sample) pause(from, to int64) *pause {
+	p := &pause{sent: at(from - 1), held: at(from), resumeSent: at(to), resumed: at(to + 1)}
+	s.first.pauses = append(s.first.pauses, p)
+	return p
+}
+
 // announce adds a true event about the second epoch.
 func (s *sample) announce() *event {
 	v := event{Type: eventFinal, got: at(210)}
@@ -127,6 +134,8 @@ func TestATrueHistoryPasses(t *testing.T) {
 	s.archived = true
 	s.replayBare(220)
 	s.announce()
+	s.pause(60, 62)
+	s.ticket.suspended = []interval{{at(60), at(61)}}
 	if found := s.judge(); found.violations() > 0 || found.counted(effectsCount) != 3 {
 		var report strings.Builder
 		found.write(&report)
@@ -285,6 +294,22 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		"two events for one certificate": {webhooksArrive, func(s *sample) {
 			s.announce()
 			s.announce()
+		}},
+		"an effect under a suspension": {suspensionsHold, func(s *sample) { s.pause(9, 12) }},
+		"an upstream acting under a suspension": {suspensionsHold, func(s *sample) {
+			s.safe.acts[0].at = at(61)
+			s.pause(60, 62)
+		}},
+		"a row that comes under a suspension": {suspensionsHold, func(s *sample) {
+			s.pause(60, 62).exports = []export{{}, summarize(s.first.ledger)}
+		}},
+		"a child under a suspension": {suspensionsHold, func(s *sample) {
+			s.idle.origin.given = []interval{{at(3), at(4)}}
+			s.pause(2, 5)
+		}},
+		"SUSPENDED after the Resume": {suspensionsEnd, func(s *sample) {
+			s.pause(60, 62)
+			s.ticket.suspended = []interval{{at(64), at(65)}}
 		}},
 		"a revoke that never ends": {progressAfterHealing, func(s *sample) {
 			s.first.certificates = s.first.certificates[1:]

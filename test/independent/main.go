@@ -210,7 +210,11 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
 	atOnce := min(max(given.rate/2500, 24), 160)
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
-		st.play(ctx, given.rate/atOnce, handOver)
+		if st.random.oneIn(5) {
+			st.playLifecycle(ctx, given.rate/atOnce, handOver)
+		} else {
+			st.play(ctx, given.rate/atOnce, handOver)
+		}
 		st.revisit(ctx)
 	})
 	if err := errors.Join(<-injected, <-injected, ctx.Err()); err != nil {

@@ -24,6 +24,11 @@ const (
 	addedRowsCount        = "rows at added partitions"
 	streamedCount         = "certificates from a stream"
 	repeatedWebhooksCount = "webhooks that came again"
+	suspensionsCount      = "suspensions"
+	suspendedCount        = "calls that got SUSPENDED"
+	finishedCount         = "roots that finished"
+	expiredCount          = "roots that expired on time"
+	blocksCount           = "blocks"
 	newSignerCount        = "certificates by new keys"
 )
 
@@ -63,7 +68,7 @@ func (f *findings) requireTraffic() {
 // requireSinkTraffic is for two or more clusters without adapters. At least one of those has an archive.
 func (f *findings) requireSinkTraffic() {
 	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
-		repeatedWebhooksCount)
+		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, blocksCount)
 }
 
 func (f *findings) require(counts ...string) {

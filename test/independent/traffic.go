@@ -133,7 +133,7 @@ func (s *story) note(t shot, sent instant, reply *apiv1.CommitResponse, err erro
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l.calls = append(l.calls, c)
+	l.noteCall(c, err)
 	l.underWay--
 	switch {
 	case err == nil:

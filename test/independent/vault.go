@@ -73,7 +73,7 @@ func (s *story) admit(ctx context.Context, h *holder, request *apiv1.AdmitReques
 		c = c.with(r)
 		c.answer = gotReplay
 	}
-	h.route.calls = append(h.route.calls, c)
+	h.route.noteCall(c, err)
 	return reply, err
 }
 
