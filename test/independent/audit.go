@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -91,7 +90,7 @@ func (s *story) countOn(ctx context.Context) {
 	}
 	for _, e := range newest {
 		// The next epoch of a root that expires would do so too.
-		if !slices.Contains(e.reasons, expired) {
+		if e.reason != expired {
 			s.runOnce(ctx, s.reauthorize(ctx, e))
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,10 +96,8 @@ func (s *story) noteCertificate(e *epoch, sent instant, reply *apiv1.GetCertific
 func (s *story) mayHaveEnded(e *epoch, c *statement) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e.reasons == nil {
-		return c.Reason == revokeReason && c.RevokedBy == "operator"
-	}
-	return slices.Contains(e.reasons, c.Reason) && (c.Reason == revokeReason) == (c.RevokedBy == "operator")
+	actors := map[string]string{"": "operator", finished: "(itself)", expired: "(expiry)"}
+	return c.Reason == cmp.Or(e.reason, revokeReason) && c.RevokedBy == actors[e.reason]
 }
 
 func (s *story) finalCertificate(ctx context.Context, e *epoch) (envelope string) {

@@ -93,8 +93,8 @@ var promises = [checkCount]string{
 	settlementsAreFinal: "a permit settles once, as someone asked, and is never open again; nor is one that was" +
 		" given up",
 	spawnsMakeNoTwins: "a name under a parent is one carrier, whichever root it is born under",
-	revokesHitTheirSet: "a revoke cuts its set alone, a request id keeps its set, and a late retry revives " +
-		"nothing",
+	revokesHitTheirSet: "a revoke cuts its set alone, a request id keeps its set, a late retry revives nothing, " +
+		"and no root expires early",
 	revocationsOnlyAdvance: "an epoch goes from live to cut to acknowledged or forced, and never back, on any node",
 	progressAfterHealing: "no node ends by itself; after healing each is ready, and every call and revoke " +
 		"finishes",
@@ -117,8 +117,9 @@ var promises = [checkCount]string{
 		"changes",
 	suspensionsHold: "from a Suspend's success until its own Resume, the epoch has no effect, child or adoption",
 	suspensionsEnd:  "SUSPENDED is said only during a suspension, and after Resume the same tokens work",
-	blocksHold:      "a block leaves no matching root live, refuses new ones until Unblock, and is not set by a late copy",
-	enoughTraffic:   "the run has exercised each kind of result, settlement and rotation",
+	blocksHold: "a block leaves no matching root live, refuses new ones until Unblock, and is not set " +
+		"by a late copy",
+	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

@@ -54,7 +54,6 @@ var nodeFaults = []faultKind{
 	}},
 	{"full disk", 1, func(b *blow) error { return b.hook(`{"disk_full": true}`) }},
 	{"clock step", 1, func(b *blow) error {
-		b.tier.stepped.Store(true)
 		return b.hook(fmt.Sprintf(`{"clock_step_ms": %d}`, b.random.below(7_200_000)-3_600_000))
 	}},
 	{"failed sync", 1, (*blow).failSync},

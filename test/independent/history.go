@@ -78,8 +78,8 @@ type epoch struct {
 	// events has the webhooks about it.
 	events []event
 	pauses []*pause
-	// reasons has those that its certificate may give, unless an operator's revoke is the only one.
-	reasons []string
+	// reason is empty unless it finishes or expires.
+	reason string
 	// exports has each export that was read after its end.
 	exports []export
 	// leaves says that it was due in the archive before its cluster was lost.

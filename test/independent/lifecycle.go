@@ -40,7 +40,8 @@ func (s *story) playLifecycle(ctx context.Context, rate int, handOver func()) {
 				s.end(ctx, s.resolve, s.orderExactly(a), b)
 			}
 			s.resume(ctx, a, p)
-			if l := born[1].route(tickets); round < 2 && s.commit(ctx, l, s.newKey(l), round) == nil && ctx.Err() == nil {
+			l := born[1].route(tickets)
+			if round < 2 && s.commit(ctx, l, s.newKey(l), round) == nil && ctx.Err() == nil {
 				s.flag(suspensionsEnd, "%s was refused after its root was resumed", l)
 			}
 		}
@@ -72,7 +73,7 @@ func (s *story) finish(ctx context.Context, e *epoch) {
 			s.askWithKey(ctx, "", "Finish", &apiv1.FinishRequest{Token: born[0].token}, &apiv1.RevokeResponse{}))
 	}
 	s.look(ctx, e)
-	s.locked(func() { e.cutSent, e.reasons = now(), []string{finished} })
+	s.locked(func() { e.cutSent, e.reason = now(), finished })
 	s.persist(ctx, "finishing "+e.String(), func() (bool, error) {
 		sent, request := now(), &apiv1.FinishRequest{Token: e.token, WaitMs: new(uint32(500))}
 		err := s.askWithKey(ctx, "", "Finish", request, &apiv1.RevokeResponse{})
@@ -86,13 +87,12 @@ func (s *story) finish(ctx context.Context, e *epoch) {
 	})
 }
 
-// expire renews a root a few times, and then waits for it to end by itself. Its time goes by the clocks of the
-// authority's leaders, so once one of those has been wrong it may end at any time, and an operator helps.
+// expire renews a root a few times, and then waits for it to end by itself, whatever the wall clocks say.
 func (s *story) expire(ctx context.Context, handOver func()) {
 	const ttl = 1500 * time.Millisecond
 	request := &apiv1.CreateRootRequest{Root: s.name + "/c", Services: s.services, TtlMs: uint32(ttl.Milliseconds())}
 	created := now()
-	e := &epoch{root: request.Root, number: 1, cutSent: created, issuer: "operator", reasons: []string{expired}}
+	e := &epoch{root: request.Root, number: 1, cutSent: created, issuer: "operator", reason: expired}
 	s.persist(ctx, "starting "+e.String(), func() (bool, error) {
 		grant := &apiv1.RootGrant{}
 		err := s.askAuthority(ctx, "CreateRoot", request, grant)
@@ -118,24 +118,10 @@ func (s *story) expire(ctx context.Context, handOver func()) {
 		}
 	}
 	handOver()
-	clocks := s.tierOf[authority]
-	s.awaitEnd(ctx, e, func() {
-		s.persist(ctx, "expiring "+e.String(), func() (bool, error) {
-			s.look(ctx, e)
-			if clocks.stepped.Load() && now() > renewed+instant(4*ttl) {
-				s.locked(func() { e.reasons = append(e.reasons, revokeReason) })
-				s.revoke(ctx, s.orderExactly(e))
-			}
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			return e.ended() != never, nil
-		})
-	})
-	if !clocks.stepped.Load() {
-		// Clocks count in whole milliseconds.
-		s.locked(func() { e.cutSent = renewed + instant(ttl-5*time.Millisecond) })
-		s.count(expiredCount, 1)
-	}
+	// Clocks count in whole milliseconds.
+	s.locked(func() { e.cutSent = renewed + instant(ttl-5*time.Millisecond) })
+	s.awaitEnd(ctx, e, func() {})
+	s.count(expiredCount, 1)
 }
 
 // block races the creation of roots against a revoke that blocks their labels.

@@ -27,7 +27,7 @@ const (
 	suspensionsCount      = "suspensions"
 	suspendedCount        = "calls that got SUSPENDED"
 	finishedCount         = "roots that finished"
-	expiredCount          = "roots that expired on time"
+	expiredCount          = "roots that expired"
 	blocksCount           = "blocks"
 	newSignerCount        = "certificates by new keys"
 )
@@ -68,7 +68,7 @@ func (f *findings) requireTraffic() {
 // requireSinkTraffic is for two or more clusters without adapters. At least one of those has an archive.
 func (f *findings) requireSinkTraffic() {
 	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
-		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, blocksCount)
+		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, expiredCount, blocksCount)
 }
 
 func (f *findings) require(counts ...string) {

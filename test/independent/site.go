@@ -61,8 +61,6 @@ type tier struct {
 	spoiled *node
 	// damaged is when a node's disk was last emptied, rolled back or corrupted.
 	damaged atomic.Int64
-	// stepped says that a node's clock has been wrong.
-	stepped atomic.Bool
 	// added counts the partitions that each service has grown by.
 	added map[string]int
 }
