@@ -131,6 +131,28 @@ func TestMachinesRunOnlyWhatTheyList(t *testing.T) {
 	}
 }
 
+func TestTheAuthoritySpreadsOverTheMachines(t *testing.T) {
+	for _, c := range []struct {
+		machines, shards int
+		colocate         bool
+		want             int
+	}{
+		{1, 0, false, 3}, {3, 0, false, 3}, {6, 0, false, 6}, {30, 0, false, 12},
+		{6, 1, false, 3}, {6, 4, false, 4}, {30, 20, false, 20}, {6, 0, true, 3},
+	} {
+		d := described(c.machines)
+		d.Shards, d.Colocate = c.shards, c.colocate
+		plan, hosts := must.Get(config.Generate(d)), map[string]bool{}
+		authority := slices.DeleteFunc(plan.Nodes, func(n *config.Placement) bool { return !n.Authority })
+		for _, n := range authority {
+			hosts[n.Host] = true
+		}
+		if len(authority) != c.want || len(hosts) != min(c.want, c.machines) {
+			t.Errorf("%+v has %d authority nodes, on %v", c, len(authority), hosts)
+		}
+	}
+}
+
 func TestBadDescriptions(t *testing.T) {
 	for want, change := range map[string]func(*config.Description){
 		"only 2 of the 3 zones":        func(d *config.Description) { d.Machines[2].Zone = d.Machines[0].Zone },

@@ -18,6 +18,7 @@ const Replicas = 3
 // The defaults of a Description.
 const (
 	DefaultShards          = 4
+	maxDefaultAuthority    = 12
 	defaultFirstPort       = 7400
 	defaultLeaseMs         = 3000
 	defaultLedgerMemoryMiB = 256
@@ -70,6 +71,8 @@ type Machine struct {
 	Runs []string `json:"runs,omitempty"`
 }
 
+func (m Machine) mayRun(owner string) bool { return len(m.Runs) == 0 || slices.Contains(m.Runs, owner) }
+
 // ServiceDescription is a protected service.
 type ServiceDescription struct {
 	Name     string `json:"name"`
@@ -100,7 +103,7 @@ func (s ServiceDescription) hosted() Service {
 func (d Description) withDefaults() Description {
 	d.Version = Version
 	d.FirstPort = cmp.Or(d.FirstPort, defaultFirstPort)
-	d.AuthorityNodes = cmp.Or(d.AuthorityNodes, Replicas)
+	d.AuthorityNodes = cmp.Or(d.AuthorityNodes, d.defaultAuthorityNodes())
 	d.Shards = cmp.Or(d.Shards, max(DefaultShards, d.AuthorityNodes))
 	d.LeaseMs = cmp.Or(d.LeaseMs, defaultLeaseMs)
 	d.ManifestLimit = cmp.Or(d.ManifestLimit, limits.Manifest)
@@ -120,6 +123,17 @@ func (d Description) withDefaults() Description {
 		s.Partitions = cmp.Or(s.Partitions, max(1, (s.Nodes+Replicas-1)/Replicas))
 	}
 	return d
+}
+
+// defaultAuthorityNodes spreads the work of spawns over the machines, with no more nodes than there are shards to lead.
+// A colocated node holds every key, so there the fewest will do.
+func (d *Description) defaultAuthorityNodes() (nodes int) {
+	for _, m := range d.Machines {
+		if m.mayRun(topology.KindAuthority) && !d.Colocate {
+			nodes++
+		}
+	}
+	return max(min(nodes, cmp.Or(d.Shards, maxDefaultAuthority)), Replicas)
 }
 
 func (d *Description) check() error {

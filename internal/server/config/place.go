@@ -77,9 +77,7 @@ func (p *Plan) place() error {
 
 // addNodes makes the nodes of the authority or of one service, spread over zones, and then over machines.
 func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
-	allowed := slices.DeleteFunc(slices.Clone(p.machines), func(m *machineLoad) bool {
-		return len(m.Runs) > 0 && !slices.Contains(m.Runs, owner)
-	})
+	allowed := slices.DeleteFunc(slices.Clone(p.machines), func(m *machineLoad) bool { return !m.mayRun(owner) })
 	if len(allowed) == 0 {
 		return nil, fmt.Errorf("no machine runs %s; add it to some machines' runs", owner)
 	}
