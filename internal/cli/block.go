@@ -68,7 +68,7 @@ func newBlocksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "blocks",
 		Short:   "List the labels with which no root can be created",
-		Long:    "List the labels with which no root can be created, newest first. `rootfence revoke --block` adds to them.",
+		Long:    "List the labels with which no root can be created, newest first. `revoke --block` adds to them.",
 		Example: "  rootfence blocks",
 		Args:    cobra.NoArgs,
 	}

@@ -38,7 +38,8 @@ func (f *millisecondsFlag) Set(text string) error {
 // addWaitFlag adds --wait to a command that makes one call, and returns its value.
 func addWaitFlag(command *cobra.Command) *uint32 {
 	waitMs := uint32(time.Minute.Milliseconds())
-	command.Flags().Var((*millisecondsFlag)(&waitMs), "wait", "stop waiting after this long, at most 5m; the cluster goes on")
+	command.Flags().Var((*millisecondsFlag)(&waitMs), "wait",
+		"stop waiting after this long, at most 5m; the cluster goes on")
 	return &waitMs
 }
 

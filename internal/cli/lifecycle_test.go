@@ -70,7 +70,8 @@ func aRunThatEnds(s *shift) {
 	s.run("root", "show", "mortal").ends(0, "expires +2")
 	s.run("root", "renew", "mortal", "--ttl", "50ms").ends(0, "mortal/1 expires at")
 	localtest.Eventually(s, func() error {
-		_, err := s.api.SignIndex(s.Context(), &apiv1.SignIndexRequest{Roots: []*apiv1.RootEpoch{{Root: "mortal", Epoch: 1}}})
+		_, err := s.api.SignIndex(s.Context(),
+			&apiv1.SignIndexRequest{Roots: []*apiv1.RootEpoch{{Root: "mortal", Epoch: 1}}})
 		return err
 	})
 	s.run("root", "renew", "mortal").ends(1, "REVOKED")

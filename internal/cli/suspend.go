@@ -93,7 +93,8 @@ Exit status: 0 if every service takes the tokens again; 3 if some have yet to he
   rootfence resume --label team=billing`,
 	}
 	flags := addPauseFlags(command)
-	number := command.Flags().Uint32("suspension", 0, "with one root: end the suspension with this `number`, and no later one")
+	number := command.Flags().Uint32("suspension", 0,
+		"with one root: end the suspension with this `number`, and no later one")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		c, epochs, err := flags.connect(command, ids)
 		if err != nil {

@@ -96,7 +96,8 @@ func (r *Root) Suspend(wait time.Duration) error {
 // Resume returns once the root's tokens work again.
 func (r *Root) Resume() {
 	r.t.Helper()
-	if _, err := r.operator.Resume(r.t.Context(), &apiv1.ResumeRequest{Roots: []*apiv1.RootEpoch{r.epoch()}}); err != nil {
+	_, err := r.operator.Resume(r.t.Context(), &apiv1.ResumeRequest{Roots: []*apiv1.RootEpoch{r.epoch()}})
+	if err != nil {
 		r.t.Fatal(err)
 	}
 }

@@ -21,7 +21,8 @@ func TestSuspensionsAndRenewalsHoldWhileNodesAreKilled(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Spec{Colocate: true, Services: []local.Service{local.StandIn("payments")}})
 	c, ctx := localtest.Connect(t, cluster.File), t.Context()
-	grant, err := c.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: "run", Services: []string{"payments"}, TtlMs: 600_000})
+	grant, err := c.CreateRoot(ctx,
+		&apiv1.CreateRootRequest{Root: "run", Services: []string{"payments"}, TtlMs: 600_000})
 	must.Do(t, err)
 	spawned, err := c.Spawn(ctx, &apiv1.SpawnRequest{
 		Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "payer", Kind: "task", Services: []string{"payments"}}},

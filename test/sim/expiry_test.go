@@ -79,7 +79,8 @@ func (w *world) renew(root *history.Root, ttl time.Duration) (live bool) {
 }
 
 func (w *world) isLive(root *history.Root) bool {
-	return insist(w, w.shard(root.ID), &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}}).Revocations[0].State == "live"
+	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(root)}}
+	return insist(w, w.shard(root.ID), request).Revocations[0].State == "live"
 }
 
 func (w *world) restartFirstShard() { w.restore(6, w.node(6).media) }

@@ -64,7 +64,8 @@ func (w *world) unpauseAll() {
 	w.awaitClients()
 	w.sleep(2 * time.Second) // A request whose caller has given up may still be applied.
 	each(w, w.history.Roots, func(root *history.Root) {
-		for number := w.unpause(root, 0); number != 0; number = w.unpause(root, number) {
+		for number := w.unpause(root, 0); number != 0; {
+			number = w.unpause(root, number)
 		}
 	})
 }
@@ -228,7 +229,8 @@ func permitIsCheckedWhileSuspended(w *world) {
 		w.persist("a check", func() bool {
 			checked, err := w.operate(holder.Effect, sink.Op{Kind: sink.Check, Attempt: permit})
 			if err == nil && checked.Status != sink.Stop {
-				history.Violate(history.Paused, "the last check of a suspended root's permit got status %d", checked.Status)
+				history.Violate(history.Paused,
+					"the last check of a suspended root's permit got status %d", checked.Status)
 			}
 			return err == nil
 		})

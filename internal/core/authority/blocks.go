@@ -86,7 +86,8 @@ func byAge(a, b *pb.BlockRecord) int {
 func (b *blocks) index(block *pb.BlockRecord) {
 	first := sortedLabels(block.Labels)[0]
 	list := b.standing[first]
-	if at := slices.IndexFunc(list, func(o *pb.BlockRecord) bool { return maps.Equal(o.Labels, block.Labels) }); at >= 0 {
+	same := func(other *pb.BlockRecord) bool { return maps.Equal(other.Labels, block.Labels) }
+	if at := slices.IndexFunc(list, same); at >= 0 {
 		b.bytes -= proto.Size(list[at])
 		list = slices.Delete(list, at, at+1)
 	}

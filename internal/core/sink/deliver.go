@@ -104,7 +104,8 @@ func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replic
 // the shard that it is in force.
 func checkFeed(items []*pb.FeedItem) error {
 	for _, item := range items {
-		known := item.Fence != nil || item.Grant != nil || item.Ended != nil || item.Final != nil || item.Suspension != nil
+		known := item.Fence != nil || item.Grant != nil || item.Ended != nil || item.Final != nil ||
+			item.Suspension != nil
 		if !known || len(item.ProtoReflect().GetUnknown()) > 0 {
 			return reason.Unavailable.Errorf("the feed has an item of a kind that this node does not know; upgrade it")
 		}

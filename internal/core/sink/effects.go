@@ -169,7 +169,8 @@ func (m *machine) applyEffects(entry replica.Entry) {
 		m.warmAppends(c.lookups[:n])
 		for i, root := range roots[:n] {
 			if m.stoppedFor(m.rootsOf(c.rows[i].Carrier), root) {
-				panic(fmt.Sprintf("sink: entry %d holds an effect of %s, which is fenced or suspended", entry.Index, root))
+				panic(fmt.Sprintf("sink: entry %d holds an effect of %s, which is fenced or suspended",
+					entry.Index, root))
 			}
 			m.ledger.Root(root).Append(&c.rows[i])
 		}

@@ -66,8 +66,9 @@ func (a *Server) Finish(ctx context.Context, r *apiv1.FinishRequest) (*apiv1.Rev
 func forAgent(s *apiv1.Revocation) *apiv1.Revocation {
 	out := &apiv1.Revocation{
 		Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
-		Unconfirmed: s.Unconfirmed, WaitingOn: s.WaitingOn, OpenPermits: s.OpenPermits, FencedServices: s.FencedServices,
-		Carriers: s.Carriers, Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared,
+		Unconfirmed: s.Unconfirmed, WaitingOn: s.WaitingOn, OpenPermits: s.OpenPermits,
+		FencedServices: s.FencedServices,
+		Carriers:       s.Carriers, Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared,
 	}
 	if revocation.Unattended(s) {
 		out.RevokedBy, out.Reason, out.RevokedAt = s.RevokedBy, s.Reason, s.RevokedAt

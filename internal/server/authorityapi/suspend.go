@@ -39,7 +39,9 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 	}
 	id := cmp.Or(r.RequestId, rand.Text())
 	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
-		return &pb.Suspend{Roots: keysOf(c.items), Actor: actor, Reason: r.Reason, RequestId: id, MadeUpId: id != r.RequestId}
+		return &pb.Suspend{
+			Roots: keysOf(c.items), Actor: actor, Reason: r.Reason, RequestId: id, MadeUpId: id != r.RequestId,
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -88,7 +90,8 @@ func concludeSuspend(changes []*suspensionChange) (*apiv1.SuspendResponse, error
 			"to suspend them again, send a new requestId", len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf("%d of %d epochs are being suspended, and effects may still land: %s; "+
-			"the suspension goes on, so repeat this call", len(pending), len(states), phrase.SomeOf(pending, spellStep))
+			"the suspension goes on, so repeat this call",
+			len(pending), len(states), phrase.SomeOf(pending, spellStep))
 	case len(forced) > 0:
 		failure = reason.Forced.Errorf("%d of %d epochs start no new effect, but an operator abandoned a permit "+
 			"whose effect may still land: %s", len(forced), len(states), phrase.SomeOf(forced, spellEpoch))

@@ -14,7 +14,7 @@ export const cluster = JSON.parse(readFileSync(process.env.ROOTFENCE_CLUSTER ?? 
 export const nodesOf = (owner) => cluster.nodes.filter((node) => node.role === owner || node.services?.includes(owner));
 
 /**
- * Returns the reply, or the reason of a final refusal. Every request here is safe to repeat.
+ * Returns the reply, or the reason of a refusal that a retry would get too. Every request here is safe to repeat.
  * @param {string} method @param {object} request @returns {Promise<any>}
  */
 export async function attempt(method, request, owner = "authority", key = cluster.operatorKey) {
@@ -26,8 +26,8 @@ export async function attempt(method, request, owner = "authority", key = cluste
     });
     const body = await response.json();
     if (response.ok) return body;
-    if (![429, 503, 504].includes(response.status))
-      return { refused: response.headers.get("Rootfence-Reason"), ...body };
+    const refused = response.headers.get("Rootfence-Reason");
+    if (![429, 503, 504].includes(response.status) || refused === "SUSPENDED") return { refused, ...body };
   }
 }
 

@@ -62,6 +62,10 @@ func TestSeeingBeforeAndAfterARevoke(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services}), "oversight.test.js")
 }
 
+func TestSuspending(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "suspend.test.js")
+}
+
 func TestKeysAndHostileTextOverTLS(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true, TLS: true}), "safety.test.js")
 }

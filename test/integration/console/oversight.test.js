@@ -144,22 +144,3 @@ scenario("a search finds the carrier or the epoch that an id or a token names, a
   await tab.open("root?root=team/run/7&carrier=team/run/7/1/9");
   await tab.sees("There is no such carrier");
 });
-
-scenario("a root is suspended and resumed from its page", async (tab) => {
-  const root = await createRoot("paused", ["tickets"]);
-  const closer = await spawn(root, "closer", "job", ["tickets"]);
-  await tab.signIn();
-  await tab.openRoot("paused");
-  await tab.page.setViewportSize(PHONE);
-  await tab.page.getByLabel("Why suspend it").fill("<b>odd</b> refunds");
-  await tab.page.getByRole("button", { name: "Suspend" }).click();
-  await tab.sees("Nothing commits under it until it is resumed");
-  await tab.sees("<b>odd</b> refunds");
-  await assert.rejects(openTicket(closer), /suspended/);
-  await fits(tab, "phone-suspended");
-  await tab.page.getByRole("button", { name: "Resume" }).click();
-  await tab.sees("The same tokens work again");
-  await openTicket(closer);
-  await tab.page.getByLabel("Why suspend it").waitFor();
-  await fits(tab, "phone-resumed");
-});

@@ -18,7 +18,7 @@ func lifecycle(w *world) {
 		w.expectKeys(op, got.Lines, lines...)
 	}
 	do("suspend", "run", "", "run 1 a test")
-	w.expect(a.decide(w.answered("k", 200)), "SUSPENDED")
+	w.expect(a.begin(w.answered("k", 200))(), "SUSPENDED")
 	do("resume", "run", "", "run")
 	w.expect(a.decide(w.answered("k", 200)), "committed")
 
@@ -38,7 +38,8 @@ func lifecycle(w *world) {
 	do("mortal", "brief", "")
 	w.expect(a.decide(request{Op: "renew", Key: "brief", Epoch: 1, Once: true}), "")
 	localtest.Eventually(w.t, func() error {
-		if state, err := w.operator.GetRevocation(w.t.Context(), &apiv1.RootEpoch{Root: "brief"}); state.GetReason() != "expired" {
+		state, err := w.operator.GetRevocation(w.t.Context(), &apiv1.RootEpoch{Root: "brief"})
+		if state.GetReason() != "expired" {
 			return fmt.Errorf("the root is %v (%w)", state, err)
 		}
 		return nil

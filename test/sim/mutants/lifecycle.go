@@ -45,6 +45,8 @@ var lifecycleMutants = []mutant{
 			"	m.blocks = openBlocks(m.stored, 'B')\n	granted, writes := m.planAuthorize(a)\n	m.blocks = blocks\n"},
 	}},
 	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.check(a.Root, previous.Labels)", "nil"}}},
-	{"late-copy-of-block", []edit{{shard + "blocks.go", "stored.GetRevision() >= block.Revision", "stored == block"}}},
+	{"late-copy-of-block", []edit{
+		{shard + "blocks.go", "stored.GetRevision() >= block.Revision", "stored == block"},
+	}},
 	{"retry-blocks-again", []edit{{shard + "blocks.go", "m.pins.Put(pin.RequestId, pin)", ""}}},
 }
