@@ -70,6 +70,8 @@ A second run, on busier cores, had p99s of 32 and 42 ms.
   gives up a permit after the fence. Both are mutants now (`DROP_HELD`, `TOMBSTONE_FORGETS_GRANTS`).
 - The simulator's check that replicas catch up assumed a log that stops growing. With an archive, a leader seals a batch every few seconds for ever.
   One seed in 2,000 then sent snapshots without end, since it had drawn a leader that may keep no log for them. Seeds with an archive now keep 1 KiB or more.
+- Reading the archive's claim before each write seemed to rule out an unmounted directory. The independent check unmounted one between the two. The pack went to
+  the node's own disk and read back whole, and three roots lost their rows. The claim is now read after the write too.
 - The first runs against SeaweedFS timed out, and its growing of volumes got the blame. A new server takes one write, and then holds a later one until it is 15 s old.
 - A soak of 100 s showed disks that did not level off. Pebble compacts after 16 checkpoints, and the run had made about that many.
 
