@@ -62,6 +62,13 @@ func TestCancellationMistakenForAStop(t *testing.T) {
 	s.Must(err)
 	settlement := &apiv1.SettleRequest{Permit: open.Permits[0].Permit, Outcome: "unknown"}
 	_, err = sink.Settle(s.Ctx, settlement)
+	s.Want(err, reason.Forbidden)
+
+	// The runner asks for its own permits.
+	open, err = sink.ListPermits(s.Ctx, &apiv1.ListPermitsRequest{Service: "runner", HolderPrefix: open.Permits[0].Holder})
+	s.Must(err)
+	settlement.Permit = open.Permits[0].Permit
+	_, err = sink.Settle(s.Ctx, settlement)
 	s.Want(err, reason.Invalid)
 	s.check(!s.Certified("unfenced", launcher, certificate.Indeterminate, 0).Final, "final while the job may still run")
 
