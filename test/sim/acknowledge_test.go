@@ -12,6 +12,7 @@ func TestAcknowledgementScripts(t *testing.T) {
 	t.Parallel()
 	runScripts(t, []script{
 		{"leader dies with an early acknowledgement", three, leaderDiesWithAnEarlyAcknowledgement},
+		{"certificate is asked for while evidence cannot be stored", three, certificateWhileEvidenceIsNotStored},
 		{"leader dies as a slow revoke ends", three, leaderDiesAsASlowRevokeEnds},
 		{"leader dies before a release is stored", three, leaderDiesBeforeAReleaseIsStored},
 		{"leader dies with holders named, and one is then cut", three, leaderDiesWithHoldersNamed},
@@ -51,6 +52,23 @@ func leaderDiesWithAnEarlyAcknowledgement(w *world) {
 	if w.counts["status: unconfirmed"] == 0 {
 		history.Violate(history.Progress, "%s was not acknowledged with two commits", root)
 	}
+}
+
+// The shard's disk stalls after the cut, for longer than a request waits for final evidence.
+func certificateWhileEvidenceIsNotStored(w *world) {
+	root, _ := w.agent()
+	w.entrance = w.node(6)
+	w.network.cut(50*ms, false, fromAuthority)
+	w.cut(root, 0)
+	w.sleep(40 * ms)
+	w.node(6).stalledUntil = w.now + 3*time.Second
+	w.sleep(500 * ms)
+	w.watch(root)
+	if !root.Ended() {
+		history.Violate(history.Progress, "%s was not acknowledged with two commits", root)
+	}
+	w.certify(root)
+	w.entrance = nil
 }
 
 func leaderDiesAsASlowRevokeEnds(w *world) {
