@@ -28,6 +28,9 @@ so the runs of 36,000 roots had 40,000 effects a second in place of 150,000. No 
 | with no rebinds, where leaves never give way | 2.0 s | 5.8 s |
 | **the same, where they give way** | **1.2 s** | **5.7 s** |
 
+Two later runs of the bold row with rebinds, on a busier machine, took 1.8 and 9.8 s, and with 20,000 effects a second 2.2 and 7.6 s. In the first, shards handed their leadership over seven times.
+On 32 quiet cores, with 150,000 effects a second, a748640 took 4.2 and 7.8 s for all roots. In that version leaves never give way.
+
 The rows where leaves never give way also had a window of 1 MiB for evidence, and the fixed timeouts described below.
 
 **The goals for 36,000 roots, 1 s and 4 s, or 0.5 s and 3 s with no rebinds, are missed here.** The cores were full: a shard's goroutine was awake all of the time, and
@@ -45,4 +48,7 @@ The certificates need about 20 core-seconds.
 ## Left as it is
 
 - The manifest is still hashed in the cut's entry, on the shard's goroutine: 4 µs for 300 carriers. Hashing elsewhere would put a step between the cut and its fences.
+- **A mass revoke still reads the store on the shards' goroutines,** for up to 13% of a leader's time. A count by caller in one run, over all twelve replicas, found:
+  21,000 manifests of final roots for late spawns (2.1 s), 14,000 rows of unfinished evidence that had left their cache of 2 MiB (1.7 s),
+  and 10,000 look-ups of revisions (0.3 s). The first wants a read ahead, and the second a cache that keeps what is not final. Late rebinds read 5,000 manifests (1.3 s), and no longer need one to be refused.
 - The spike's own base64, its reused envelopes and its codec that copies a reply once were not taken. Each saves a few percent, with code that a library should own.

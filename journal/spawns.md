@@ -29,11 +29,12 @@ Each is one run of about 780,000 spawns a second for 10 to 14 s, on 18 of a mach
 | 2,048 | 40,000 | 177,000 of 268,000 | 361 ms | 6, 338 ms |
 | 768 | 40,000 | 128,000 of 230,000 | 172 ms | 5, 157 ms |
 | 768 again, with a profile | 40,000 | 129,000 of 246,000 | 636 ms | 7, 584 ms |
+| **up to 2,048, given out below 768** | 40,000 | 192,000 of 333,000 | 291 ms | 6, 311 ms |
 
-**The goals of 100 ms and 90% are missed here, and these runs cannot choose a window.** The cores were full, and the last two rows differ more than the windows do. In the spike, on 32 cores,
+**The goals of 100 ms and 90% are missed here, and these runs cannot choose a window.** The cores were full, and the two runs with 768 differ more than the windows do. In the spike, on 32 cores,
 768 acknowledged in 66 ms and confirmed 287,000 a second, and 2,048 in 110 ms and 354,000.
 
-These windows were made by counting each spawn several times over, which also cut a busy root's rate to a quarter of what a group allows. So the queue now counts them once,
+The first four windows were made by counting each spawn several times over, which also cut a busy root's rate to a quarter of what a group allows. So the queue now counts them once,
 and gives out up to 2,048 whenever fewer than 768 are under way.
 
 In the first row the authority's nodes spent 17 µs for each spawn that they confirmed, refusals included. A refusal costs about 2 µs.
