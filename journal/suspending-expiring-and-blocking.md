@@ -32,6 +32,7 @@ So it can stay pending for as long as a task runs.
   the root suspended in 18 of 18 tries. Worse, such a copy took the place of a newer suspension, whose number then resumed nothing.
   An epoch now remembers its last 256 request ids.
 - **A suspended parent could fetch a spared child's token**, by spawning its name again. A revoked parent cannot, and a suspended one now cannot either.
+  For a rebound parent that takes asking its other roots' shards whether those are suspended.
 - **The command line hid an operator's reason.** The shard records a revoke of a root that has finished, but the command never sent one, since it skips final epochs.
 
 A second suspension of a suspended root takes a new number. With one number for both, the first operator's late `Resume` would end the second's.

@@ -96,6 +96,7 @@ func TestSuspensionScripts(t *testing.T) {
 		{"suspension is repeated after its end", three, suspensionIsRepeated},
 		{"suspended root reaches for another service", three, suspendedRootReachesOut},
 		{"rebound carrier has two roots to suspend", three, reboundCarrierIsSuspended},
+		{"suspended parent names a rebound child", three, suspendedParentNamesAReboundChild},
 		{"suspended root is revoked, and then resumed", three, suspendedRootIsRevoked},
 		{"abandoned call lands late", three, abandonedCallLandsLate},
 	}
@@ -302,9 +303,7 @@ func reboundCarrierIsSuspended(w *world) {
 	w.useEveryService(carrier)
 	w.child(carrier, "under the first")
 	w.mustPause(first)
-	if spared, _ := w.spawnChildren(first.Self, "agent"); spared != nil {
-		history.Violate(history.Paused, "the suspended %s got the token of the rebound %s", first, carrier)
-	}
+	w.mustWithhold(first.Self, "agent")
 	w.tryEveryService(carrier)
 	w.unpause(second, number)
 	w.useEveryService(carrier)
@@ -316,6 +315,27 @@ func reboundCarrierIsSuspended(w *world) {
 		history.Violate(history.P6, "%s is only suspended, and its check got status %d", carrier, checked.Status)
 	}
 	w.attempt(e, "pay", habits{})
+}
+
+func (w *world) mustWithhold(parent *history.Carrier, name string) {
+	if spared, _ := w.spawnChildren(parent, name); spared != nil {
+		history.Violate(history.Paused, "the suspended %s got the token of the rebound %s", parent, spared[0])
+	}
+}
+
+// The child is born under the parent's second root, and rebound to a third. The first root's revoke
+// must not wait for the second to be resumed.
+func suspendedParentNamesAReboundChild(w *world) {
+	first, parent := w.agent()
+	second := w.rootIn(1)
+	w.rebind(second, parent)
+	w.rebind(w.rootIn(0), w.child(parent, "worker"))
+	w.mustPause(first)
+	w.child(parent, "worker")
+	w.mustPause(second)
+	w.mustWithhold(parent, "worker")
+	w.persist(first, func() bool { return w.cut(first, 500) && first.Ended() })
+	w.mustWithhold(parent, "worker")
 }
 
 func suspendedRootIsRevoked(w *world) {

@@ -16,11 +16,16 @@ const (
 	notKnown liveness = iota
 	stillHeld
 	hasEnded
+	// onlySuspended is said of a root. For a release it is as good as stillHeld.
+	onlySuspended
 )
 
-func livenessOf(ended bool) liveness {
-	if ended {
+func livenessOf(ended, suspended bool) liveness {
+	switch {
+	case ended:
 		return hasEnded
+	case suspended:
+		return onlySuspended
 	}
 	return stillHeld
 }
@@ -38,10 +43,18 @@ func (m *machine) carrierEnded(carrier ident.Carrier) bool {
 	return birth != nil && ended(birth, holdingOf(birth, carrier.Ordinal))
 }
 
+func (m *machine) isSuspendedRoot(carrier ident.Carrier) bool {
+	return carrier.Ordinal == 0 && isSuspended(m.peek(carrier.Birth))
+}
+
 func (m *machine) getEnded(request *pb.GetEnded) *pb.Ended {
 	out := &pb.Ended{}
-	for _, key := range request.Carriers {
-		out.Ended = append(out.Ended, m.carrierEnded(ident.CarrierFromKey(key)))
+	for i, key := range request.Carriers {
+		carrier := ident.CarrierFromKey(key)
+		out.Ended = append(out.Ended, m.carrierEnded(carrier))
+		if m.isSuspendedRoot(carrier) {
+			out.Suspended = append(out.Suspended, uint32(i))
+		}
 	}
 	return out
 }
@@ -58,7 +71,7 @@ func (r *leadership) askStates(carriers []ident.Carrier, done func([]liveness)) 
 	states, left := make([]liveness, len(carriers)), 0
 	for i, carrier := range carriers {
 		if r.group.Owns(carrier.Home()) {
-			states[i] = livenessOf(r.carrierEnded(carrier))
+			states[i] = livenessOf(r.carrierEnded(carrier), r.isSuspendedRoot(carrier))
 			continue
 		}
 		left++
@@ -94,7 +107,8 @@ func (r *leadership) ask(shard topology.GroupID, all []stateQuestion) {
 		replica.Call(r.leader, shard, request, options, func(answer *pb.Ended, _ error) {
 			for i, q := range questions {
 				if i < len(answer.GetEnded()) {
-					q.answered(livenessOf(answer.Ended[i]))
+					_, suspended := slices.BinarySearch(answer.Suspended, uint32(i))
+					q.answered(livenessOf(answer.Ended[i], suspended))
 				} else {
 					q.answered(notKnown)
 				}

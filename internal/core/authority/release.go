@@ -109,6 +109,9 @@ func (r *leadership) askLiveHolders(carriers []ident.Carrier, done func(live [][
 	r.askStates(asCarriers(holders), func(states []liveness) {
 		var live [][]byte
 		for i, state := range states {
+			if state == onlySuspended {
+				state = stillHeld
+			}
 			if state == stillHeld {
 				live = append(live, holders[i])
 			}

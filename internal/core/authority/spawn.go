@@ -36,7 +36,7 @@ func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRe
 		}
 		parent := ident.CarrierFromKey(codec.View(s.Parent))
 		r.spawn(parent, s.Children, false, func(b born) {
-			if b.err != nil || r.peek(parent.Birth).Cut == nil {
+			if b.err != nil || !r.restsOnHolders(parent) {
 				finish(i, parent, r.withholdSpared(parent, b).qualified(b.enrolled))
 			} else {
 				r.checkParent(parent, b, func(checked born) { finish(i, parent, checked.qualified(b.enrolled)) })
@@ -64,8 +64,14 @@ func (b born) qualified(enrolled bool) born {
 	return b
 }
 
-// checkParent is for a parent whose birth root is cut. It passes on a spawn's children, for which the Authority
-// API mints tokens, unless that would give a revoked parent authority:
+// restsOnHolders reports that the parent has authority only if a root that it was rebound to has.
+func (m *machine) restsOnHolders(parent ident.Carrier) bool {
+	birth := m.peek(parent.Birth)
+	return birth.Cut != nil || isSuspended(birth) && len(holdingOf(birth, parent.Ordinal).GetHolders()) > 0
+}
+
+// checkParent is for a parent that rests on its holders. It passes on a spawn's children, for which the Authority
+// API mints tokens, unless that would give a revoked or suspended parent authority:
 // a child that it names again may have been rebound, and run on.
 // Children that have all ended are passed on, so that a late retry still learns what happened.
 func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
@@ -84,6 +90,8 @@ func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 		case slices.Contains(states, notKnown):
 			done(born{err: reason.OutcomeUnknown.Errorf("a shard did not say whether the parent is still live, " +
 				"and its children may be in a manifest; try again with the same names")})
+		case slices.Contains(states, onlySuspended), isSuspended(r.peek(parent.Birth)):
+			done(born{err: reason.Suspended.Errorf("the parent's roots are suspended; try again later")})
 		default:
 			birth := r.root(parent.Birth)
 			done(born{err: cannotSpawn(parent.Birth, birth, holdingOf(birth, parent.Ordinal))})

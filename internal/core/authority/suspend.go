@@ -19,7 +19,7 @@ import (
 // those partitions whether it has taken hold, and a later caller can ask again.
 
 func isSuspended(record *pb.RootRecord) bool {
-	return record.Suspension.GetStep()%2 == 1 && record.Cut == nil
+	return record.GetSuspension().GetStep()%2 == 1 && record.Cut == nil
 }
 
 // suspensionNumber is that of the newest suspension, or 0.
@@ -43,15 +43,15 @@ func describeSuspension(root ident.Root, record *pb.RootRecord) *apiv1.Suspensio
 	}
 }
 
-// withholdSpared keeps a parent from getting, while its root is suspended, the token of a child that was rebound
-// and runs on. It would need only to spawn the same name again.
+// withholdSpared keeps a parent from getting, while its root is suspended, the token of a child that another root
+// holds. It would need only to spawn the same name again.
 func (m *machine) withholdSpared(parent ident.Carrier, b born) born {
 	if b.err != nil || !isSuspended(m.peek(parent.Birth)) {
 		return b
 	}
 	for _, key := range b.carriers {
 		child := ident.CarrierFromKey(key)
-		if child.Birth == parent.Birth && len(holdingOf(m.peek(child.Birth), child.Ordinal).GetHolders()) > 0 {
+		if child.Birth != parent.Birth || len(holdingOf(m.peek(child.Birth), child.Ordinal).GetHolders()) > 0 {
 			return born{err: errSuspended(parent.Birth)}
 		}
 	}

@@ -956,7 +956,9 @@ func (x *GetEnded) GetCarriers() [][]byte {
 type Ended struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order: whether the carrier's birth root is cut, and no other root holds it.
-	Ended         []bool `protobuf:"varint,1,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Ended []bool `protobuf:"varint,1,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	// The places of the roots among them that are suspended, ascending.
+	Suspended     []uint32 `protobuf:"varint,100,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,13 @@ func (*Ended) Descriptor() ([]byte, []int) {
 func (x *Ended) GetEnded() []bool {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *Ended) GetSuspended() []uint32 {
+	if x != nil {
+		return x.Suspended
 	}
 	return nil
 }
@@ -2227,9 +2236,10 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\vRevocations\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"&\n" +
 	"\bGetEnded\x12\x1a\n" +
-	"\bcarriers\x18\x01 \x03(\fR\bcarriers\"\x1d\n" +
+	"\bcarriers\x18\x01 \x03(\fR\bcarriers\";\n" +
 	"\x05Ended\x12\x14\n" +
-	"\x05ended\x18\x01 \x03(\bR\x05ended\"V\n" +
+	"\x05ended\x18\x01 \x03(\bR\x05ended\x12\x1c\n" +
+	"\tsuspended\x18d \x03(\rR\tsuspended\"V\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +

@@ -24,6 +24,8 @@ var lifecycleMutants = []mutant{
 		{shard + "spawn.go", "case errors.Is(err, reason.Suspended):", "case false:"},
 	}},
 	{"suspended-parent-gets-spared-child", []edit{{shard + "spawn.go", "r.withholdSpared(parent, b)", "b"}}},
+	{"suspended-holder-vouches-for-parent", []edit{{shard + "liveness.go", "case suspended:", "case false:"}}},
+	{"suspended-holder-is-no-survivor", []edit{{shard + "release.go", "state == onlySuspended", "false"}}},
 	{"suspension-evicts", []edit{{sink + "eviction.go", "case refusal == suspended:", "case false:"}}},
 	{"finish-while-suspended", []edit{{shard + "finish.go", "case isSuspended(record):", "case false:"}}},
 	{"finish-hides-operator", []edit{{shard + "finish.go", "record.Unattended = true", ""}}},

@@ -295,7 +295,7 @@ var rules = []mutant{
 		{shard + "holdings.go", "&& !wasRebound(holdingOf(", "&& !holds(holdingOf("},
 	}},
 	{"respawn", []edit{
-		{shard + "spawn.go", "if b.err != nil || r.peek(parent.Birth).Cut == nil {", "if true {"},
+		{shard + "spawn.go", "return birth.Cut != nil || ", "return "},
 	}},
 	{"twins", []edit{
 		{shard + "births.go", "if !parentIsShared {", "if true {"},
