@@ -23,9 +23,20 @@ Spikes that only moved the reads away ended the collapses, and left the leader 4
 | **The leader decides, and the log holds rows and writes** | the service, the hashing and the searches each on other cores; followers do a third of the work; no payloads in the log | The leader must know what entries under way will do. A service's writes are replicated. External effects gain less |
 
 Lanes were weighed on paper only. By the profile, they would leave about as much on the serial part as the third design does, and add CPU where it removes some.
-The other two were built, and run on `one-service.json`.
+The other two were built, and run at full length on one quiet machine of 32 cores, with one generator. Each row is one run, and offers 300,000 effects a second.
 
-FIGURES
+| | confirmed a second | failed | certificate p99, ms | CPU µs an effect | leader busy |
+|---|--:|--:|--:|--:|--:|
+| `one-service.json`: neither (0c5f1f9) | 131,000 | 55% | 63 | 56 | |
+| four partitions (0c5f1f9) | 281,000 | 5.2% | 103 | 50 | |
+| **the leader decides** (a748640) | 238,000 | 20% | 40 | 32 | 93% |
+| both | 301,000 | none | 20 | 32 | 35% |
+| `one-service-external.json`: one partition (a748640) | 102,000 | 65% | 113 | 73 | 100% |
+| four partitions | 301,000 | 981 effects | 82 | 56 | 77% |
+
+The leader that decides is the default, because it needs no one to know which service is busy, and takes 43% less CPU. **Alone it misses the goal of 300,000.**
+More partitions confirm more, and for a busy external service they are the only remedy. They cannot be the default while growing moves only new roots:
+by the time a service is seen to be busy, its roots have been placed.
 
 ## How the leader can know
 
@@ -72,6 +83,9 @@ In the last row a follower was 29% busy, and the leader still read the store 6 t
 
 ## What is left
 
-A busy external service still has one goroutine for admitting and settling, at about four times the cost of an atomic effect.
+The goroutine still takes 3 µs for an atomic effect in a long run, and 8 for an external one, which it admits and settles. Most of that is waiting for memory,
+and no single function has over a sixth. Huge pages for the leader saved 3 to 7% of the CPU in three pairs of runs, and two of those three had a stall of over 500 ms, so we left them off.
+The next step is to move existing roots between partitions, so that a busy service can be split while it runs.
+
 A service that rewrites a large value for each effect now sends it through the log each time, where checkpoints used to merge those writes.
 A root's running digest is still hashed on the goroutine, once it has 4,096 unsaved rows.

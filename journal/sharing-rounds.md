@@ -44,3 +44,9 @@ Both together, alternately on the cut of 9002, on a machine that ran nothing els
 
 So the gain on a quiet host is about 3% of the CPU, for 1.4 GiB. We had expected more. The spikes' case for it is the leader's pauses, which fell from 3 ms a second to 0.5, and we did not measure those again.
 A fixed floor for the heap, huge pages on every node and a higher priority for the groups' threads lost in the spikes, and were not tried again.
+
+## What is left
+
+A later profile of the same cut, at 92,000 effects a second, found no large part left. The leader of a quiet service takes a third of a core and each follower 8%,
+nearly all of it in wake-ups for a few thousand messages a second. Thirteen such services cost several times as much as the busy one.
+On ext4 without a journal, each sync also writes the file's inode. That is 1% of the CPU, and we know of no portable way to avoid it.
