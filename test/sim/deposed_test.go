@@ -32,11 +32,15 @@ func TestDeposedLeaderScripts(t *testing.T) {
 	})
 }
 
-// behindItsBack pauses the first shard's leader while change runs through its successor. The old leader
-// then wakes, hears from nobody, and is the first to be asked.
 func (w *world) behindItsBack(change, ask func()) {
+	w.behindLeaderOf(w.layout.Shards[0].ID, change, ask)
+}
+
+// behindLeaderOf pauses a group's leader while change runs through its successor. The old leader
+// then wakes, hears from nobody, and is the first to be asked.
+func (w *world) behindLeaderOf(group topology.GroupID, change, ask func()) {
 	const pause = 8 * time.Second
-	facts := w.groups[w.layout.Shards[0].ID]
+	facts := w.groups[group]
 	old, wakes := facts.leader, w.now+pause
 	old.pause(pause)
 	w.network.cut(pause+time.Second, false, func(from, to topology.NodeID) bool {

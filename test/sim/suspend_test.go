@@ -98,6 +98,7 @@ func TestSuspensionScripts(t *testing.T) {
 		{"rebound carrier has two roots to suspend", three, reboundCarrierIsSuspended},
 		{"suspended parent names a rebound child", three, suspendedParentNamesAReboundChild},
 		{"suspended root is revoked, and then resumed", three, suspendedRootIsRevoked},
+		{"deposed leader has missed a resume", three, deposedLeaderMissesAResume},
 		{"abandoned call lands late", three, abandonedCallLandsLate},
 	}
 	for i, s := range scripts {
@@ -267,6 +268,22 @@ func resumeIsLate(w *world) {
 	w.unpause(root, second)
 	w.sleep(50 * ms)
 	w.tryEveryService(carrier)
+}
+
+func deposedLeaderMissesAResume(w *world) {
+	root, carrier := w.agent()
+	number := w.mustPause(root)
+	first, late := w.history.Effect(carrier, payments, "first"), w.history.Effect(carrier, payments, "late")
+	w.behindLeaderOf(w.partitionOf(late), func() {
+		w.unpause(root, number)
+		w.persist(first, func() bool { return w.attempt(first, "pay", habits{}) })
+	}, func() {
+		answered := w.history.Commit(late, "pay")
+		result, err := w.operate(late, sink.Op{Kind: sink.Commit, Payload: []byte("pay")})
+		if answered(answerOf(result, err)); errors.Is(err, reason.Suspended) {
+			history.Violate(history.Truthful, "%s was answered SUSPENDED after its root had run again", late)
+		}
+	})
 }
 
 func suspensionIsRepeated(w *world) {

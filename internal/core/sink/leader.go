@@ -47,6 +47,8 @@ type role struct {
 	drained []ident.Root
 	// stepWaiters wait for suspensions to take hold, or to end.
 	stepWaiters []*stepWaiter
+	// refused has the effects that have met a suspension since the last step.
+	refused []waitingOp
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -100,6 +102,7 @@ func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
 	r.reportDrained()
+	defer r.answerSuspended()
 	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),
 		r.proposeLateFeeds(now), r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
 		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now))

@@ -131,6 +131,8 @@ func (r *role) divert(op *Op, w *waitingOp, status Status) (goesOn bool) {
 		return true
 	case inArchive:
 		r.archivist.answer(*w)
+	case suspended:
+		w.request.parked, r.refused = true, append(r.refused, *w)
 	case unsearched:
 		r.queueSearch(op, w)
 	default:

@@ -21,7 +21,7 @@ type opsRequest struct {
 	unsent, unsentBytes int
 	unanswered          int
 	finished            bool
-	// parked says that an operation waits for the archive, which no other may wait for.
+	// parked says that an operation waits for the archive or for a quorum, which no other may wait for.
 	parked bool
 	// early holds the results that needed no entry.
 	early []byte

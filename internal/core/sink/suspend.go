@@ -63,6 +63,17 @@ func (r *role) checkSuspensionsKnown(items []*pb.FeedItem) error {
 	return nil
 }
 
+// answerSuspended waits for a quorum. Unlike a fence a suspension ends, and a deposed leader may have missed that.
+func (r *role) answerSuspended() {
+	if work := r.refused; len(work) > 0 {
+		r.refused = nil
+		r.leader.Read(func() {
+			refusal := (&Result{Status: suspended}).append(nil)
+			r.answerOps(work, func(int) []byte { return refusal })
+		})
+	}
+}
+
 // stepWaiter is an AwaitSteps that is being held.
 type stepWaiter struct {
 	steps []*pb.SuspensionStep

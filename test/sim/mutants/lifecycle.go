@@ -14,6 +14,9 @@ var lifecycleMutants = []mutant{
 	{"DRAFT_PASSES_SUSPENSION", []edit{
 		{sink + "suspend.go", "if item.Suspension.GetStep()%2 == 1 {", "if false {"},
 	}},
+	{"deposed-leader-says-suspended", []edit{
+		{sink + "suspend.go", "r.leader.Read(func() {", "func(now func()) { now() }(func() {"},
+	}},
 	{"adopt-while-suspended", []edit{{shard + "holdings.go", "case isSuspended(record):", "case false:"}}},
 	{"birth-root-ignores-suspension", []edit{{sink + "decide.go", "	case s.birthSuspended:\n", ""}}},
 	{"granted-root-ignores-suspension", []edit{{sink + "decide.go", "; m.suspended(root) {", "; false {"}}},
