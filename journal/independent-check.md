@@ -5,7 +5,7 @@
 The drill and the simulator were written with the product, and share its authors' idea of what can go wrong. The drill also
 never holds a permit itself, starts no second epoch and leaves the client to retry, which hides what each reason claims.
 `test/independent` was written from the manual's promises, and shares no logic with either, or with the verifier.
-Its 37 checks are in [checks.go](../test/independent/checks.go), and each run prints them.
+Its checks are in [checks.go](../test/independent/checks.go), and each run prints them.
 
 ## The choices
 
@@ -144,8 +144,55 @@ Each was compared with its version at 378a15c. Three had lost something, which w
 | the gateway's call that outlasts its caller | No other call failed meanwhile |
 | `TestAManifestIsFullBeforeItsEvidenceCouldOutgrowAFrame` | Its lower bound, so a manifest could fill too soon. It now holds the documented 48 MiB, to within one spawn |
 
+## The archive, growth, webhooks and a root's lifecycle
+
+Nine more checks came with version 3, and the stories got more to do.
+
+| choice | why |
+|---|---|
+| Roots leave the nodes after 1 s, and each story that has ended is visited again | Replays, certificates and exports are then asked for before, during and after the move, under faults |
+| The store goes down, is unmounted, and loses or damages a third of its objects for seconds | The nodes reach it through a link, so no fault needs the product's help |
+| The vault's settlements carry an answer | A replay that lacks it has come from the archive. That counts such replays from outside, and is allowed only once all of the carrier's roots are cut |
+| The last loss of power comes with the store down, and one story is played before it is back | Nothing that is live may wait for the store |
+| Each root gets one more epoch at the end, and another after a restore | A draft that was dropped but kept its writes leaves the ledger right. Only the service's next count shows it |
+| Every tier's second fault is a growth, with a founder killed or rolled back to before it | A colocated cluster has too few faults to draw one |
+| A webhook counts as an acknowledgement | It is often the first that anyone hears, so P1 is held to its time |
+| A Suspend and a block are sent again after they were lifted, and an old Resume in the next suspension | A paused node does the same |
+
+### What it found
+
+**A pack was lost when the store was unmounted** (seed 10, checks 27 and 38). A node read the cluster's claim, the directory went away, and the pack went to
+the bare mount point. It was read back from there, and three roots' rows were erased. The claim is now read after the write too. I had first reported
+that nothing checked the mount at all, which was wrong, and then called the remaining gap a moment. It was hit within a dozen such faults.
+
+**A repeated `Suspend` undid its own `Resume`** (check 44, every time). An epoch now remembers the ids that have suspended it.
+
+**A deposed leader said `SUSPENDED` after `Resume` had succeeded** (seed 14, check 44). A leader answers refusals from its own state, which is safe for a fence,
+since none is undone. A lease would not have helped: the pause was 1.2 s. That answer now waits for a quorum. The simulator has the scene, and a mutant.
+
+Three alarms were the check's own mistakes. `AbandonPermits` rightly leaves the upstream's answer out of a receipt; `Resume` of a revoked root is rightly `REVOKED`;
+and a `Renew` that is `REVOKED` does not say that the revoke is still pending. The first two are now required.
+
+### Does it bite?
+
+Twelve more violations are planted in a true history. Four real programs each lacked one rule, and ran for 12 s at 10,000 calls a second:
+
+| rule removed | checks broken |
+|---|---|
+| a draft sees the writes of the entries under way | 16 |
+| a key that is under way is held back | 3, 14, 15, 16 |
+| an archived key is looked up | 18 |
+| a suspension waits for open permits | 43 |
+
+### Fault tests that their code's authors had changed
+
+Each was compared with its version at 0c5f1f9. One loss was put back: the simulator's seeds had all moved to the newest version, so the rules that hold
+during a rolling upgrade had only the first seconds of 24 storms. `TestSeedsAtTheLowestVersion` gives them 100 whole ones.
+
 ## What it does not cover
 
+- A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode and an S3 store.
+- Suspension, growth and restores under the adapters, and a restore of history that the archive did not yet have.
 - The Python and TypeScript guards, vouching, adding a service, and replacing a node under adapters.
 - Narrowed tokens, the limits, large or streamed bodies, `SignIndex`, and the lists of roots and carriers.
 - MCP clients with sessions, and that a sibling or a new epoch sends the same `Idempotency-Key`. A retry is checked.
