@@ -193,7 +193,7 @@ func (s *Stream) seal() {
 	s.saveOpen()
 	s.state.Sealed++
 	s.table.Put(partKey(infoPart, s.state.Sealed), store.Encode(&pb.BatchInfo{
-		Number: s.state.Sealed, TimeMs: s.state.TimeMs, RestoreFrom: s.state.RestoreFrom,
+		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownUntilMs(), RestoreFrom: s.state.RestoreFrom,
 		NotesBytes: uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
 	}))
 	s.notes, s.rows = make([]byte, 0, len(s.notes)*9/8), make([]byte, 0, len(s.rows)*9/8)
@@ -219,7 +219,7 @@ func (s *Stream) Start(generation uint32, empty bool) {
 	if s.Started() {
 		return
 	}
-	s.state.Generation, s.state.Taken, s.state.Added = generation, make([]uint64, queues), make([]uint64, queues)
+	s.state.Generation, s.state.Taken, s.state.Added = generation, make([]uint64, owed+1), make([]uint64, owed+1)
 	s.mirror()
 	if empty {
 		s.state.RestoreFrom = 1
@@ -277,15 +277,20 @@ const (
 	Soon Queue = iota
 	// Later has roots that are due Config.After after they were added.
 	Later
+	// queues counts those that a leader works through.
 	queues = 2
+	// owed is the queue of owed.go.
+	owed Queue = 2
 )
 
 func queueKey(q Queue, place uint64) string { return partKey(queuePart, uint64(q)<<56|place) }
 
 // Push adds a root to a queue, if the stream has started.
-func (s *Stream) Push(q Queue, root ident.Root) {
+func (s *Stream) Push(q Queue, root ident.Root) { s.push(q, root, s.state.TimeMs) }
+
+func (s *Stream) push(q Queue, root ident.Root, timeMs int64) {
 	if s.Started() {
-		item := append(binary.AppendUvarint(nil, uint64(s.state.TimeMs)), root...)
+		item := append(binary.AppendUvarint(nil, uint64(timeMs)), root...)
 		s.table.Put(queueKey(q, s.state.Added[q]), item)
 		s.state.Added[q]++
 	}

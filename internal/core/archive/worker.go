@@ -183,7 +183,7 @@ func (w *Worker) sealBatch() {
 	switch {
 	case !s.Started():
 		entry.Start = w.folder.Generation
-	case len(s.notes)+len(s.rows) == 0 && now < w.sealedAt+idlePeriod && !w.sweeper.unsealed:
+	case len(s.notes)+len(s.rows) == 0 && now < w.sealedAt+idlePeriod && !w.sweeper.unsealed && !s.owes():
 		w.end(&w.seal, period, nil)
 		return
 	}

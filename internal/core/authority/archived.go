@@ -130,7 +130,15 @@ func (m *machine) noteAgain(root ident.Root) {
 	}
 	if record.Final {
 		m.stream.Push(archive.Soon, root)
+		m.stream.OweOld(root, func() int64 { return m.evidence.Get(string(root)).TimeMs })
 	}
+}
+
+// isCopied reports that the archive has the last revision of a final epoch's certificate.
+func (m *machine) isCopied(root ident.Root) bool {
+	record := m.root(root)
+	return hasLeft(record) ||
+		record.Archive != nil && int(record.ArchivedRevisions) == len(m.revisions.Get(string(root)).GetRevisions())
 }
 
 func (m *machine) applyArchive(e *pb.ArchiveEntry) {
@@ -138,6 +146,7 @@ func (m *machine) applyArchive(e *pb.ArchiveEntry) {
 	for _, a := range e.Roots {
 		m.takeCopy(a)
 	}
+	m.stream.Settle(m.isCopied)
 	if e.AuditBlock != nil {
 		m.audit.DropBlock(e.AuditBlockNumber, e.AuditBlock)
 	}

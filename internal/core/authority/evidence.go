@@ -258,6 +258,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.save(root, record)
 	m.pending.remove(root)
 	m.announce(root, record, 0, e.TimeMs)
+	m.stream.Owe(root, e.TimeMs)
 	m.file(root, record)
 	m.reserveRoot(root, record, -1)
 	m.manifests.retire(root)

@@ -97,6 +97,7 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 			record.Survivors = m.findSurvivors(root, record, amended)
 			m.save(root, record)
 			m.announce(root, record, r.Number, timeMs)
+			m.stream.Owe(root, timeMs)
 		}
 	}
 	if command.Scan {

@@ -37,7 +37,7 @@ type Report struct {
 	Certificates uint64 `json:"certificates"`
 	Ledgers      uint64 `json:"ledgers"`
 	AuditBlocks  uint64 `json:"auditBlocks"`
-	// KnownUntilMs is when the newest generation's group that is furthest behind sealed its last batch.
+	// KnownUntilMs is the time before which the archive has all that the newest generation did.
 	KnownUntilMs int64 `json:"knownUntilMs"`
 	// Problems has the first few of ProblemCount.
 	Problems     []string `json:"problems"`
@@ -187,7 +187,8 @@ func (c *checker) checkStream(f archive.Folder, g *topology.Group, trust *certif
 			sequence = 0
 		} else if number == newest {
 			c.mu.Lock()
-			c.report.KnownUntilMs = min(cmp.Or(c.report.KnownUntilMs, batch.Info.TimeMs), batch.Info.TimeMs)
+			known := batch.Info.KnownUntilMs
+			c.report.KnownUntilMs = min(cmp.Or(c.report.KnownUntilMs, known), known)
 			c.mu.Unlock()
 		}
 	}

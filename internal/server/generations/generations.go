@@ -52,7 +52,7 @@ type Record struct {
 type Origin struct {
 	Generation uint32 `json:"generation"`
 	Cluster    string `json:"cluster"`
-	// KnownUntilMs is when the group that is furthest behind sealed its last batch.
+	// KnownUntilMs is the time before which the archive has all that the cluster did.
 	KnownUntilMs int64 `json:"knownUntilMs"`
 	RestoredMs   int64 `json:"restoredMs"`
 	// Batches has the first and the last batch to read, by group.

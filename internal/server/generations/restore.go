@@ -87,8 +87,8 @@ func (f folder) source(record *Record) (*Source, error) {
 			return nil, fmt.Errorf("%s: %w", g.Name, err)
 		}
 		s.Origin.Batches[g.Name] = [2]uint64{last.GetRestoreFrom(), last.GetNumber()}
-		if last != nil && (s.Origin.KnownUntilMs == 0 || last.TimeMs < s.Origin.KnownUntilMs) {
-			s.Origin.KnownUntilMs = last.TimeMs
+		if last != nil && (s.Origin.KnownUntilMs == 0 || last.KnownUntilMs < s.Origin.KnownUntilMs) {
+			s.Origin.KnownUntilMs = last.KnownUntilMs
 		}
 	}
 	return s, nil

@@ -161,9 +161,12 @@ type BatchInfo struct {
 	// When it was sealed, by the leader's clock.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The batches from this number on describe all that a restore needs. 0 means that no batches do yet.
-	RestoreFrom   uint64 `protobuf:"varint,3,opt,name=restore_from,json=restoreFrom,proto3" json:"restore_from,omitempty"`
-	NotesBytes    uint64 `protobuf:"varint,4,opt,name=notes_bytes,json=notesBytes,proto3" json:"notes_bytes,omitempty"`
-	RowsBytes     uint64 `protobuf:"varint,5,opt,name=rows_bytes,json=rowsBytes,proto3" json:"rows_bytes,omitempty"`
+	RestoreFrom uint64 `protobuf:"varint,3,opt,name=restore_from,json=restoreFrom,proto3" json:"restore_from,omitempty"`
+	NotesBytes  uint64 `protobuf:"varint,4,opt,name=notes_bytes,json=notesBytes,proto3" json:"notes_bytes,omitempty"`
+	RowsBytes   uint64 `protobuf:"varint,5,opt,name=rows_bytes,json=rowsBytes,proto3" json:"rows_bytes,omitempty"`
+	// The batches up to this one have all that the group did before this time. A certificate that is not yet
+	// in a pack keeps it earlier than time_ms.
+	KnownUntilMs  int64 `protobuf:"varint,6,opt,name=known_until_ms,json=knownUntilMs,proto3" json:"known_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +232,13 @@ func (x *BatchInfo) GetNotesBytes() uint64 {
 func (x *BatchInfo) GetRowsBytes() uint64 {
 	if x != nil {
 		return x.RowsBytes
+	}
+	return 0
+}
+
+func (x *BatchInfo) GetKnownUntilMs() int64 {
+	if x != nil {
+		return x.KnownUntilMs
 	}
 	return 0
 }
@@ -395,8 +405,11 @@ type StreamState struct {
 	SweepingBytes uint64 `protobuf:"varint,7,opt,name=sweeping_bytes,json=sweepingBytes,proto3" json:"sweeping_bytes,omitempty"`
 	ChangedBytes  uint64 `protobuf:"varint,8,opt,name=changed_bytes,json=changedBytes,proto3" json:"changed_bytes,omitempty"`
 	// For each queue of roots, how many have been taken, and how many added.
-	Taken         []uint64 `protobuf:"varint,9,rep,packed,name=taken,proto3" json:"taken,omitempty"`
-	Added         []uint64 `protobuf:"varint,10,rep,packed,name=added,proto3" json:"added,omitempty"`
+	Taken []uint64 `protobuf:"varint,9,rep,packed,name=taken,proto3" json:"taken,omitempty"`
+	Added []uint64 `protobuf:"varint,10,rep,packed,name=added,proto3" json:"added,omitempty"`
+	// The queue of owed roots has some from before the stream began, up to this place. None is older than the time.
+	OldDebts      uint64 `protobuf:"varint,11,opt,name=old_debts,json=oldDebts,proto3" json:"old_debts,omitempty"`
+	OldDebtsMs    int64  `protobuf:"varint,12,opt,name=old_debts_ms,json=oldDebtsMs,proto3" json:"old_debts_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +512,20 @@ func (x *StreamState) GetAdded() []uint64 {
 		return x.Added
 	}
 	return nil
+}
+
+func (x *StreamState) GetOldDebts() uint64 {
+	if x != nil {
+		return x.OldDebts
+	}
+	return 0
+}
+
+func (x *StreamState) GetOldDebtsMs() int64 {
+	if x != nil {
+		return x.OldDebtsMs
+	}
+	return 0
 }
 
 // An entry of a shard's or a partition's log. Any field may be unset.
@@ -997,7 +1024,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04pack\x18\x02 \x01(\x06R\x04pack\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\x9f\x01\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"\xc5\x01\n" +
 	"\tBatchInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -1005,7 +1032,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\vnotes_bytes\x18\x04 \x01(\x04R\n" +
 	"notesBytes\x12\x1d\n" +
 	"\n" +
-	"rows_bytes\x18\x05 \x01(\x04R\trowsBytes\"Z\n" +
+	"rows_bytes\x18\x05 \x01(\x04R\trowsBytes\x12$\n" +
+	"\x0eknown_until_ms\x18\x06 \x01(\x03R\fknownUntilMs\"Z\n" +
 	"\vSignedBatch\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
@@ -1019,7 +1047,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\v2 .rootfence.internal.v1.BatchInfoR\x04info\x12!\n" +
 	"\fnotes_sha256\x18\x05 \x01(\fR\vnotesSha256\x12\x1f\n" +
 	"\vrows_sha256\x18\x06 \x01(\fR\n" +
-	"rowsSha256\"\xb4\x02\n" +
+	"rowsSha256\"\xf3\x02\n" +
 	"\vStreamState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1034,7 +1062,10 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\rchanged_bytes\x18\b \x01(\x04R\fchangedBytes\x12\x14\n" +
 	"\x05taken\x18\t \x03(\x04R\x05taken\x12\x14\n" +
 	"\x05added\x18\n" +
-	" \x03(\x04R\x05added\"\xaf\x03\n" +
+	" \x03(\x04R\x05added\x12\x1b\n" +
+	"\told_debts\x18\v \x01(\x04R\boldDebts\x12 \n" +
+	"\fold_debts_ms\x18\f \x01(\x03R\n" +
+	"oldDebtsMs\"\xaf\x03\n" +
 	"\fArchiveEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +

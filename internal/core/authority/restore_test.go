@@ -1,0 +1,156 @@
+package authority
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// objects is an archive.Store in memory.
+type objects map[string][]byte
+
+func (o objects) Put(name string, data []byte) error {
+	o[name] = data
+	return nil
+}
+
+func (o objects) Get(name string, offset, length int64) ([]byte, error) {
+	data, found := o[name]
+	if !found {
+		return nil, archive.ErrMissing
+	}
+	return data[offset:min(offset+length, int64(len(data)))], nil
+}
+
+func (o objects) List(folder string) ([]string, error) {
+	names := map[string]bool{}
+	for name := range o {
+		if rest, inside := strings.CutPrefix(name, folder+"/"); inside {
+			names[strings.Split(rest, "/")[0]] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names)), nil
+}
+
+// archivingRig is a rig whose shards can be given an archive, and restored from it.
+type archivingRig struct {
+	*rig
+	config *archive.Config
+}
+
+func newArchivingRig(t *testing.T) archivingRig {
+	signer := certificate.Signer{KeyID: "key", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	g := archivingRig{newRig(t), &archive.Config{
+		Store: objects{}, After: time.Hour, Signers: map[string]certificate.Signer{certificate.Authority: signer},
+		Trust: &certificate.Trust{Keys: []certificate.TrustedKey{signer.Trusted(certificate.Authority)}},
+		Go:    func(job func()) { job() }, Stop: func(err error) { t.Fatal(err) },
+	}}
+	g.layout.Proto.Generation = 1
+	for _, s := range g.shards {
+		s.machine.config.SigningKeyID = signer.KeyID
+	}
+	return g
+}
+
+func (g archivingRig) beginArchiving() {
+	for _, s := range g.shards {
+		s.machine.config.Archive = g.config
+		s.role = s.machine.Lead(s)
+	}
+	g.pass(5 * time.Second)
+}
+
+// pass lets the shards work, and checkpoint, for a while.
+func (g archivingRig) pass(d time.Duration) {
+	for until := g.now + d; g.now < until; g.now += 50 * time.Millisecond {
+		_, err := g.ask(g.nameIn("any", 0), &pb.GetGauges{})
+		g.want(err, "")
+		for _, s := range g.shards {
+			g.want(archive.Save(s, s.machine.Checkpoint()), "")
+		}
+	}
+}
+
+func (g archivingRig) past(s *shard) *archive.Past {
+	past := &archive.Past{
+		Folder: archive.Folder{Store: g.config.Store, Generation: 1, Group: s.spec.Name},
+		Trust:  g.config.Trust, Signer: certificate.Authority,
+	}
+	last, err := past.Newest(past.Trust, past.Signer)
+	if err != nil || last.GetRestoreFrom() == 0 {
+		g.t.Fatalf("%s cannot be restored from %v: %v", s.spec.Name, last, err)
+	}
+	past.First, past.Last, past.Loss = last.RestoreFrom, last.Number, &pb.Loss{KnownUntilMs: last.KnownUntilMs}
+	return past
+}
+
+// restore returns the next generation of the root's shard, and until when that is said to know its history.
+func (g archivingRig) restore(root ident.Root) (m *machine, knownUntilMs int64) {
+	s := g.shardOf(root)
+	db, err := store.NewMemory().Open("state")
+	g.want(err, "")
+	past := g.past(s)
+	g.want(Restore(db, g.layout, s.spec, past, "next"), "")
+	return openMachine(Config{}, s.spec, db), past.Loss.KnownUntilMs
+}
+
+// certify returns a root whose certificate could be served from that time on.
+func (g archivingRig) certify(name string) (root ident.Root, servedMs int64) {
+	root = g.root(issuer, name, 0)
+	g.want(g.cut(root), "")
+	g.pass(200 * time.Millisecond)
+	if !g.shardOf(root).machine.root(root).Final {
+		g.t.Fatalf("%s is not final", root)
+	}
+	return root, g.shardOf(root).WallTime().UnixMilli()
+}
+
+func (g archivingRig) storeRevision(root ident.Root, number uint32, amendments ...*pb.PartitionAmendments) {
+	revision := &pb.Revision{Signature: make([]byte, ed25519.SignatureSize), Amendments: amendments}
+	_, err := g.ask(root, &pb.StoreRevisions{
+		Revisions: []*pb.RootRevision{{Root: []byte(root), Number: number, Revision: revision}},
+	})
+	g.want(err, "")
+}
+
+// A certificate is served before its signature is stored, and that is before it is in a pack.
+func TestARestoreHasEveryCertificateFromBeforeItsKnownTime(t *testing.T) {
+	for _, when := range []string{"before the archive", "with the archive"} {
+		t.Run(when, func(t *testing.T) {
+			g := newArchivingRig(t)
+			if when == "with the archive" {
+				g.beginArchiving()
+			}
+			first, _ := g.certify("signed")
+			g.storeRevision(first, 0)
+			root, servedMs := g.certify("unsigned")
+			if when == "before the archive" {
+				g.beginArchiving()
+			}
+			var knownUntilMs int64
+			for step := range 80 {
+				if step == 40 {
+					g.storeRevision(root, 0)
+				}
+				g.pass(250 * time.Millisecond)
+				var restored *machine
+				restored, knownUntilMs = g.restore(root)
+				if knownUntilMs > servedMs && !isTombstone(restored.root(root)) {
+					t.Fatalf("history is known for %d ms after a certificate that is lost", knownUntilMs-servedMs)
+				}
+			}
+			if behindMs := g.shardOf(root).WallTime().UnixMilli() - knownUntilMs; behindMs > 7000 {
+				t.Errorf("the archive has every certificate, and is said to be %d ms behind", behindMs)
+			}
+		})
+	}
+}
