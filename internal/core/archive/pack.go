@@ -35,9 +35,6 @@ func (p *Pack) Add(item []byte) *pb.Location {
 	return at
 }
 
-// Full reports that the pack should take no more.
-func (p *Pack) Full() bool { return len(p.data) >= PackBytes }
-
 // packName spreads packs over folders, since a year has millions.
 func (f Folder) packName(pack uint64) string { return f.path("packs/%03x/%016x", pack>>52, pack) }
 

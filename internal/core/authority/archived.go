@@ -14,7 +14,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// This file is the machine's side of the archive. Archivist.go is the leader's.
+// This file is the machine's side of the archive. The leader's is in archivist.go.
 //
 // A final epoch is copied once its certificate is signed. It leaves the shard when it is due, no outcome is left to
 // amend, and every carrier that was born under it has ended. Its tombstone is enough for all that a revoke needs.

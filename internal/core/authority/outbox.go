@@ -10,7 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// This file is the machine's side of webhooks. Announcer.go is the leader's.
+// This file is the machine's side of webhooks. The leader's is in announcer.go.
 //
 // An event is queued by the entry that makes it true, and leaves only after its receiver has accepted it, or when its
 // webhook is removed. Each webhook has a second queue for events that have failed, so that those delay no new one.

@@ -9,7 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// This file is the revoked root's side of a release. Release.go is the home shard's.
+// This file is the revoked root's side of a release. The home shard's is in release.go.
 
 const (
 	// A release without an answer is asked for again after a pause that doubles between these.

@@ -90,8 +90,8 @@ func (s *Scheduler[T]) AddUrgent(cost int, work T) bool {
 	return true
 }
 
-// AddRequired queues urgent work whose amount the caller bounds. It goes in the next
-// entry, and before the time until it is no reason to make one.
+// AddRequired queues urgent work whose amount the caller bounds. The work goes in the next entry.
+// If no other work has caused one by the time until, it causes one then.
 func (s *Scheduler[T]) AddRequired(cost int, until time.Duration, work T) {
 	if s.patientCost == 0 || until < s.patientUntil {
 		s.patientUntil = until

@@ -14,7 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// This file is the machine's side of the archive. Archivist.go is the leader's.
+// This file is the machine's side of the archive. The leader's is in archivist.go.
 //
 // Every new row goes into the stream. A root's rows leave the ledger once its shard has archived it, and every
 // carrier that was born under it or has a row under it has ended. No row can follow then. So only an ended

@@ -90,7 +90,7 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust) (
 	}
 	each(c, slices.Collect(maps.Keys(c.blocks)), func(key itemKey) error {
 		_, err := c.folder(key.group).Read(c.blocks[key])
-		return c.count(&c.report.AuditBlocks, 1, err)
+		return c.count(&c.report.AuditBlocks, err)
 	})
 	each(c, slices.Collect(maps.Keys(c.epochs)), func(key itemKey) error {
 		if err := c.checkEpoch(key); err != nil {
@@ -133,11 +133,11 @@ func (c *checker) note(problem error) {
 }
 
 // count adds to a total, unless there is an error, which it returns.
-func (c *checker) count(total *uint64, n uint64, err error) error {
+func (c *checker) count(total *uint64, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil {
-		*total += n
+		*total++
 	}
 	return err
 }
@@ -183,7 +183,7 @@ func (c *checker) checkStream(f archive.Folder, g *topology.Group, trust *certif
 		if err == nil {
 			err = c.checkBatch(batch, g, &sequence)
 		}
-		if c.note(c.count(&c.report.Batches, 1, err)); err != nil {
+		if c.note(c.count(&c.report.Batches, err)); err != nil {
 			sequence = 0
 		} else if number == newest {
 			c.mu.Lock()
@@ -264,7 +264,7 @@ func (c *checker) checkEpoch(key itemKey) error {
 	if !verified.Final || verified.Root != key.root.Name() || verified.Epoch != key.root.Epoch() {
 		return errors.New("the archive has no final certificate of this epoch where it should be")
 	}
-	_ = c.count(&c.report.Certificates, 1, nil)
+	_ = c.count(&c.report.Certificates, nil)
 	return c.checkLedger(key.root, d, verified)
 }
 
@@ -296,7 +296,7 @@ func (c *checker) checkLedger(root ident.Root, d *pb.RootDetail, verified *certi
 	if err == nil {
 		_, err = rows.Finish()
 	}
-	return c.count(&c.report.Ledgers, 1, err)
+	return c.count(&c.report.Ledgers, err)
 }
 
 // eachPackedRow visits a root's rows at one partition, and forgets where they are.

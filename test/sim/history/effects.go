@@ -166,7 +166,7 @@ func (h *History) NoRoot(e *Effect, sent time.Duration) {
 }
 
 // Applied records that one replica of an atomic service ran an effect. The first to do so is when it happened.
-// RenewedAt is when the shard of the effect's root last heard the partition ask about its view.
+// renewedAt is when the shard of the effect's root last heard the partition ask about its view.
 func (h *History) Applied(name string, effect service.Effect, result []byte, renewedAt time.Duration) {
 	e := h.effects[effectID{effect.Carrier.String(), name, string(effect.Key)}]
 	d := &deed{
