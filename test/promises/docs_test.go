@@ -15,7 +15,7 @@ var (
 
 // A row of a table may name its tests' directory. Those of any other row are in test/field.
 func TestTheDocsNameTestsThatExist(t *testing.T) {
-	for _, page := range []string{"promises.md", "faults.md"} {
+	for _, page := range []string{"promises.md", "testing.md"} {
 		text := readAll(t, filepath.Join("docs", page))
 		if !testName.MatchString(text) {
 			t.Errorf("%s names no test", page)
