@@ -1,5 +1,7 @@
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+# These are apart from the main module, to keep Temporal out of it.
+OTHER_MODULES := guard/temporalguard test/integration/temporal
 
 .PHONY: build release test race lint generate check-generated model integration sim mutants demo bench independent-check
 
@@ -18,12 +20,13 @@ race:
 lint:
 	go vet ./...
 	$(LINT) run
+	for module in $(OTHER_MODULES); do (cd $$module && $(LINT) run) || exit 1; done
 
 generate:
 	$(BUF) generate
 
 check-generated: generate
-	go mod tidy -diff
+	for module in . $(OTHER_MODULES); do go -C $$module mod tidy -diff || exit 1; done
 	@test -z "$$(git status --porcelain -- api internal/wire/pb)" || { echo "generated code is stale: run make generate"; exit 1; }
 
 model:
@@ -41,6 +44,7 @@ mutants:
 integration:
 	for setup in test/integration/*/setup.sh; do bash $$setup || exit 1; done
 	go test -tags integration -timeout 30m ./test/integration/...
+	go -C test/integration/temporal test -tags integration -timeout 30m ./...
 
 demo:
 	go run ./cmd/rootfence demo

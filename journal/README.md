@@ -69,6 +69,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The proxy passes a request exactly, or refuses it](proxy-passes-exactly.md)
 - [Fencing PostgreSQL transactions and River jobs](postgres-and-river.md)
 - [Who may void an attempt, in PostgreSQL, River and the SDKs](who-may-void-an-attempt.md)
+- [Carriers on Temporal](temporal.md)
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
 - [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)

@@ -1,0 +1,141 @@
+package temporalguard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	enumspb "go.temporal.io/api/enums/v1"
+	"go.temporal.io/api/serviceerror"
+	"go.temporal.io/api/workflowservice/v1"
+	temporalclient "go.temporal.io/sdk/client"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+const sweepPause = 2 * time.Second
+
+// CancelRevoked cancels the running workflows of a namespace whose carriers have ended, until ctx ends. It logs
+// failures and goes on. The rootfence client needs a key with the auditor role. No promise of a revoke depends on it.
+func (f *Fence) CancelRevoked(ctx context.Context, temporal temporalclient.Client) {
+	s := sweeper{fence: f, temporal: temporal}
+	for {
+		began := time.Now()
+		if err := s.sweep(ctx); err != nil && ctx.Err() == nil {
+			slog.WarnContext(ctx, "rootfence: some workflows were not checked for a revoke", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(max(sweepPause, time.Since(began))):
+		}
+	}
+}
+
+type run struct{ workflowID, runID string }
+
+type sweeper struct {
+	fence    *Fence
+	temporal temporalclient.Client
+	// tokens has the runs of the last sweep. The token is empty if the run has no carrier, or is cancelled.
+	tokens map[run]string
+	// cut has the answers of this sweep, so that each root is asked about once.
+	cut map[ident.Root]func() (bool, error)
+}
+
+// sweep checks every running workflow, and returns the first failure.
+func (s *sweeper) sweep(ctx context.Context) (failure error) {
+	tokens := map[run]string{}
+	s.cut = map[ident.Root]func() (bool, error){}
+	request := &workflowservice.ListWorkflowExecutionsRequest{Query: "ExecutionStatus = 'Running'"}
+	for more := true; more; more = len(request.NextPageToken) > 0 {
+		page, err := s.temporal.ListWorkflow(ctx, request)
+		if err != nil {
+			return fmt.Errorf("listing workflows: %w", err)
+		}
+		for _, listed := range page.Executions {
+			r := run{listed.Execution.WorkflowId, listed.Execution.RunId}
+			if err := s.check(ctx, r, tokens); err != nil && failure == nil {
+				failure = fmt.Errorf("workflow %q: %w", r.workflowID, err)
+			}
+		}
+		request.NextPageToken = page.NextPageToken
+	}
+	s.tokens = tokens
+	return failure
+}
+
+// check cancels the run if its carrier has ended, and notes in tokens what the next sweep need not ask again.
+func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err error) {
+	text, known := s.tokens[r]
+	if !known {
+		text, err = s.tokenOf(ctx, r)
+	}
+	if err == nil {
+		if tokens[r] = text; text != "" {
+			err = s.checkHeld(ctx, text)
+		}
+	}
+	if errors.Is(err, reason.Revoked) {
+		if err = s.temporal.CancelWorkflow(ctx, r.workflowID, r.runID); err == nil {
+			tokens[r] = ""
+		}
+	}
+	if _, closed := errors.AsType[*serviceerror.NotFound](err); closed || errors.Is(err, reason.Suspended) {
+		return nil
+	}
+	return err
+}
+
+// tokenOf reads the header that the run was started with. That also spawns a child that has had no activity yet.
+func (s *sweeper) tokenOf(ctx context.Context, r run) (string, error) {
+	events := s.temporal.GetWorkflowHistory(ctx, r.workflowID, r.runID, false,
+		enumspb.HISTORY_EVENT_FILTER_TYPE_ALL_EVENT)
+	if !events.HasNext() {
+		return "", errors.New("its history is empty")
+	}
+	first, err := events.Next()
+	if err != nil {
+		return "", err
+	}
+	l, err := readLineage(first.GetWorkflowExecutionStartedEventAttributes().GetHeader().GetFields())
+	if l == nil {
+		return "", err
+	}
+	return s.fence.workflowToken(ctx, l.at(r.workflowID))
+}
+
+// checkHeld returns REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have
+// been rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
+func (s *sweeper) checkHeld(ctx context.Context, carrier string) error {
+	for latest := carrier; ; {
+		parsed, err := token.Parse(latest)
+		if err != nil {
+			return err
+		}
+		root := parsed.Carrier.Birth
+		if cut, err := s.isCut(ctx, root); !cut {
+			return err
+		}
+		latest, err = s.fence.spawn(ctx, carrier, fmt.Sprintf("outlived %s/%d", root.Name(), root.Epoch()), probeKind)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sweeper) isCut(ctx context.Context, root ident.Root) (bool, error) {
+	if s.cut[root] == nil {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		found, err := s.fence.client.GetRoot(ctx, &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()})
+		cut := err == nil && found.GetRevocation().GetState() != "live"
+		s.cut[root] = func() (bool, error) { return cut, err }
+	}
+	return s.cut[root]()
+}

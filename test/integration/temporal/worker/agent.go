@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	enumspb "go.temporal.io/api/enums/v1"
+	"go.temporal.io/sdk/activity"
+	"go.temporal.io/sdk/temporal"
+	"go.temporal.io/sdk/workflow"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/temporalguard"
+)
+
+// step is one line of an agent's script. The tests describe its fields.
+type step struct {
+	Do       string `json:"do"`
+	ID       string `json:"id"`
+	Steps    []step `json:"steps"`
+	Attempts int32  `json:"attempts"`
+	Shielded bool   `json:"shielded"`
+}
+
+// agent follows a script, and returns what its activities and children returned.
+func agent(ctx workflow.Context, steps []step) (results []string, err error) {
+	for i, s := range steps {
+		ctx, more := ctx, []string(nil)
+		if s.Shielded {
+			ctx, _ = workflow.NewDisconnectedContext(ctx)
+		}
+		retry := &temporal.RetryPolicy{MaximumAttempts: s.Attempts}
+		switch s.Do {
+		case "signal":
+			workflow.GetSignalChannel(ctx, "go").Receive(ctx, nil)
+		case "sleep":
+			err = workflow.Sleep(ctx, 24*time.Hour)
+		case "continue":
+			return nil, workflow.NewContinueAsNewError(ctx, agent, steps[i+1:])
+		case "child":
+			ctx = workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{WorkflowID: s.ID})
+			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).Get(ctx, &more)
+		case "abandon":
+			ctx, _ = workflow.NewDisconnectedContext(workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{
+				WorkflowID: s.ID, ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON,
+			}))
+			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)
+		case "local", "flaky":
+			ctx = workflow.WithLocalActivityOptions(ctx, workflow.LocalActivityOptions{
+				StartToCloseTimeout: time.Minute, RetryPolicy: retry,
+			})
+			err = workflow.ExecuteLocalActivity(ctx, "act", s.Do).Get(ctx, &more)
+		default:
+			ctx = workflow.WithActivityOptions(ctx, workflow.ActivityOptions{
+				StartToCloseTimeout: time.Hour, HeartbeatTimeout: 5 * time.Second, RetryPolicy: retry,
+			})
+			// A selector takes only the SDK's own futures.
+			workflow.NewSelector(ctx).AddFuture(workflow.ExecuteActivity(ctx, "act", s.Do), func(f workflow.Future) {
+				err = f.Get(ctx, &more)
+			}).Select(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, more...)
+	}
+	return results, nil
+}
+
+type tickets struct{ client *client.Client }
+
+func (t tickets) act(ctx context.Context, how string) ([]string, error) {
+	for n := 0; ; n++ {
+		activity.RecordHeartbeat(ctx)
+		if how == "hang" && n > 0 {
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		done, err := t.client.Commit(ctx, "tickets", &apiv1.CommitRequest{
+			Token: temporalguard.Token(ctx), Key: fmt.Sprint("ticket-", n),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("filing a ticket: %w", err)
+		}
+		if how == "flaky" && !done.Replayed {
+			return nil, errors.New("a passing failure")
+		}
+		if how != "stream" && (how != "hang" || done.Replayed) {
+			return []string{fmt.Sprint("replayed=", done.Replayed)}, nil
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
