@@ -34,6 +34,9 @@ The server's retries add no events, which a test checks. Local activities have n
 In Go this needs a future that outlives the first activity. A wrapper type does not work, since selectors accept only the SDK's own futures.
 A chained future does, but it decodes with the workflow's data converter, and the SDK offers no way to give it the activity's.
 
+In TypeScript each command needs a new sequence number, so a wait and a repeat go through the interceptors again. So does a local activity's retry after a timer.
+A count alone would give that retry a new carrier, and repeat its effects. A test has such a retry.
+
 ## Cancelling sleepers
 
 The plan was to cancel the workflows that a revoked manifest names. But any agent chooses its children's names, and could so have others' workflows cancelled.

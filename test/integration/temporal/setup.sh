@@ -1,7 +1,11 @@
 #!/usr/bin/env bash
 # Installs Temporal's command line, which contains a server, from conda-forge, in .venv.
+# It also installs Temporal's TypeScript SDK, and the tools of both TypeScript packages.
 set -euo pipefail
 cd "$(dirname "$0")"
+
+bash ../typescript/setup.sh
+(cd ../../../sdk/temporal && npm ci --engine-strict --ignore-scripts --no-audit --no-fund)
 
 [ -x .venv/bin/temporal ] && exit 0
 command -v micromamba >/dev/null || { echo "micromamba is missing; install it and run this again" >&2; exit 1; }

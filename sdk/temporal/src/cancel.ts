@@ -1,0 +1,82 @@
+// Finds the running workflows whose carriers have ended, and cancels them.
+import { type Client, WorkflowNotFoundError } from "@temporalio/client";
+import { parseToken } from "rootfence";
+import { type Carriers, reasonAmong } from "./carriers.js";
+import { lineageAt, readLineage } from "./lineage.js";
+
+interface Run {
+  workflowId: string;
+  runId: string;
+}
+
+export class Sweeper {
+  readonly #carriers: Carriers;
+  readonly #temporal: Client;
+  /** The runs of the last sweep, by id. The token is empty if the run has no carrier, or is cancelled. */
+  #tokens = new Map<string, string>();
+  /** The answers of this sweep, so that each root is asked about once. */
+  readonly #cut = new Map<string, Promise<boolean>>();
+
+  constructor(carriers: Carriers, temporal: Client) {
+    this.#carriers = carriers;
+    this.#temporal = temporal;
+  }
+
+  /** Checks every running workflow, and then throws the first failure. */
+  async sweep(signal?: AbortSignal): Promise<void> {
+    const tokens = new Map<string, string>();
+    let failure: Error | undefined;
+    this.#cut.clear();
+    for await (const run of this.#temporal.workflow.list({ query: "ExecutionStatus = 'Running'" })) {
+      if (signal?.aborted) return;
+      await this.#check(run, tokens).catch((error) => {
+        if (error instanceof WorkflowNotFoundError || reasonAmong(error, "SUSPENDED")) return;
+        failure ??= new Error(`workflow ${JSON.stringify(run.workflowId)}: ${error}`);
+      });
+    }
+    this.#tokens = tokens;
+    if (failure) throw failure;
+  }
+
+  /** Cancels the run if its carrier has ended, and notes in tokens what the next sweep need not ask again. */
+  async #check(run: Run, tokens: Map<string, string>): Promise<void> {
+    try {
+      const token = this.#tokens.get(run.runId) ?? (await this.#tokenOf(run));
+      tokens.set(run.runId, token);
+      if (token) await this.#checkHeld(token);
+    } catch (error) {
+      if (!reasonAmong(error, "REVOKED")) throw error;
+      await this.#temporal.workflow.getHandle(run.workflowId, run.runId).cancel();
+      tokens.set(run.runId, "");
+    }
+  }
+
+  /** Reads the header that the run was started with. That also spawns a child that has had no activity yet. */
+  async #tokenOf({ workflowId, runId }: Run): Promise<string> {
+    const { history } = await this.#temporal.workflowService.getWorkflowExecutionHistory({
+      namespace: this.#temporal.options.namespace,
+      execution: { workflowId, runId },
+      maximumPageSize: 1,
+    });
+    const started = history?.events?.[0]?.workflowExecutionStartedEventAttributes;
+    if (!started) throw new Error("its history is empty");
+    const lineage = readLineage(started.header?.fields ?? {});
+    return lineage ? this.#carriers.workflowToken(lineageAt(lineage, workflowId)) : "";
+  }
+
+  /**
+   * Throws REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have been
+   * rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
+   */
+  async #checkHeld(carrier: string): Promise<void> {
+    for (let latest = carrier; ; ) {
+      const { root, epoch } = parseToken(latest);
+      const id = `${root}/${epoch}`;
+      const cut =
+        this.#cut.get(id) ?? this.#carriers.client.getRevocation({ root, epoch }).then(({ state }) => state !== "live");
+      this.#cut.set(id, cut);
+      if (!(await cut)) return;
+      latest = await this.#carriers.spawn(carrier, `outlived ${id}`, "call");
+    }
+  }
+}

@@ -1,0 +1,120 @@
+/**
+ * Makes Temporal's workflows and activities carriers.
+ *
+ * A workflow's header holds one sealed token and the names of the carriers below it. Workflow code only copies and
+ * extends that header, so it calls nothing, holds no secret and replays as it ran. The package admits no effect by
+ * itself: an activity passes its activityToken to the services that it calls.
+ */
+import { AsyncLocalStorage } from "node:async_hooks";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import type {
+  ClientOptions,
+  ClientPlugin,
+  ScheduleClientInterceptor,
+  Client as TemporalClient,
+  WorkflowClientInterceptor,
+  WorkflowStartInput,
+} from "@temporalio/client";
+import type { BundleOptions, BundlerPlugin, WorkerOptions, WorkerPlugin } from "@temporalio/worker";
+import { type Client, RootfenceError } from "rootfence";
+import { activityInterceptor } from "./activity.js";
+import { Sweeper } from "./cancel.js";
+import { Carriers } from "./carriers.js";
+import { withLineage } from "./lineage.js";
+
+export { activityToken } from "./activity.js";
+
+/** If you bundle workflows ahead of time, put this first in `workflowInterceptorModules`. */
+export const workflowInterceptorModule: string = fileURLToPath(new URL("workflow.js", import.meta.url));
+
+const sweepPauseMs = 2000;
+
+export interface Parent {
+  token: string;
+  /** The default is all of the token's, and a root's own token has none. */
+  services?: readonly string[];
+}
+
+const parents = new AsyncLocalStorage<Parent>();
+
+/** Calls `start`. Each workflow that it starts becomes a child of the token's carrier. */
+export function withParent<T>(parent: Parent, start: () => T): T {
+  return parents.run(parent, start);
+}
+
+/** A plugin for Temporal's clients and workers. */
+export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
+  readonly name = "rootfence";
+  readonly #carriers: Carriers;
+
+  /**
+   * It seals tokens with `secret`, which is random text of at least 32 bytes that all clients and workers share.
+   * Tokens that were sealed with one of the other secrets can still be opened.
+   */
+  constructor(client: Client, secret: string, ...otherSecrets: string[]) {
+    this.#carriers = new Carriers(client, secret, otherSecrets);
+  }
+
+  /**
+   * Cancels the running workflows of a namespace whose carriers have ended, until the signal aborts. It warns of
+   * failures and goes on. The rootfence client needs a key with the auditor role. No promise of a revoke depends on it.
+   */
+  async cancelRevoked(temporal: TemporalClient, signal?: AbortSignal): Promise<void> {
+    const sweeper = new Sweeper(this.#carriers, temporal);
+    while (!signal?.aborted) {
+      const began = performance.now();
+      await sweeper.sweep(signal).catch((error) => {
+        process.emitWarning(`some workflows were not checked for a revoke: ${error}`, "RootfenceWarning");
+      });
+      const pause = Math.max(sweepPauseMs, performance.now() - began);
+      await sleep(pause, undefined, { signal, ref: false }).catch(() => {});
+    }
+  }
+
+  configureClient(options: Omit<ClientOptions, "plugins">): Omit<ClientOptions, "plugins"> {
+    return { ...options, interceptors: this.#clientInterceptors(options.interceptors) };
+  }
+
+  configureWorker(options: WorkerOptions): WorkerOptions {
+    const inbound = activityInterceptor(this.#carriers);
+    const activity = [...(options.interceptors?.activity ?? []), () => ({ inbound })];
+    const client = this.#clientInterceptors(options.interceptors?.client);
+    return { ...options, interceptors: { ...options.interceptors, activity, client } };
+  }
+
+  configureBundler(options: BundleOptions): BundleOptions {
+    const workflowInterceptorModules = [workflowInterceptorModule, ...(options.workflowInterceptorModules ?? [])];
+    return { ...options, workflowInterceptorModules };
+  }
+
+  #clientInterceptors(others: ClientOptions["interceptors"] = {}): ClientOptions["interceptors"] {
+    const attach = async <Input extends Pick<WorkflowStartInput, "headers" | "options">>(input: Input) => {
+      const parent = parents.getStore();
+      const lineage = parent && (await this.#carriers.start(parent.token, input.options.workflowId, parent.services));
+      return { ...input, headers: withLineage(input.headers, lineage) };
+    };
+    const workflow: WorkflowClientInterceptor = {
+      startWithDetails: async (input, next) => next(await attach(input)),
+      signalWithStart: async (input, next) => next(await attach(input)),
+      startUpdateWithStart: refusing("update-with-start cannot take a parent; start the workflow, then update it"),
+    };
+    const schedule: ScheduleClientInterceptor = {
+      create: refusing("a schedule cannot take a parent; use a workflow that sleeps between runs"),
+    };
+    const given = others.workflow ?? [];
+    return {
+      ...others,
+      workflow: Array.isArray(given) ? [...given, workflow] : { calls: [...(given.calls ?? []), () => workflow] },
+      schedule: [...(others.schedule ?? []), schedule],
+    };
+  }
+}
+
+/** Returns an interceptor's method that refuses a call inside withParent. */
+function refusing(message: string) {
+  return async <Input, Output>(input: Input, next: (input: Input) => Promise<Output>): Promise<Output> => {
+    if (parents.getStore()) throw new RootfenceError("INVALID", message);
+    return next(input);
+  };
+}

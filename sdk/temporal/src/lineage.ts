@@ -1,0 +1,42 @@
+// The header that workflows pass on. It is stored in histories, and Go's temporalguard reads and writes it too.
+// Workflow code imports this file, so it uses nothing of Node.js.
+import { ApplicationFailure, defaultPayloadConverter, type Headers } from "@temporalio/common";
+
+const headerName = "rootfence";
+
+export interface Lineage {
+  /** The token of the first workflow, in base64: a nonce, then AES-256-GCM's output. */
+  sealed: string;
+  /** The ids from that workflow down to this one. */
+  workflows: string[];
+  /** The name of an activity's carrier under the last workflow's. */
+  activity?: string;
+  /** Asks the worker not to run the activity, but to succeed once its root is no longer suspended. It counts waits. */
+  wait?: number;
+}
+
+export function readLineage(headers: Headers): Lineage | undefined {
+  const payload = headers[headerName];
+  if (payload === undefined) return undefined;
+  try {
+    const lineage = defaultPayloadConverter.fromPayload<Lineage>(payload);
+    if (typeof lineage.sealed === "string" && Array.isArray(lineage.workflows) && lineage.workflows[0]) return lineage;
+  } catch {
+    // The message below covers it.
+  }
+  const message = `the "${headerName}" header is damaged; start the workflow inside withParent`;
+  throw ApplicationFailure.nonRetryable(message, "INVALID");
+}
+
+export function withLineage(headers: Headers, lineage: Lineage | undefined): Headers {
+  return lineage ? { ...headers, [headerName]: defaultPayloadConverter.toPayload(lineage) } : headers;
+}
+
+/**
+ * Returns the lineage of the workflow that was started with this one. A child is given its parent's, and adds itself.
+ * A run that continues or retries another has the same id, and so the same carrier.
+ */
+export function lineageAt(lineage: Lineage, workflowId: string): Lineage {
+  const { workflows } = lineage;
+  return workflows.at(-1) === workflowId ? lineage : { ...lineage, workflows: [...workflows, workflowId] };
+}

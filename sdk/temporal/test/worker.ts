@@ -1,0 +1,75 @@
+// The TypeScript worker of test/integration/temporal. It works a task queue, replays histories, or tests the client.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { heartbeat } from "@temporalio/activity";
+import { Connection, Client as TemporalClient, WithStartWorkflowOperation } from "@temporalio/client";
+import { bundleWorkflowCode, NativeConnection, Worker } from "@temporalio/worker";
+import { Client } from "rootfence";
+import { activityToken, Fence, withParent, workflowInterceptorModule } from "rootfence-temporal";
+
+const [command, ...args] = process.argv.slice(2);
+const { URL: url = "", AUDITOR_KEY: key, TEMPORAL: address, SECRET = "", OLD_SECRET = "" } = process.env;
+const client = new Client(url, { key });
+const fence = new Fence(client, SECRET, OLD_SECRET);
+const plugins = [fence];
+const workflowsPath = fileURLToPath(new URL("agent.js", import.meta.url));
+const temporal = new TemporalClient({ connection: await Connection.connect({ address }), plugins });
+
+async function act(how: string): Promise<string[]> {
+  for (let n = 0; ; n++, await sleep(50)) {
+    heartbeat();
+    if (how === "hang" && n > 0) continue;
+    const effect = { token: activityToken(), key: `ticket-${n}`, payload: "" };
+    const { replayed } = await client.commit("tickets", effect).catch((cause) => {
+      throw new Error(`filing a ticket: ${cause}`, { cause });
+    });
+    if (how === "flaky" && !replayed) throw new Error("a passing failure");
+    if (how !== "stream" && (how !== "hang" || replayed)) return [`replayed=${replayed}`];
+  }
+}
+
+async function testClient(taskQueue = "", token = ""): Promise<void> {
+  const invalid = { reason: "INVALID" };
+  assert.throws(() => new Fence(client, ""), invalid);
+  const start = (workflowId: string) =>
+    temporal.workflow.execute("agent", { workflowId, taskQueue, args: [[{ do: "once" }]] });
+  await assert.rejects(
+    withParent({ token }, () => start("no services")),
+    invalid,
+  );
+  await withParent({ token, services: ["tickets"] }, async () => {
+    assert.deepEqual(await start("plain"), ["replayed=false"]);
+    const steps = [{ do: "signal" }, { do: "once" }];
+    const options = { workflowId: "started", taskQueue, args: [steps], signal: "go" };
+    assert.deepEqual(await (await temporal.workflow.signalWithStart("agent", options)).result(), ["replayed=false"]);
+    const action = { type: "startWorkflow", workflowType: "agent", taskQueue } as const;
+    await assert.rejects(temporal.schedule.create({ scheduleId: "nightly", spec: {}, action }), invalid);
+    const startWorkflowOperation = new WithStartWorkflowOperation("agent", {
+      workflowId: "updated",
+      taskQueue,
+      workflowIdConflictPolicy: "FAIL",
+    });
+    await assert.rejects(temporal.workflow.executeUpdateWithStart("update", { startWorkflowOperation }), invalid);
+  });
+}
+
+if (command === "work") {
+  const connection = await NativeConnection.connect({ address });
+  const options = { connection, taskQueue: args[0] ?? "", workflowsPath, activities: { act }, plugins };
+  const worker = await Worker.create(options);
+  void fence.cancelRevoked(temporal);
+  await worker.run();
+} else if (command === "replay") {
+  const histories = args.map((file) => {
+    const history = JSON.parse(readFileSync(file, "utf8"));
+    return { workflowId: history.events[0].workflowExecutionStartedEventAttributes.workflowId, history };
+  });
+  const workflowInterceptorModules = [workflowInterceptorModule];
+  const workflowBundle = await bundleWorkflowCode({ workflowsPath, workflowInterceptorModules });
+  for await (const { error } of Worker.runReplayHistories({ workflowBundle }, histories)) assert.ifError(error);
+} else {
+  await testClient(...args);
+}
+client.close();
