@@ -27,6 +27,18 @@ These were weighed on paper. Only the first of each pair was built.
 | Another root's revoke waits for a carrier's release by an archived root | The tombstone answers. It keeps which carriers have an abandoned permit. | A recall, for the same reason. The mutant `RELEASE_NEEDS_ARCHIVE` is that design. |
 | The audit log's index of terms | It stays on the nodes, and events leave in blocks of 1,000. | Archiving it. Its layout differs between replicas. |
 
+## Two packs with one name
+
+A pack's name is 64 bits of its SHA-256, and the later of two with one name replaced the earlier. At one pack a second, that is 3 in 100,000 for a group's first year.
+
+| option | cost |
+|---|---|
+| 128 bits | 8 bytes in every tombstone, which takes a partition's from 62 past the goal of 64 |
+| The leader's term and a counter | Rolled-back disks use both again, and would replace packs before the rollback is noticed |
+| **Look first, and pad the pack until its name is free** | One more read for each pack. Only this was built |
+
+An object whose content does not hash to its name is damaged, and is replaced. A loss now takes a collision and, in that same upload, a wrong answer from the store.
+
 ## Deleting freed nothing
 
 Rows are in Pebble's blob files, and each file has chunks of every root that was busy at one checkpoint. With rewriting off, one live root kept the whole file.
@@ -87,5 +99,3 @@ rebound from run to run keeps them all. Both need a live carrier's key to be in 
 
 A mistake there repeats an effect, and it puts the store on the path of live effects.
 
-A pack's name is 64 bits of its SHA-256. If two of one group had the same name, the later would replace the earlier, and reads of that would fail.
-At one pack a second, the chance is 3 in 100,000 for a group's first year, and it grows with the square of the time.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -38,13 +39,39 @@ func (p *Pack) Add(item []byte) *pb.Location {
 // packName spreads packs over folders, since a year has millions.
 func (f Folder) packName(pack uint64) string { return f.path("packs/%03x/%016x", pack>>52, pack) }
 
+// nameOf returns 64 bits of a pack's hash. A longer name would make every tombstone longer.
+func nameOf(data []byte) uint64 {
+	sum := sha256.Sum256(data)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// freeName pads the pack until no other has its name. An object whose content has another name is a damaged one.
+func (f Folder) freeName(p *Pack, nameOf func([]byte) uint64) (uint64, error) {
+	for ; ; p.data = append(p.data, 0) {
+		pack := nameOf(p.data)
+		// The first read is short, since a store's patience grows with the length.
+		there, err := f.Store.Get(f.packName(pack), 0, 1)
+		if err == nil {
+			there, err = f.Store.Get(f.packName(pack), 0, MaxObject)
+		}
+		if errors.Is(err, ErrMissing) {
+			return pack, nil
+		}
+		if err != nil || bytes.Equal(there, p.data) || nameOf(there) != pack {
+			return pack, err
+		}
+	}
+}
+
 // upload names the pack by its content, so a second try, or a deposed leader, can replace it only with the same.
 func (f Folder) upload(p *Pack) error {
 	if len(p.items) == 0 {
 		return nil
 	}
-	sum := sha256.Sum256(p.data)
-	pack := binary.BigEndian.Uint64(sum[:])
+	pack, err := f.freeName(p, nameOf)
+	if err != nil {
+		return err
+	}
 	for _, at := range p.items {
 		at.Generation, at.Pack = f.Generation, pack
 	}
