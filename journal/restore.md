@@ -32,6 +32,24 @@ Going on with the old tokens was never an option: a key from the lost seconds wo
 Only an operator's command claims an archive, and never a node. A node that claimed an empty one would hide a wrong mount, or a bucket that had been emptied.
 `init` fixes the last batch to read for each group, so that three replicas which bootstrap at different times begin alike.
 
+## "Known until" overstated the archive
+
+That time was the last seal of the group furthest behind. Under load, the drill got six incomplete certificates for roots whose final ones it had been served before then.
+Rows are in the batch at once, but a certificate is not. Its signature is stored a second after it is served, or up to 6 s if that node dies, and a pack and a note follow.
+
+Noting the evidence at once would not do, since only the lost key can sign it again. Storing the signature before serving would add a log round to every certificate.
+So the stream queues each final epoch and each amendment until its copy is noted, and a batch claims nothing after the oldest. The first copy of a late archive had the same fault.
+The price is that a certificate which nobody fetches holds the time back by up to 7 s, and one that can never be signed holds it for good.
+
+## Blocks and observe mode
+
+- A shard that had never had a root counted as empty when its stream began, so its earlier blocks were never noted.
+- Shards are restored to different moments. One could lack a block that `ListBlocks` showed from another, and create the root. Each shard now also reads
+  the others' batches from 10 s before its own last one. Reading all their notes would multiply a restore's time by the number of shards.
+- Incomplete certificates lacked `observed`. The marks are now in the stream. They go only into certificates, since the new control group numbers its periods afresh.
+
+The control group has no stream, so its webhooks, providers and observe mode are lost, and the restore says so.
+
 ## A start waits 2 s for the archive, and no longer
 
 Refusing to serve until the store answers would catch every rollback. It would also let a store's outage stop revokes after any restart.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"maps"
 	"slices"
 	"time"
 
@@ -128,6 +129,13 @@ func writeRestored(w io.Writer, from *generations.Origin) {
 	say(w, "Restored from the cluster %s, whose history is known until %s.", from.Cluster, timeText(from.KnownUntilMs))
 	say(w, "All its roots have ended, and its tokens and API keys work no more. Those that had no certificate")
 	say(w, "are forced, and get an incomplete one: see `rootfence root list --state forced`.")
+	say(w, "Webhooks, identity providers and observe mode are not restored, so set them up again.")
+	say(w, "Blocks are, but one from after that time may be missing, so check `rootfence blocks` first.")
+	for _, group := range slices.Sorted(maps.Keys(from.Batches)) {
+		if from.Batches[group][1] == 0 {
+			say(w, "Nothing of %s had reached the archive, so all its rows and state are lost.", group)
+		}
+	}
 	say(w, "")
 }
 

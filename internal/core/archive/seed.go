@@ -21,6 +21,35 @@ type Past struct {
 	// Trust has that generation's keys, and Signer is who signs the group's batches.
 	Trust  *certificate.Trust
 	Signer string
+	// Peers has the past of the other groups that got copies of some of this one's changes.
+	Peers []Past
+}
+
+// copyMs is how long a change may take to be copied from one group to its peers.
+const copyMs = 10_000
+
+// EachLaterNote visits the notes that the peers made after this group's last batch, or shortly before it.
+func (p *Past) EachLaterNote(visit func(Note) error) error {
+	own, err := p.OpenSigned(p.Last, p.Trust, p.Signer)
+	if err != nil {
+		return err
+	}
+	for _, peer := range p.Peers {
+		oldest := max(peer.First, 1)
+		for peer.First = peer.Last + 1; peer.First > oldest; peer.First-- {
+			batch, err := peer.OpenSigned(peer.First-1, peer.Trust, peer.Signer)
+			if err != nil {
+				return err
+			}
+			if batch.Info.TimeMs < own.Info.TimeMs-copyMs {
+				break
+			}
+		}
+		if err := peer.EachNote(visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readAhead is how many batches a restore reads at a time.

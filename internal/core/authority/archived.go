@@ -31,7 +31,9 @@ const (
 )
 
 const (
-	rootsPrefix = 'r'
+	rootsPrefix  = 'r'
+	blocksPrefix = 'b'
+	marksPrefix  = 'V'
 	// maxWanted bounds the epochs that wait to be recalled.
 	maxWanted = 256
 )
@@ -105,6 +107,7 @@ func (m *machine) noteRecord(root ident.Root, record *pb.RootRecord) {
 			Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers,
 			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
 			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
+			EndingsBefore: record.EndingsBefore, Observed: record.Observed,
 		})
 	}
 }
@@ -142,7 +145,8 @@ func (m *machine) isCopied(root ident.Root) bool {
 }
 
 func (m *machine) applyArchive(e *pb.ArchiveEntry) {
-	m.stream.Apply(e, m.counters.Get(liveRootsKey) == nil, m.noteAgain)
+	empty := m.counters.Get(liveRootsKey) == nil && len(m.blocks.standing) == 0 && len(m.observed.Services) == 0
+	m.stream.Apply(e, empty, m.noteAgain)
 	for _, a := range e.Roots {
 		m.takeCopy(a)
 	}

@@ -112,7 +112,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		feeds:          openFeeds(state, 'f'),
 		reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
 		expiries:       openExpiries(state, 'x'),
-		blocks:         openBlocks(state, 'b'),
+		blocks:         openBlocks(state, blocksPrefix),
 		audit:          audit.Open(state),
 		history:        openHistoryIndex(state),
 		outbox:         openOutbox(state),
@@ -121,7 +121,8 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		signatures:     openSignatures(state),
 	}
 	m.openReserve()
-	m.stored, m.stream = state, archive.OpenStream(state, append(m.audit.Tables(), m.history.terms, m.blocks)...)
+	mirrored := append(m.audit.Tables(), m.history.terms, m.blocks, m.observed.table)
+	m.stored, m.stream = state, archive.OpenStream(state, mirrored...)
 	return m
 }
 

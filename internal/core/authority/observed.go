@@ -21,7 +21,7 @@ type observedMarks struct {
 }
 
 func openObservedMarks(state store.Reader) observedMarks {
-	o := observedMarks{table: store.NewTable[pb.ObservedMarks](state, 'V', 1)}
+	o := observedMarks{table: store.NewTable[pb.ObservedMarks](state, marksPrefix, 1)}
 	if o.ObservedMarks = o.table.Get(marksKey); o.ObservedMarks == nil {
 		o.ObservedMarks = &pb.ObservedMarks{Services: map[string]*pb.ObservedMark{}}
 	}

@@ -37,6 +37,8 @@ type past struct {
 	// newest has the root ids with more than one epoch, and forced the tombstones whose revoke was forced.
 	newest map[string]uint32
 	forced map[ident.Root]bool
+	// observed goes only into the certificates, since the new generation begins with no service in observe mode.
+	observed observedMarks
 }
 
 // Restore fills the empty store of a new generation's shard. Every epoch has ended in it. One whose certificate
@@ -45,6 +47,7 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 	p := &past{
 		Seeder: archive.Seeder{DB: db}, unfinished: map[ident.Root]*unfinished{},
 		newest: map[string]uint32{}, forced: map[ident.Root]bool{},
+		observed: observedMarks{ObservedMarks: &pb.ObservedMarks{}},
 	}
 	if err := from.EachNote(p.take); err != nil {
 		return err
@@ -57,6 +60,9 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 	for _, service := range layout.Proto.Services {
 		m.routes.Put(service.Name, routeOf(layout, service.Name))
 	}
+	if err := from.EachLaterNote(m.takeLaterBlock); err != nil {
+		return err
+	}
 	for name, epoch := range p.newest {
 		m.counters.Put(string(ident.NewRoot(name, 0)), &pb.Counter{Value: uint64(epoch)})
 	}
@@ -64,7 +70,11 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 		m.unacknowledged.add(root)
 	}
 	for i, root := range slices.Sorted(maps.Keys(p.unfinished)) {
-		m.lose(root, p.unfinished[root], from)
+		u := p.unfinished[root]
+		if u.record.Loss == nil {
+			u.record.Observed = p.observed.during(u.record)
+		}
+		m.lose(root, u, from)
 		delete(p.unfinished, root)
 		if (i+1)%lostPerCheckpoint == 0 {
 			if err := archive.Save(db, m.Checkpoint()); err != nil {
@@ -83,7 +93,24 @@ const restoreActor = "restore"
 
 var errMalformedNote = errors.New("a note of a root is malformed")
 
+// takeLaterBlock keeps a block that reached the archive only in another shard's stream. Without it, ListBlocks
+// would show a block that this shard does not enforce.
+func (m *machine) takeLaterBlock(note archive.Note) error {
+	if note.Kind != blocksPrefix {
+		return nil
+	}
+	block := &pb.BlockRecord{}
+	if proto.Unmarshal(note.Value, block) != nil || len(block.Labels) == 0 {
+		return errors.New("a note of a block is malformed")
+	}
+	m.blocks.keep(block)
+	return nil
+}
+
 func (p *past) take(note archive.Note) error {
+	if note.Kind == marksPrefix {
+		return proto.Unmarshal(note.Value, p.observed.ObservedMarks)
+	}
 	if note.Kind < 'A' || note.Kind > 'Z' {
 		return p.Write(note)
 	}

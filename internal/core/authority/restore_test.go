@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // objects is an archive.Store in memory.
@@ -99,6 +100,11 @@ func (g archivingRig) restore(root ident.Root) (m *machine, knownUntilMs int64) 
 	db, err := store.NewMemory().Open("state")
 	g.want(err, "")
 	past := g.past(s)
+	for _, other := range g.shards {
+		if other != s {
+			past.Peers = append(past.Peers, *g.past(other))
+		}
+	}
 	g.want(Restore(db, g.layout, s.spec, past, "next"), "")
 	return openMachine(Config{}, s.spec, db), past.Loss.KnownUntilMs
 }
@@ -152,5 +158,62 @@ func TestARestoreHasEveryCertificateFromBeforeItsKnownTime(t *testing.T) {
 				t.Errorf("the archive has every certificate, and is said to be %d ms behind", behindMs)
 			}
 		})
+	}
+}
+
+func TestARestoredShardEnforcesEveryBlockInTheArchive(t *testing.T) {
+	labels := map[string]string{"user": "ada"}
+	block := func(g archivingRig, shards ...int) {
+		for _, shard := range shards {
+			_, err := g.ask(g.nameIn("run", shard), &pb.BlockRecord{Labels: labels, Stands: true, Revision: 1})
+			g.want(err, "")
+		}
+	}
+	for name, story := range map[string]func(archivingRig){
+		"from before the archive, on shards without roots": func(g archivingRig) {
+			block(g, 0, 1)
+			g.beginArchiving()
+			g.pass(20 * time.Second)
+		},
+		"that only the other shard has uploaded": func(g archivingRig) {
+			g.beginArchiving()
+			before := maps.Clone(g.config.Store.(objects))
+			block(g, 0, 1)
+			g.pass(20 * time.Second)
+			maps.DeleteFunc(g.config.Store.(objects), func(name string, _ []byte) bool {
+				return before[name] == nil && strings.Contains(name, g.layout.Shards[0].Name)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newArchivingRig(t)
+			story(g)
+			restored, _ := g.restore(g.nameIn("run", 0))
+			g.want(restored.blocks.check("run", labels), reason.Forbidden)
+		})
+	}
+}
+
+func TestALostEpochNamesTheServicesThatWereObserved(t *testing.T) {
+	g := newArchivingRig(t)
+	mark := func(ended bool) {
+		_, err := g.ask(g.nameIn("run", 0), &pb.MarkObserved{Service: "mail", Period: 1, Ended: ended})
+		g.want(err, "")
+	}
+	mark(false)
+	g.beginArchiving()
+	during := g.root(issuer, "during", 0)
+	mark(true)
+	after := g.root(issuer, "after", 0)
+	g.pass(5 * time.Second)
+	restored, _ := g.restore(during)
+	if got := restored.root(during).Observed; !slices.Equal(got, mail) {
+		t.Errorf("an epoch that ran in observe mode has %v", got)
+	}
+	if got := restored.root(after).Observed; len(got) > 0 {
+		t.Errorf("an epoch that began later has %v", got)
+	}
+	if marks := restored.observed.Services; len(marks) > 0 {
+		t.Errorf("the new generation has the marks %v", marks)
 	}
 }

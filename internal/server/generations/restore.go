@@ -141,18 +141,26 @@ func Seeds(ctx context.Context, c *config.Node) (func(*topology.Group, store.DB)
 	if record.Cluster != c.Map.Proto.ClusterId || from == nil {
 		return nil, errTaken(record)
 	}
-	return func(g *topology.Group, db store.DB) error {
-		if !from.restores(g) {
-			return nil
-		}
-		past := &archive.Past{
+	pastOf := func(g *topology.Group) *archive.Past {
+		return &archive.Past{
 			Folder: folder{objects, from.Generation}.group(g.Name),
 			First:  from.Batches[g.Name][0], Last: from.Batches[g.Name][1], RestoredMs: from.RestoredMs,
 			Loss:  &pb.Loss{Cluster: from.Cluster, Generation: from.Generation, KnownUntilMs: from.KnownUntilMs},
 			Trust: c.Keys.Trust.Earlier, Signer: archive.SignerOf(g),
 		}
+	}
+	return func(g *topology.Group, db store.DB) error {
+		if !from.restores(g) {
+			return nil
+		}
+		past := pastOf(g)
 		if g.Kind == topology.KindSink {
 			return sink.Restore(db, past, c.Map.Proto.Generation)
+		}
+		for _, shard := range c.Map.Shards {
+			if shard.Name != g.Name {
+				past.Peers = append(past.Peers, *pastOf(shard))
+			}
 		}
 		_, keyID := c.Keys.Signers(certificate.Authority)
 		return authority.Restore(db, c.Map, g, past, keyID)
