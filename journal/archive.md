@@ -81,7 +81,9 @@ A second run, on busier cores, had p99s of 32 and 42 ms.
 - A root seemed free to leave when the carriers born under it had ended. One that was rebound through it still needs its rows, and so does a carrier that
   gives up a permit after the fence. Both are mutants now (`DROP_HELD`, `TOMBSTONE_FORGETS_GRANTS`).
 - The simulator's check that replicas catch up assumed a log that stops growing. With an archive, a leader seals a batch every few seconds for ever.
-  One seed in 2,000 then sent snapshots without end, since it had drawn a leader that may keep no log for them. Seeds with an archive now keep 1 KiB or more.
+  One seed in 2,000 then sent snapshots without end, since it had drawn a leader that may keep no log for them. The draw got the blame at first, and was narrowed.
+  But that leader dropped the entries after a snapshot which it was itself sending. It now keeps 4 KiB of them even with no room, and the draw is as it was.
+  The defaults keep 2 MiB always and 2 GiB for snapshots, so the archive's own entries never starved a real one. Traffic of more than 2 GiB during each transfer still can.
 - Reading the archive's claim before each write seemed to rule out an unmounted directory. The independent check unmounted one between the two. The pack went to
   the node's own disk and read back whole, and three roots lost their rows. The claim is now read after the write too.
 - The first runs against SeaweedFS timed out, and its growing of volumes got the blame. A new server takes one write, and then holds a later one until it is 15 s old.

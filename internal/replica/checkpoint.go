@@ -22,6 +22,8 @@ const (
 	// snapshotHoldFactor raises Tuning.CatchUpBytes for a member that is catching up.
 	// Cutting off the entries that follow its snapshot would only start another.
 	snapshotHoldFactor = 4
+	// minSnapshotHold may follow a member's snapshot even if the node has no room, since a log may never be idle.
+	minSnapshotHold = 4 << 10
 	// maxLogSegments of the shared log may follow a group's oldest unsaved entry before the group checkpoints.
 	// A start reads the whole log, so this bounds its time, whatever the other groups' rate was.
 	maxLogSegments = 24
@@ -184,8 +186,12 @@ func (r *replica) compact() {
 		if r.now-p.heard < transferTimeout {
 			factor = snapshotHoldFactor
 		}
+		room := spare(factor)
+		if has != 0 && has == p.snapshot {
+			room = max(room, minSnapshotHold)
+		}
 		if r.log.base() <= has && has < keepAfter {
-			if needed := weightAfter(has); needed <= spare(factor) {
+			if needed := weightAfter(has); needed <= room {
 				keepAfter, held = has, needed
 			}
 		}

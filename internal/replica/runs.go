@@ -37,6 +37,8 @@ type peer struct {
 	appendedAt Instant
 	// fitSince is when it began to keep up with this leader, or 0.
 	fitSince Instant
+	// snapshot is the index of the last one that this replica began to send it.
+	snapshot uint64
 }
 
 // nonce is never 0, which means none.

@@ -74,6 +74,7 @@ func (sender *snapshotSender) begin(to topology.NodeID) {
 		s.ended = s.ended || s.to == to
 	}
 	r.logger.Info("sending a snapshot", "to", to, "index", r.saved.index)
+	r.peer(to).snapshot = r.saved.index
 	s := &outgoingSnapshot{to: to, run: r.peer(to).run, view: r.stores.main.Snapshot(), answered: r.now}
 	sender.transfers = append(sender.transfers, s)
 	sender.readChunk(s, &chunk{transfer: r.node.nonce()})

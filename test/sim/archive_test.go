@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
@@ -32,6 +33,7 @@ func TestArchiveScripts(t *testing.T) {
 		{"a revoke meets an archived root while the store is down", three, revokeMeetsAnArchivedRoot},
 		{"a carrier outlives the root that has its rows", three, carrierOutlivesARoot},
 		{"a deposed shard asks for an archived root's leaf", three, leafOfAnArchivedRoot},
+		{"nobody signs a certificate", three, nobodySignsACertificate},
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
@@ -44,6 +46,33 @@ func TestArchiveScripts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A root that cannot leave yet is put off again and again, so its shard's log never stops. Each snapshot
+// outlasts a checkpoint, and the leader has no room for members that lag.
+func TestSnapshotScriptsWithAnArchive(t *testing.T) {
+	t.Parallel()
+	plan := func(s script) plan {
+		p := s.plan()
+		p.archive.after = 100 * ms
+		p.tuning.TailBytes, p.tuning.CatchUpBytes, p.tuning.CheckpointAge, p.tuning.ChunkBytes = 0, 0, 50*ms, 16
+		p.shards[0], p.latency = three, 3*ms
+		return p
+	}
+	runScriptsOn(t, plan, []script{{"a member was away", three, func(w *world) {
+		root, carrier := w.agent()
+		w.rebind(w.rootIn(1), carrier)
+		w.archive(root)
+		w.node(3).crash(false)
+		w.sleep(3 * time.Second)
+		const installed = "log: installed a snapshot"
+		before := w.counts[installed]
+		w.node(3).start()
+		w.sleep(5 * time.Second)
+		if n := w.counts[installed] - before; n != 1 {
+			history.Violate(history.Progress, "a member that needed one snapshot has got %d", n)
+		}
+	}}})
 }
 
 func (w *world) storeIsDown(down bool) {
@@ -155,5 +184,19 @@ func leafOfAnArchivedRoot(w *world) {
 	request := &pb.Deliver{Shard: uint32(w.shard(root.ID)), Wanted: [][]byte{[]byte(root.ID)}}
 	if leaves := insist(w, w.paymentService().ID, request).Leaves; len(leaves) > 0 {
 		history.Violate(history.P4, "the partition has signed a leaf of %s without its rows", root)
+	}
+}
+
+// It could have been served, and a restore would not have it.
+func nobodySignsACertificate(w *world) {
+	root, _ := w.agent()
+	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() })
+	w.sleep(time.Second)
+	finalMs := w.node(6).process.WallTime().UnixMilli()
+	w.sleep(8 * time.Second)
+	last, err := w.folderOf(w.layout.Shards[0]).Newest(w.trust, certificate.Authority)
+	if err != nil || last.TimeMs <= finalMs || last.KnownUntilMs > finalMs {
+		history.Violate(history.P4, "the archive lacks a certificate of %d, and its last batch says %v (%v)",
+			finalMs, last, err)
 	}
 }

@@ -56,8 +56,6 @@ func Run(seed uint64, log io.Writer) Report {
 	p.grows = seed >= FirstGrowingSeed
 	if seed >= FirstArchivingSeed {
 		p.archive, p.grows = drawArchivePlan(random), seed%4 == 0
-		// A leader with an archive never stops making entries. If it may keep none, no snapshot is ever recent enough.
-		p.tuning.CatchUpBytes = max(p.tuning.CatchUpBytes, 1<<10)
 	}
 	report := play(p, random, log, (*world).storm)
 	if report.Failure != nil {

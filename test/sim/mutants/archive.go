@@ -38,6 +38,12 @@ var archiveMutants = []mutant{
 	{"SWEEP_SKIPS_UNSAVED", []edit{
 		{archive + "sweep.go", "entry.SweptFrom = next.from", "entry.SweptFrom = w.host.Stream.Open()"},
 	}},
+	{"KNOWN_UNTIL_THE_SEAL", []edit{
+		{archive + "stream.go", "KnownUntilMs: s.knownUntilMs()", "KnownUntilMs: s.state.TimeMs"},
+	}},
+	{"SNAPSHOT_HOLDS_NOTHING", []edit{
+		{"internal/replica/checkpoint.go", "room = max(room, minSnapshotHold)", ""},
+	}},
 	{"RESTORE_REVIVES", []edit{
 		{shard + "restore.go", "record.Cut.Packed, record.Loss = true, cmp.Or(record.Loss, from.Loss)",
 			"record.Loss, record.Cut = from.Loss, nil"},
