@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 

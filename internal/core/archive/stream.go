@@ -193,8 +193,9 @@ func (s *Stream) seal() {
 	s.saveOpen()
 	s.state.Sealed++
 	s.table.Put(partKey(infoPart, s.state.Sealed), store.Encode(&pb.BatchInfo{
-		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownUntilMs(), RestoreFrom: s.state.RestoreFrom,
-		NotesBytes: uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
+		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownUntilMs(),
+		RestoreFrom: s.state.RestoreFrom,
+		NotesBytes:  uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
 	}))
 	s.notes, s.rows = make([]byte, 0, len(s.notes)*9/8), make([]byte, 0, len(s.rows)*9/8)
 }
