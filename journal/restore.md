@@ -58,6 +58,7 @@ So a node serves after 2 s, and stops as soon as the store shows a rollback. Dis
 ## Figures
 
 From the drill, which kills every node after its audit and restores from a directory. Single runs, on 18 cores.
+The last column counts from the last seal, so it leaves out the certificates that had not yet been packed.
 
 | the lost cluster | serving after | unknown |
 |---|--:|--:|
