@@ -34,17 +34,21 @@ const unvoidableWarning = "a permit stays open, and the resolver will not take i
 
 var errStillAtWork = errors.New("the upstream has not finished with the attempt")
 
+// Resting is a Resolver that at times can decide nothing. RunResolver does not poll the sink then.
+type Resting interface {
+	IsResting() bool
+}
+
 // RunResolver settles the service's due permits until ctx ends: those whose holder has fallen silent, and
 // those that a revoke waits for, if they were admitted as voidable. Every process of a service may run it.
 //
 // It polls five times a second and at each fence, resolves up to 256 permits at once, and gives
 // each 5 s. It repeats at most ten questions a second for one root, and more only as its permits settle.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
-	g.hasResolver.Store(true)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	listings, done := make(chan []*apiv1.Permit), make(chan resolved, maxResolving)
-	workers.Go(func() { g.poll(ctx, listings) })
+	workers.Go(func() { g.poll(ctx, resolver, listings) })
 	plan := schedule{running: map[string]bool{}, setbacks: map[string]setback{}}
 	for {
 		select {
@@ -64,8 +68,15 @@ func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 	}
 }
 
-func (g *Guard) poll(ctx context.Context, listings chan<- []*apiv1.Permit) {
+func (g *Guard) poll(ctx context.Context, resolver Resolver, listings chan<- []*apiv1.Permit) {
+	resting, canRest := resolver.(Resting)
 	for failing := false; ; {
+		for canRest && resting.IsResting() {
+			if !pause.For(ctx, pollInterval) {
+				return
+			}
+		}
+		g.hasResolver.Store(true)
 		began := time.Now()
 		permits, _, err := g.list(ctx, &apiv1.ListPermitsRequest{
 			DueOnly: true, VoidableOnly: true, WaitMs: uint32(pollInterval.Milliseconds()),

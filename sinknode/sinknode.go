@@ -10,8 +10,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/node"
 	"github.com/rootfence/rootfence/service"
@@ -30,6 +33,8 @@ type Service struct {
 	Listens bool
 	// Proxy is the configuration's "proxy", or nil.
 	Proxy *ProxySettings
+	// Settings returns what `rootfence service set` has set, or nil. It is for httpguard.Config.
+	Settings func() *apiv1.ProxySettings
 }
 
 // ProxySettings has lists of headers and parameters, and PublicURL. They mean what they do in httpguard.Config.
@@ -59,7 +64,9 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 	if err != nil {
 		return err
 	}
+	var cache atomic.Pointer[control.Cache]
 	services := node.Services{
+		Watch:     cache.Store,
 		Atomic:    map[string]service.Atomic{},
 		Upstreams: map[string]guard.Upstream{},
 		Handlers:  map[string]func(*guard.Guard) http.Handler{},
@@ -70,6 +77,12 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 			Name: listed.Name, External: listed.External, Handler: listed.Handler, Upstream: listed.Upstream,
 			Resolver: listed.Resolver, CredentialFile: listed.CredentialFile, Listens: listed.Listen != "",
 			Proxy: listed.Proxy,
+			Settings: func() *apiv1.ProxySettings {
+				if running := cache.Load(); running != nil {
+					return control.FindSettings(running.State(), listed.Name)
+				}
+				return nil
+			},
 		}
 		code, err := implement(s)
 		if err == nil {

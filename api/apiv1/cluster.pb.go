@@ -2871,7 +2871,7 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/webhooks.proto\"\x0f\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\x0f\n" +
 	"\rGetMapRequest\"\x91\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
@@ -3112,7 +3112,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xf3\x0e\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xc4\x0f\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -3132,7 +3132,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12H\n" +
 	"\vGrowService\x12 .rootfence.v1.GrowServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
-	"\aDeclare\x12\x1c.rootfence.v1.DeclareRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
+	"\aDeclare\x12\x1c.rootfence.v1.DeclareRequest\x1a\x17.rootfence.v1.MapChange\x12O\n" +
+	"\n" +
+	"SetService\x12\x1f.rootfence.v1.SetServiceRequest\x1a .rootfence.v1.SetServiceResponse\x12D\n" +
 	"\tCreateKey\x12\x1e.rootfence.v1.CreateKeyRequest\x1a\x17.rootfence.v1.KeyChange\x12D\n" +
 	"\tRevokeKey\x12\x1e.rootfence.v1.RevokeKeyRequest\x1a\x17.rootfence.v1.KeyChange\x12J\n" +
 	"\n" +
@@ -3201,16 +3203,18 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	nil,                             // 40: rootfence.v1.GetMapResponse.LeadersEntry
 	nil,                             // 41: rootfence.v1.NodeStatus.UnfencedRequestsEntry
 	(*commonv1.Declarations)(nil),   // 42: rootfence.v1.Declarations
-	(*SetWebhookRequest)(nil),       // 43: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 44: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 45: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 46: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 47: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 48: rootfence.v1.ListProvidersRequest
-	(*WebhookChange)(nil),           // 49: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 50: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 51: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 52: rootfence.v1.ListProvidersResponse
+	(*SetServiceRequest)(nil),       // 43: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 44: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 45: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 46: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 47: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 48: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 49: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 50: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 51: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 52: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 53: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 54: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
@@ -3254,42 +3258,44 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	28, // 38: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
 	29, // 39: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
 	30, // 40: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	35, // 41: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	39, // 42: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	43, // 43: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	44, // 44: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	45, // 45: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	46, // 46: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	47, // 47: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	48, // 48: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	31, // 49: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	1,  // 50: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 51: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 52: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	19, // 53: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	38, // 54: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 55: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	21, // 56: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	33, // 57: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	33, // 58: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	33, // 59: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	33, // 60: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	33, // 61: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	33, // 62: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	33, // 63: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	33, // 64: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	33, // 65: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	36, // 66: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	36, // 67: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	49, // 68: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	49, // 69: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	50, // 70: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	51, // 71: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	51, // 72: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	52, // 73: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	32, // 74: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	50, // [50:75] is the sub-list for method output_type
-	25, // [25:50] is the sub-list for method input_type
+	43, // 41: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	35, // 42: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	39, // 43: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	44, // 44: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	45, // 45: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	46, // 46: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	47, // 47: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	48, // 48: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	49, // 49: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	31, // 50: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	1,  // 51: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	11, // 52: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	14, // 53: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	19, // 54: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	38, // 55: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	9,  // 56: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	21, // 57: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	33, // 58: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	33, // 59: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	33, // 60: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	33, // 61: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	33, // 62: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	33, // 63: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	33, // 64: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	33, // 65: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	33, // 66: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	50, // 67: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	36, // 68: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	36, // 69: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	51, // 70: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	51, // 71: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	52, // 72: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	53, // 73: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	53, // 74: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	54, // 75: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	32, // 76: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	51, // [51:77] is the sub-list for method output_type
+	25, // [25:51] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -3301,6 +3307,7 @@ func file_rootfence_v1_cluster_proto_init() {
 		return
 	}
 	file_rootfence_v1_providers_proto_init()
+	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	file_rootfence_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}

@@ -35,6 +35,7 @@ const (
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
 	Cluster_GrowService_FullMethodName     = "/rootfence.v1.Cluster/GrowService"
 	Cluster_Declare_FullMethodName         = "/rootfence.v1.Cluster/Declare"
+	Cluster_SetService_FullMethodName      = "/rootfence.v1.Cluster/SetService"
 	Cluster_CreateKey_FullMethodName       = "/rootfence.v1.Cluster/CreateKey"
 	Cluster_RevokeKey_FullMethodName       = "/rootfence.v1.Cluster/RevokeKey"
 	Cluster_SetWebhook_FullMethodName      = "/rootfence.v1.Cluster/SetWebhook"
@@ -75,6 +76,8 @@ type ClusterClient interface {
 	// Returns when the map has changed. GetHealth shows when the new partitions have started.
 	GrowService(ctx context.Context, in *GrowServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
 	Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error)
+	// Changes a running reverse proxy.
+	SetService(ctx context.Context, in *SetServiceRequest, opts ...grpc.CallOption) (*SetServiceResponse, error)
 	CreateKey(ctx context.Context, in *CreateKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
 	RevokeKey(ctx context.Context, in *RevokeKeyRequest, opts ...grpc.CallOption) (*KeyChange, error)
 	// Returns when every shard queues events for it.
@@ -256,6 +259,16 @@ func (c *clusterClient) Declare(ctx context.Context, in *DeclareRequest, opts ..
 	return out, nil
 }
 
+func (c *clusterClient) SetService(ctx context.Context, in *SetServiceRequest, opts ...grpc.CallOption) (*SetServiceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetServiceResponse)
+	err := c.cc.Invoke(ctx, Cluster_SetService_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) CreateKey(ctx context.Context, in *CreateKeyRequest, opts ...grpc.CallOption) (*KeyChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(KeyChange)
@@ -375,6 +388,8 @@ type ClusterServer interface {
 	// Returns when the map has changed. GetHealth shows when the new partitions have started.
 	GrowService(context.Context, *GrowServiceRequest) (*MapChange, error)
 	Declare(context.Context, *DeclareRequest) (*MapChange, error)
+	// Changes a running reverse proxy.
+	SetService(context.Context, *SetServiceRequest) (*SetServiceResponse, error)
 	CreateKey(context.Context, *CreateKeyRequest) (*KeyChange, error)
 	RevokeKey(context.Context, *RevokeKeyRequest) (*KeyChange, error)
 	// Returns when every shard queues events for it.
@@ -443,6 +458,9 @@ func (UnimplementedClusterServer) GrowService(context.Context, *GrowServiceReque
 }
 func (UnimplementedClusterServer) Declare(context.Context, *DeclareRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method Declare not implemented")
+}
+func (UnimplementedClusterServer) SetService(context.Context, *SetServiceRequest) (*SetServiceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetService not implemented")
 }
 func (UnimplementedClusterServer) CreateKey(context.Context, *CreateKeyRequest) (*KeyChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKey not implemented")
@@ -780,6 +798,24 @@ func _Cluster_Declare_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_SetService_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetServiceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetService(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetService_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetService(ctx, req.(*SetServiceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_CreateKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateKeyRequest)
 	if err := dec(in); err != nil {
@@ -1012,6 +1048,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Declare",
 			Handler:    _Cluster_Declare_Handler,
+		},
+		{
+			MethodName: "SetService",
+			Handler:    _Cluster_SetService_Handler,
 		},
 		{
 			MethodName: "CreateKey",

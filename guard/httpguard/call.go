@@ -67,13 +67,13 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	}
 	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
-		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Voidable: h.Resolver != nil,
-		Distinct: c.keyless,
+		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Distinct: c.keyless,
+		Voidable: h.resolver != nil || h.jobs != nil, VoidScope: h.voidScope(c.keyless),
 		// The query stays out of the ledger, since it may hold personal data.
 		Operation: r.Method + " " + r.URL.EscapedPath(),
 	}
 	if c.keyless {
-		c.effect.Key, c.effect.VoidScope = rand.Text(), keylessScope
+		c.effect.Key = rand.Text()
 	}
 	c.body, c.refusal = h.newBody(r, c), h.prepare(r, c)
 	if c.keyless && c.refusal != nil {

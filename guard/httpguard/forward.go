@@ -2,6 +2,7 @@ package httpguard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,8 +18,12 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
-// timePerByte is added to the timeout for each byte of the request and the answer: a second for each MiB.
-const timePerByte = time.Second >> 20
+const (
+	// timePerByte is added to the timeout for each byte of the request and the answer: a second for each MiB.
+	timePerByte = time.Second >> 20
+	// readGrace is how long a read's answer may flow on once it is unwanted.
+	readGrace = time.Minute
+)
 
 var (
 	errTimeout = errors.New("the upstream took too long")
@@ -45,8 +50,10 @@ type exchange struct {
 	storing      sync.Mutex
 	evicted      bool
 
-	timeout  *time.Timer
-	deadline time.Time
+	timeout         *time.Timer
+	began, deadline time.Time
+	// cutOff ends an answer that flows on although its agent has gone, or a revoke waits for it.
+	cutOff time.Time
 	// skip and keep are the part of the body that the agent is still to get. received counts all of it.
 	skip, keep, received int64
 }
@@ -59,8 +66,9 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	allowed := x.Proxy.timeout + time.Duration(x.call.body.Size())*timePerByte
-	x.deadline, x.timeout = time.Now().Add(allowed), time.AfterFunc(allowed, func() { cancel(errTimeout) })
+	allowed := x.rules.timeout + time.Duration(x.call.body.Size())*timePerByte
+	x.began = time.Now()
+	x.deadline, x.timeout = x.began.Add(allowed), time.AfterFunc(allowed, func() { cancel(errTimeout) })
 	defer x.timeout.Stop()
 	defer x.relay.cancelUnlessBegun()
 
@@ -85,12 +93,15 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 		return guard.Result{Kind: guard.NoAnswer}, nil
 	}
 	result := guard.Result{Kind: kind, Status: response.StatusCode}
+	if result.Kind == guard.Started {
+		result.ExternalRef = x.jobRef()
+	}
 	if x.call.keyless {
 		return result, nil
 	}
 	result.Body = x.answer.kept()
 	if result.Kind == guard.Started {
-		result.ExternalRef = startedRef
+		result.ExternalRef = cmp.Or(result.ExternalRef, startedRef)
 	}
 	return result, nil
 }
@@ -177,8 +188,8 @@ func (x *exchange) prepareHead(response *http.Response) (err error) {
 // Write takes the next part of the masked body.
 func (x *exchange) Write(p []byte) (int, error) {
 	x.received += int64(len(p))
-	if x.received > spool.Small && x.received <= MaxBody {
-		x.timeout.Reset(time.Until(x.deadline) + time.Duration(x.received)*timePerByte)
+	if x.received <= MaxBody {
+		x.extend()
 	}
 	skipped := min(x.skip, int64(len(p)))
 	kept := min(x.keep, int64(len(p))-skipped)
@@ -191,6 +202,25 @@ func (x *exchange) Write(p []byte) (int, error) {
 	}
 	x.relay.notify()
 	return len(p), nil
+}
+
+// extend gives an answer that flows more time. One that nobody wants gets only so much,
+// since a subscription never ends, and would keep its place and hold up a revoke for good.
+func (x *exchange) extend() {
+	now := time.Now()
+	// Watching for a fence costs a call, which a quick answer need not make.
+	if x.cutOff.IsZero() && now.Sub(x.began) > relayAfter &&
+		(x.relay.r.Context().Err() != nil || x.fenced().Err() != nil) {
+		x.cutOff = now.Add(max(x.rules.timeout, DefaultTimeout))
+		if x.call.effect.Read {
+			x.cutOff = now.Add(readGrace)
+		}
+	}
+	left := max(x.deadline.Sub(now), x.rules.timeout)
+	if !x.cutOff.IsZero() {
+		left = min(left, x.cutOff.Sub(now))
+	}
+	x.timeout.Reset(left + time.Duration(x.received)*timePerByte)
 }
 
 // store adds to the answer. With no room it goes at the agent's speed, and keeps only what the agent has yet to get.
@@ -209,7 +239,7 @@ func (x *exchange) store(part []byte) error {
 	if !errors.Is(err, spool.ErrNoRoom) {
 		return err
 	}
-	deadline := x.deadline.Add(time.Duration(x.received)*timePerByte - x.Proxy.timeout/2)
+	deadline := x.deadline.Add(time.Duration(x.received)*timePerByte - x.rules.timeout/2)
 	patience, cancel := context.WithDeadline(x.fenced(), deadline)
 	defer cancel()
 	if !x.relay.catchUp(patience, body.Size()) {

@@ -1,8 +1,10 @@
 package httpguard
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -75,10 +77,11 @@ type headerRules struct {
 	// allowedByOwner includes varying.
 	allowedByOwner, varying names
 	credential              *outbound.Credential
+	service                 string
 }
 
-func newHeaderRules(allowed, varying []string, credential *outbound.Credential) (*headerRules, error) {
-	allowed = slices.Concat(allowed, varying)
+func newHeaderRules(config Config, credential *outbound.Credential) (*headerRules, error) {
+	allowed := slices.Concat(config.AllowHeaders, config.VaryingHeaders)
 	for _, entry := range allowed {
 		name := strings.TrimSuffix(entry, "*")
 		if !httpguts.ValidHeaderFieldName(name) || strings.Contains(name, "*") {
@@ -88,7 +91,10 @@ func newHeaderRules(allowed, varying []string, credential *outbound.Credential) 
 			return nil, fmt.Errorf("%s cannot be allowed, since the proxy sets or removes it; leave it out", entry)
 		}
 	}
-	return &headerRules{newNames(strings.Join(allowed, " ")), newNames(strings.Join(varying, " ")), credential}, nil
+	return &headerRules{
+		allowedByOwner: newNames(strings.Join(allowed, " ")), credential: credential, service: config.Service,
+		varying: newNames(strings.Join(config.VaryingHeaders, " ")),
+	}, nil
 }
 
 // isProxys also takes Rootfence_Attempt, which many servers read as Rootfence-Attempt.
@@ -110,6 +116,7 @@ func withHyphens(name string) string {
 // since leaving it out could make the request mean something else.
 func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 	passed := make(http.Header, len(header)+4)
+	var unknown []string
 	for name, values := range header {
 		if spelled := withHyphens(name); spelled != name && setByProxy.has(spelled) {
 			return nil, reason.Invalid.Errorf("the header %s would be lost; write it as %s", name, spelled)
@@ -124,12 +131,17 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 			continue
 		}
 		passes, err := h.passes(name, values)
-		if err != nil {
+		if errors.Is(err, errNotAllowed) {
+			unknown = append(unknown, name)
+		} else if err != nil {
 			return nil, err
 		}
 		if passes {
 			passed[name] = values
 		}
+	}
+	if unknown != nil {
+		return nil, h.refuse(unknown)
 	}
 	if len(passed["Content-Type"]) > 1 {
 		return nil, reason.Invalid.Errorf("the request has several Content-Type headers; send one")
@@ -185,8 +197,27 @@ func (h *headerRules) passes(name string, values []string) (bool, error) {
 	case leftOut.has(name):
 		return false, nil
 	}
-	return false, reason.Forbidden.Errorf("the header %.100s is not one that this proxy passes; leave it out, "+
-		"or ask the service's owner to add it to allowHeaders", name)
+	return false, errNotAllowed
+}
+
+var (
+	errNotAllowed = errors.New("the header is not allowed")
+	// plainWord is what may stand in a command. An agent chooses its headers' names, which a shell could act on.
+	plainWord = regexp.MustCompile(`^\w[\w.-]{0,99}$`)
+)
+
+// refuse names all of a request's unknown headers, so that one command allows them.
+func (h *headerRules) refuse(unknown []string) error {
+	const maxNamed = 10
+	slices.Sort(unknown)
+	unknown = unknown[:min(len(unknown), maxNamed)]
+	command := ""
+	isOdd := func(word string) bool { return !plainWord.MatchString(word) }
+	if !isOdd(h.service) && !slices.ContainsFunc(unknown, isOdd) {
+		command = fmt.Sprintf(": rootfence service set %s --allow-headers %s", h.service, strings.Join(unknown, ","))
+	}
+	return reason.Forbidden.Errorf("this proxy does not pass %.1000s; leave out each such header, "+
+		"or ask the service's owner to add it to allowHeaders%s", strings.Join(unknown, ", "), command)
 }
 
 // prepareForAgent removes what must not reach an agent from an answer's headers, and masks the rest.

@@ -10,23 +10,21 @@ package httpguard
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"sync"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
-	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 )
 
 const (
-	// DefaultTimeout is how long the upstream has for its whole answer. Each MiB of either body adds a second.
-	DefaultTimeout = time.Minute
+	// DefaultTimeout is how long the upstream has to answer, and how long its answer may pause.
+	// Each MiB of either body adds a second.
+	DefaultTimeout = 10 * time.Minute
 	// MaxBody is the longest body of a request or an answer, in bytes.
 	MaxBody = spool.Max
 
@@ -35,6 +33,11 @@ const (
 
 // Config says what a proxy protects.
 type Config struct {
+	// Service is the service's name, for the log and for the commands that errors suggest.
+	Service string
+	// Settings, if set, returns what an operator has set on top of this configuration, or nil. It is called for
+	// each request, so it must be quick, and return the same unchanged message for as long as it can.
+	Settings func() *apiv1.ProxySettings
 	// Upstream is the base URL, below which every request stays.
 	// A user and password in it are sent as Basic authentication.
 	Upstream string
@@ -59,60 +62,26 @@ type Config struct {
 
 // Proxy protects one upstream.
 type Proxy struct {
-	// Resolver is for guard.RunResolver. It is nil without a resolver URL.
+	// Resolver is for guard.RunResolver. It is nil with neither a resolver URL nor Settings.
 	Resolver guard.Resolver
 
-	upstream   *outbound.Upstream
-	bases      bases
-	headers    *headerRules
-	parameters parameterRules
-	timeout    time.Duration
-	log        *slog.Logger
-	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
-	margin int64
-
+	live     liveRules
+	log      *slog.Logger
+	refusals refusalLog
 	room     *spool.Room
-	unfenced *unfenced
 	// redirects has the requests with which clients may follow recent redirects.
 	redirects recent.Map[struct{}]
-	// buffers has values of type *[]byte that are long enough for CopyMasked.
-	buffers sync.Pool
 }
 
 // New checks the configuration and reads the credential. It connects to nothing.
 func New(config Config) (*Proxy, error) {
-	upstream, err := outbound.New(config.Upstream, config.CredentialFile, config.Log)
-	if err != nil {
-		return nil, fmt.Errorf("the upstream: %w", err)
-	}
-	if upstream.URL.RawQuery != "" {
-		return nil, errors.New("the upstream's URL has a query, which is the agents' to set; give only the base URL")
-	}
-	p := &Proxy{
-		upstream: upstream, bases: bases{upstream.URL}, timeout: cmp.Or(config.Timeout, DefaultTimeout),
-		log: cmp.Or(config.Log, slog.Default()), margin: int64(max(upstream.LongestSecret()-1, 0)),
-	}
-	p.room, p.unfenced = spool.NewRoom(p.log), newUnfenced(p.timeout)
-	p.buffers.New = func() any { return new(make([]byte, bufferSize+p.margin)) }
-	if p.headers, err = newHeaderRules(config.AllowHeaders, config.VaryingHeaders, upstream.Credential); err != nil {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	p := &Proxy{log: config.Log, room: spool.NewRoom(config.Log)}
+	if err := p.live.start(config); err != nil {
 		return nil, err
 	}
-	if p.parameters, err = newParameterRules(config.AllowParameters); err != nil {
-		return nil, err
-	}
-	if config.PublicURL != "" {
-		public, err := outbound.ParseURL(config.PublicURL)
-		if err != nil {
-			return nil, fmt.Errorf("the public URL: %w", err)
-		}
-		p.bases = append(p.bases, public)
-	}
-	if config.Resolver != "" {
-		endpoint, err := outbound.New(config.Resolver, config.CredentialFile, config.Log)
-		if err != nil {
-			return nil, fmt.Errorf("the resolver: %w", err)
-		}
-		p.Resolver = &resolver{endpoint, upstream.Credential}
+	if config.Resolver != "" || config.Settings != nil {
+		p.Resolver = &p.live
 	}
 	return p, nil
 }
@@ -121,5 +90,15 @@ func New(config Config) (*Proxy, error) {
 // has gone, so http.Server.Shutdown waits for every permit that can still be settled.
 func (p *Proxy) Handler(g *guard.Guard) http.Handler {
 	// An exchange bounds its own time, which depends on its size.
-	return &handler{Proxy: p, guard: g, effects: gate.New(g, 0)}
+	effects := gate.New(g, 0)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		current, err := p.live.current()
+		if err == nil {
+			err = (&handler{Proxy: p, rules: current, guard: g, effects: effects}).serve(w, r)
+		}
+		if err != nil {
+			p.logRefusal(r, err)
+			writeProblem(w, err)
+		}
+	})
 }

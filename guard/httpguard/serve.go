@@ -22,17 +22,12 @@ var errKeyReused = reason.KeyReused.Errorf("this key was used for a request with
 	"body or header such as Content-Range, which may have taken effect; to retry that request, send it unchanged. " +
 	"Take a new key only for a new effect. A header that changes with each try belongs in the proxy's varyingHeaders")
 
-// handler is a proxy on one guard.
+// handler is a proxy on one guard, with the rules that held when a request arrived.
 type handler struct {
 	*Proxy
+	*rules
 	guard   *guard.Guard
 	effects *gate.Gate
-}
-
-func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := h.serve(w, r); err != nil {
-		writeProblem(w, err)
-	}
 }
 
 func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {

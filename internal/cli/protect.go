@@ -22,17 +22,18 @@ func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
 		return sinknode.Implementation{}, errors.New(`a proxy is external and has a port of its own; ` +
 			`set "external" and "listener" in the cluster's description`)
 	}
-	proxy, err := newProxy(s.Upstream, s.CredentialFile, s.Resolver, s.Proxy)
+	proxy, err := newProxy(s)
 	if err != nil {
 		return sinknode.Implementation{}, err
 	}
 	return sinknode.Implementation{HTTP: proxy.Handler, Resolver: proxy.Resolver}, nil
 }
 
-func newProxy(upstream, credentialFile, resolver string, settings *config.Proxy) (*httpguard.Proxy, error) {
-	settings = cmp.Or(settings, &config.Proxy{})
+func newProxy(s sinknode.Service) (*httpguard.Proxy, error) {
+	settings := cmp.Or(s.Proxy, &config.Proxy{})
 	return httpguard.New(httpguard.Config{
-		Upstream: upstream, CredentialFile: credentialFile, Resolver: resolver,
+		Service: s.Name, Settings: s.Settings,
+		Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver,
 		AllowHeaders: settings.AllowHeaders, VaryingHeaders: settings.VaryingHeaders,
 		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,
 	})
@@ -116,7 +117,10 @@ func (f *protectFlags) addTo(spec *local.Spec) error {
 		return err
 	}
 	for _, s := range services {
-		if _, err := newProxy(s.Upstream, s.CredentialFile, s.Resolver, s.Proxy); err != nil {
+		_, err := newProxy(sinknode.Service{
+			Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver, Proxy: s.Proxy,
+		})
+		if err != nil {
 			return fmt.Errorf("protecting %s: %w", s.Name, err)
 		}
 		isStandIn := func(other local.Service) bool { return other.Name == s.Name }

@@ -14,10 +14,11 @@ import (
 )
 
 func newServiceCommand() *cobra.Command {
-	command := newParentCommand("service", "Add a protected service, grow one, or declare facts about one")
+	command := newParentCommand("service", "Add a protected service, change or grow one, or declare facts about one")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(
-		newServiceAddCommand(cluster, output), newServiceGrowCommand(cluster, output),
+		newServiceAddCommand(cluster, output), newServiceSetCommand(cluster, output),
+		newServiceGrowCommand(cluster, output),
 		newDeclareCommand(cluster, output), newServiceObserveCommand(cluster, output))
 	return command
 }

@@ -167,6 +167,9 @@ func aDeclarationEndsARevoke(s *shift) {
 		})
 	}
 	waitsFor("final-status=202", "final-status=500", "finished-within", "reads-have-no-effects")
+	s.run("revocation", "held").ends(3, `(?s)service set .*--job-url.*service declare`)
+	s.run("service", "set", "crm", "--timeout", "1m").ends(1, "crm is not a reverse proxy")
+	s.run("service", "set", "crm", "--timeout", "60").ends(1, "with its unit")
 	s.run("service", "declare", "payments", "--final-status", "500").ends(1, "an atomic service")
 	s.run("service", "declare", "crm", "--final-status", "200").ends(1, "200 is not a status that")
 	s.run("service", "declare", "crm").ends(0, "crm: nothing", "--finished-within 30s +a timeout")

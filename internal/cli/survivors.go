@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
@@ -81,6 +82,10 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 	follow := nextStep{Purpose: "To see how far it has come"}
 	others := nextStep{Purpose: "To see the other revokes, under which a shared carrier may have a call open"}
 	look := nextStep{Purpose: "To see the calls that may still land"}
+	jobs := nextStep{
+		Purpose: "If a proxy's API answers 202 for a job, have later calls followed to their end " +
+			"(do not declare that 202 final; settle the calls that are open now)",
+	}
 	declare := nextStep{
 		Purpose: "If the service's owner vouches for it, " +
 			"a key with the role operator can end such calls, now and later",
@@ -111,6 +116,9 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 				continue
 			}
 			add(&look, "permit list --due", "")
+			if wait.WouldEnd == declared.FinalStatus(declared.Accepted) {
+				add(&jobs, "service set --job-url URL --job-field FIELD --job-committed STATUS", wait.Service)
+			}
 			if wait.WouldEnd != "" {
 				add(&declare, "service declare "+declarationFlag(wait.WouldEnd), wait.Service)
 			}
@@ -130,7 +138,7 @@ func (f *clusterFlags) nextSteps(set incident.Epochs) []nextStep {
 			add(&evidence, fmt.Sprint("certificate --epoch ", r.Epoch), r.Root)
 		}
 	}
-	steps := []nextStep{repair, follow, others, look, declare, settle, abandon, holders, evidence}
+	steps := []nextStep{jobs, repair, follow, others, look, declare, settle, abandon, holders, evidence}
 	return slices.DeleteFunc(steps, func(step nextStep) bool { return len(step.Commands) == 0 })
 }
 

@@ -77,6 +77,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.growService(c.GrowService)
 	case *pb.ChangeControl_Declare:
 		return d.declare(c.Declare)
+	case *pb.ChangeControl_SetService:
+		return d.setService(c.SetService)
 	case *pb.ChangeControl_SetWebhook:
 		return d.setWebhook(c.SetWebhook)
 	case *pb.ChangeControl_RemoveWebhook:

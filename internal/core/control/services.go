@@ -77,6 +77,9 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 	if err != nil || proto.Equal(service.Declarations, declarations) {
 		return nil, err
 	}
+	if err := checkAccepted(declarations, FindSettings(d.ControlState, service.Name)); err != nil {
+		return nil, err
+	}
 	detail := fmt.Sprintf("%s (before: %s)", declared.Spell(declarations), declared.Spell(service.Declarations))
 	service.Declarations = declarations
 	return &apiv1.AuditEvent{Action: "declare", Target: service.Name, Detail: detail}, nil

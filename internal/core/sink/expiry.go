@@ -106,6 +106,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 	switch {
 	case p.admit.Read:
 		wouldEnd = declared.Reads
+	case p.isJob(): // Its 202 is known not to be final.
 	case p.status != 0:
 		wouldEnd = declared.FinalStatus(p.status)
 	case endsInMs == 0:

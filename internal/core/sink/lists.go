@@ -152,7 +152,7 @@ func (q *listQuery) selects(p *permit) bool {
 func (r *role) neglected(p *permit, now time.Time) bool {
 	silence := r.silence(p, now)
 	unanswered := p.stop != nil && len(p.stop.Payload)+len(p.stop.ExternalRef) == 0
-	return silence >= OverdueAfter || (p.contested || unanswered) && silence >= contestedAfter
+	return silence >= OverdueAfter || (p.contested || unanswered || p.isJob()) && silence >= contestedAfter
 }
 
 // describe spells a guard's permit so that Settle refuses it, since that guard may still be sending.

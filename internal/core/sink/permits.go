@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -58,6 +59,11 @@ func (p *permit) row() ledger.Row {
 }
 
 func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.stop.ExternalRef))) }
+
+// isJob reports that the permit waits for a job, which the proxy follows to its end.
+func (p *permit) isJob() bool {
+	return p.stop != nil && p.admit.Voidable && bytes.HasPrefix(p.stop.ExternalRef, []byte(externalref.Job))
+}
 
 // Answers that open permits keep are stored with them, so they are bounded. The same
 // key gets IN_PROGRESS in place of an answer for which there was no room.

@@ -44,6 +44,8 @@ type Services struct {
 	Handlers map[string]func(*guard.Guard) http.Handler
 	// Resolvers decide the attempts that those leave open.
 	Resolvers map[string]guard.Resolver
+	// Watch, if set, is given the node's view of the control group before any of those is used.
+	Watch func(*control.Cache)
 }
 
 type node struct {
@@ -79,6 +81,9 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	n := &node{config: c, log: log, certificates: certificates}
 	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
 		return err
+	}
+	if services.Watch != nil {
+		services.Watch(n.cache)
 	}
 	if n.files, err = budgetOpenFiles(c, n.cache.Map()); err != nil {
 		return err

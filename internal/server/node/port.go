@@ -26,8 +26,8 @@ const (
 	timeoutPerMessage = 3
 	// drainTimeout is how long calls get to end when the node stops.
 	drainTimeout = 2 * time.Second
-	// effectDrainTimeout is that for a service's own port. It outlasts the proxy's
-	// wait for its upstream, since a call that is cut short leaves its permit open.
+	// effectDrainTimeout is that for a service's own port. It outlasts
+	// most calls to an upstream, since a call that is cut short leaves its permit open.
 	effectDrainTimeout = 65 * time.Second
 	acceptRetry        = 50 * time.Millisecond
 

@@ -23,3 +23,6 @@ func Private(ref string) string {
 	_, private, _ := strings.Cut(ref, privateMark)
 	return private
 }
+
+// Job begins the reference of a permit whose 202 started a job. The path of the job's status follows it.
+const Job = "202 Accepted: "

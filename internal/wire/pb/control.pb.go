@@ -36,8 +36,10 @@ type ControlState struct {
 	WebhooksRevision uint64            `protobuf:"varint,121,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
 	Providers        []*apiv1.Provider `protobuf:"bytes,122,rep,name=providers,proto3" json:"providers,omitempty"`
 	Observations     []*Observation    `protobuf:"bytes,123,rep,name=observations,proto3" json:"observations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// They are not in the map, which agents may read.
+	Settings      []*ServiceSettings `protobuf:"bytes,150,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -126,6 +128,65 @@ func (x *ControlState) GetObservations() []*Observation {
 	return nil
 }
 
+func (x *ControlState) GetSettings() []*ServiceSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type ServiceSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Settings      *apiv1.ProxySettings   `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceSettings) Reset() {
+	*x = ServiceSettings{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceSettings) ProtoMessage() {}
+
+func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
+func (*ServiceSettings) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ServiceSettings) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceSettings) GetSettings() *apiv1.ProxySettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type StoredKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *apiv1.Key             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -137,7 +198,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +210,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +223,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -191,7 +252,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +264,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +277,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -256,6 +317,7 @@ type ChangeControl struct {
 	//	*ChangeControl_SetProvider
 	//	*ChangeControl_RemoveProvider
 	//	*ChangeControl_Observe
+	//	*ChangeControl_SetService
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -265,7 +327,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +339,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +352,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -451,6 +513,15 @@ func (x *ChangeControl) GetObserve() *apiv1.ObserveRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetSetService() *apiv1.SetServiceRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetService); ok {
+			return x.SetService
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -526,6 +597,10 @@ type ChangeControl_Observe struct {
 	Observe *apiv1.ObserveRequest `protobuf:"bytes,124,opt,name=observe,proto3,oneof"`
 }
 
+type ChangeControl_SetService struct {
+	SetService *apiv1.SetServiceRequest `protobuf:"bytes,150,opt,name=set_service,json=setService,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -558,6 +633,8 @@ func (*ChangeControl_RemoveProvider) isChangeControl_Change() {}
 
 func (*ChangeControl_Observe) isChangeControl_Change() {}
 
+func (*ChangeControl_SetService) isChangeControl_Change() {}
+
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -569,7 +646,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +658,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +671,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -621,7 +698,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +710,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +723,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -668,7 +745,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +757,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +770,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -723,7 +800,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +812,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +825,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -794,7 +871,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +883,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +896,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -863,7 +940,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +952,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +965,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -916,7 +993,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/webhooks.proto\"\x80\x03\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xc5\x03\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -925,13 +1002,17 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\bwebhooks\x18x \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x12+\n" +
 	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
 	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12F\n" +
-	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\"D\n" +
+	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\x12C\n" +
+	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\"d\n" +
+	"\x0fServiceSettings\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\"D\n" +
 	"\tStoredKey\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.rootfence.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x9b\t\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xe0\t\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -955,7 +1036,9 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12E\n" +
 	"\fset_provider\x18z \x01(\v2 .rootfence.v1.SetProviderRequestH\x00R\vsetProvider\x12N\n" +
 	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x128\n" +
-	"\aobserve\x18| \x01(\v2\x1c.rootfence.v1.ObserveRequestH\x00R\aobserve\x12\x1f\n" +
+	"\aobserve\x18| \x01(\v2\x1c.rootfence.v1.ObserveRequestH\x00R\aobserve\x12C\n" +
+	"\vset_service\x18\x96\x01 \x01(\v2\x1f.rootfence.v1.SetServiceRequestH\x00R\n" +
+	"setService\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
@@ -998,76 +1081,82 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
-	(*StoredKey)(nil),                   // 1: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 2: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 3: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 4: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 5: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 6: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 7: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 8: rootfence.internal.v1.Probe
-	(*AuditCursor)(nil),                 // 9: rootfence.internal.v1.AuditCursor
-	nil,                                 // 10: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 11: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 12: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 13: rootfence.v1.Provider
-	(*Observation)(nil),                 // 14: rootfence.internal.v1.Observation
-	(*apiv1.Key)(nil),                   // 15: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 16: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 17: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 18: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 19: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 20: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 21: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 22: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 23: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 24: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 25: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 26: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 27: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 28: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 29: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 30: rootfence.v1.ObserveRequest
-	(*apiv1.AuditEvent)(nil),            // 31: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 32: rootfence.v1.NodeStatus
+	(*ServiceSettings)(nil),             // 1: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 2: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 3: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 4: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 5: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 6: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 7: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 8: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 9: rootfence.internal.v1.Probe
+	(*AuditCursor)(nil),                 // 10: rootfence.internal.v1.AuditCursor
+	nil,                                 // 11: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 12: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 13: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 14: rootfence.v1.Provider
+	(*Observation)(nil),                 // 15: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 16: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 17: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 18: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 19: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 20: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 21: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 22: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 23: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 24: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 25: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 26: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 27: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 28: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 29: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 30: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 31: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 32: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 33: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 34: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 35: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	11, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	1,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	12, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	13, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	14, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	15, // 5: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	16, // 6: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	17, // 7: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	18, // 8: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	19, // 9: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	20, // 10: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	21, // 11: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	22, // 12: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	1,  // 13: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	23, // 14: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	24, // 15: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	25, // 16: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	26, // 17: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	27, // 18: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	28, // 19: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	29, // 20: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	30, // 21: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	31, // 22: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 23: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	31, // 24: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 25: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	32, // 26: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	10, // 27: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	2,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	13, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	14, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	15, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	1,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	16, // 6: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	17, // 7: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	18, // 8: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	19, // 9: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	20, // 10: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	21, // 11: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	22, // 12: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	23, // 13: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	24, // 14: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	2,  // 15: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	25, // 16: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	26, // 17: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	27, // 18: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	28, // 19: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	29, // 20: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	30, // 21: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	31, // 22: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	32, // 23: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	33, // 24: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	34, // 25: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 26: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	34, // 27: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 28: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	35, // 29: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	11, // 30: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1076,7 +1165,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[3].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[4].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -1093,6 +1182,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_SetProvider)(nil),
 		(*ChangeControl_RemoveProvider)(nil),
 		(*ChangeControl_Observe)(nil),
+		(*ChangeControl_SetService)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1100,7 +1190,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

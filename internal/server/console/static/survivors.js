@@ -100,6 +100,10 @@ function declareCommand({ service, wouldEnd }) {
   return `rootfence service declare ${flag} ${shellQuote(service)}`;
 }
 
+/** @param {Wait} wait */
+const followCommand = ({ service }) =>
+  `rootfence service set --job-url URL --job-field FIELD --job-committed STATUS ${shellQuote(service)}`;
+
 /** @param {Wait[]} waits */
 function nextSteps(waits) {
   const permits = waits.filter(({ step }) => step === "permit");
@@ -107,6 +111,11 @@ function nextSteps(waits) {
   const forEachPermit = (command) => permits.map(({ attemptId }) => `${command} ${shellQuote(attemptId)}`);
   /** @type {[purpose: string, commands: string[]][]} */
   const steps = [
+    [
+      "If a proxy's API answers 202 for a job, have later calls followed to their end " +
+        "(do not declare that 202 final; settle the calls that are open now):",
+      permits.filter(({ wouldEnd }) => wouldEnd === "final-status=202").map(followCommand),
+    ],
     ["To see which nodes must come back:", permits.length < waits.length ? ["rootfence status"] : []],
     [
       "To see the other revokes, under which a shared carrier may have a call open:",

@@ -1,0 +1,175 @@
+package httpguard
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// MaxTimeout bounds the timeout that an operator may set.
+	MaxTimeout = 24 * time.Hour
+	// rebuildAfter is how soon settings that could not be used are tried again.
+	rebuildAfter = time.Second
+)
+
+var (
+	errQuery    = errors.New("the upstream's URL has a query, which is the agents' to set; give only the base URL")
+	errUnusable = reason.Unavailable.Errorf("this node cannot use the settings that the service's owner has made; " +
+		"its log says why")
+)
+
+// rules is all of a proxy that settings can change. A request keeps the rules that it arrived under.
+type rules struct {
+	upstream   *outbound.Upstream
+	bases      bases
+	headers    *headerRules
+	parameters parameterRules
+	timeout    time.Duration
+	unfenced   *unfenced
+	// resolver and jobs may be nil.
+	resolver *resolver
+	jobs     *apiv1.Jobs
+	// place tells an upstream that an operator has set from any other. It is empty for the configuration's.
+	place string
+	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
+	margin int64
+	// buffers has values of type *[]byte that are long enough for CopyMasked.
+	buffers sync.Pool
+}
+
+// with returns the configuration as the settings change it.
+func (c Config) with(s *apiv1.ProxySettings) Config {
+	c.Upstream, c.PublicURL = cmp.Or(s.GetUpstream(), c.Upstream), cmp.Or(s.GetPublicUrl(), c.PublicURL)
+	c.Resolver, c.CredentialFile = cmp.Or(s.GetResolver(), c.Resolver), cmp.Or(s.GetCredentialFile(), c.CredentialFile)
+	c.AllowHeaders = slices.Concat(c.AllowHeaders, s.GetAllowHeaders())
+	c.VaryingHeaders = slices.Concat(c.VaryingHeaders, s.GetVaryingHeaders())
+	c.AllowParameters = slices.Concat(c.AllowParameters, s.GetAllowParameters())
+	c.Timeout = cmp.Or(time.Duration(s.GetTimeoutMs())*time.Millisecond, c.Timeout, DefaultTimeout)
+	return c
+}
+
+// CheckSettings finds what no proxy could use. Only a proxy's own machine can check its credential file.
+func CheckSettings(s *apiv1.ProxySettings) error {
+	config := Config{}.with(s)
+	for _, address := range []string{config.Upstream, config.Resolver, config.PublicURL} {
+		switch u, err := outbound.ParseURL(address); {
+		case address == "":
+		case err != nil:
+			return err
+		case u.User != nil:
+			return errors.New("a URL has a user or a password, which every node would store; use a credential file")
+		case address == config.Upstream && u.RawQuery != "":
+			return errQuery
+		}
+	}
+	if config.CredentialFile != "" && !filepath.IsAbs(config.CredentialFile) {
+		return errors.New("the credential file is read on the nodes' machines; give its absolute path there")
+	}
+	if config.Timeout > MaxTimeout {
+		return fmt.Errorf("the timeout is %v; set at most %v", config.Timeout, MaxTimeout)
+	}
+	_, badHeader := newHeaderRules(config, nil)
+	_, badParameter := newParameterRules(config.AllowParameters)
+	return cmp.Or(badHeader, badParameter, checkJobs(s.GetJobs()))
+}
+
+func newRules(base Config, settings *apiv1.ProxySettings) (*rules, error) {
+	if err := CheckSettings(settings); err != nil {
+		return nil, err
+	}
+	config := base.with(settings)
+	upstream, err := outbound.New(config.Upstream, config.CredentialFile, config.Log)
+	if err != nil {
+		return nil, fmt.Errorf("the upstream: %w", err)
+	}
+	if upstream.URL.RawQuery != "" {
+		return nil, errQuery
+	}
+	r := &rules{
+		upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout, unfenced: newUnfenced(config.Timeout),
+		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)),
+	}
+	if config.Upstream != base.Upstream {
+		r.place = fmt.Sprintf("%s%.8x", placeMark, sha256.Sum256([]byte(config.Upstream)))
+	}
+	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
+	if r.headers, err = newHeaderRules(config, upstream.Credential); err != nil {
+		return nil, err
+	}
+	if r.parameters, err = newParameterRules(config.AllowParameters); err != nil {
+		return nil, err
+	}
+	if config.PublicURL != "" {
+		public, err := outbound.ParseURL(config.PublicURL)
+		if err != nil {
+			return nil, fmt.Errorf("the public URL: %w", err)
+		}
+		r.bases = append(r.bases, public)
+	}
+	if config.Resolver != "" {
+		endpoint, err := outbound.New(config.Resolver, config.CredentialFile, config.Log)
+		if err != nil {
+			return nil, fmt.Errorf("the resolver: %w", err)
+		}
+		r.resolver = &resolver{endpoint, upstream.Credential}
+	}
+	return r, nil
+}
+
+// liveRules follows the settings. While it cannot use them it refuses, so that no replica serves by older ones.
+type liveRules struct {
+	config   Config
+	building sync.Mutex
+	last     atomic.Pointer[build]
+}
+
+// build is what came of some settings. Its rules are nil if they could not be used.
+type build struct {
+	settings *apiv1.ProxySettings
+	rules    *rules
+	at       time.Time
+}
+
+func (l *liveRules) start(config Config) error {
+	first, err := newRules(config, nil)
+	l.config = config
+	l.last.Store(&build{rules: first})
+	return err
+}
+
+func (l *liveRules) current() (*rules, error) {
+	if last := l.last.Load(); l.config.Settings == nil || last.rules != nil && last.settings == l.config.Settings() {
+		return last.rules, nil
+	}
+	l.building.Lock()
+	defer l.building.Unlock()
+	next, settings := *l.last.Load(), l.config.Settings()
+	changed := !proto.Equal(next.settings, settings)
+	if changed || next.rules == nil && time.Since(next.at) >= rebuildAfter {
+		var err error
+		if next.rules, err = newRules(l.config, settings); err != nil && changed {
+			l.config.Log.Error("the proxy refuses every request until it can use its settings",
+				"service", l.config.Service, "err", err)
+		}
+		next.at = time.Now()
+	}
+	next.settings = settings
+	l.last.Store(&next)
+	if next.rules == nil {
+		return nil, errUnusable
+	}
+	return next.rules, nil
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/server/config"
+)
+
+func newServiceSetCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
+	var proxy config.Proxy
+	var declarations config.Declarations
+	settings, jobs := &apiv1.ProxySettings{}, &apiv1.Jobs{}
+	request := &apiv1.SetServiceRequest{Settings: settings}
+	command := &cobra.Command{
+		Use:   "set NAME",
+		Short: "Change a running proxy, on all of its nodes",
+		Long: `Change a service's running proxy, on all of its nodes, or with no flag show what is set.
+
+A list adds to what was set before, and to the nodes' configuration. Any other flag takes the place
+of their value. Give the --job flags together. Calls that are under way keep the old settings.`,
+		Example: `  rootfence service set llm --allow-headers OpenAI-Project --timeout 30m
+  rootfence service set search --job-url '/tasks/{taskUid}' --job-field status --job-committed succeeded
+  rootfence service set llm --replace     # back to the nodes' configuration`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cluster.completeServiceFirst,
+		RunE: func(command *cobra.Command, args []string) error {
+			request.Service = args[0]
+			settings.AllowHeaders, settings.VaryingHeaders = proxy.AllowHeaders, proxy.VaryingHeaders
+			settings.AllowParameters, settings.PublicUrl = proxy.AllowParameters, proxy.PublicURL
+			if proto.Size(jobs) > 0 {
+				settings.Jobs = jobs
+			}
+			if proto.Size(settings) > 0 {
+				if err := cluster.checkHasProxy(request.Service); err != nil {
+					return err
+				}
+			}
+			reply, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.SetService, request)
+			if err != nil {
+				return err
+			}
+			declare := &apiv1.DeclareRequest{Service: request.Service, Declarations: declarations.Proto(), Add: true}
+			if proto.Size(declare.Declarations) > 0 {
+				if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.Declare, declare); err != nil {
+					return fmt.Errorf("the other settings hold, but declaring failed: %w", err)
+				}
+			}
+			return output.print(command, reply, func(w io.Writer) error {
+				say(w, "Set for %s: %s.", request.Service, control.SpellSettings(reply.Settings))
+				if len(reply.Unconfirmed) > 0 {
+					say(w, "No answer from %s. Each learns it when it is back.", strings.Join(reply.Unconfirmed, ", "))
+				}
+				return nil
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&settings.Upstream, "upstream", "", "the API's base `URL`")
+	flags.StringVar(&settings.CredentialFile, "credential-file", "",
+		"the `FILE` on each node's machine with the upstream's credential")
+	flags.StringVar(&settings.Resolver, "resolver", "", "the `URL` that finds or voids an attempt at the upstream")
+	registerProxyFlags(command, &proxy)
+	flags.Func("timeout", "the `TIME` that the API has to answer, and that its answer may pause (default 10m)",
+		func(text string) error {
+			timeout, err := time.ParseDuration(text)
+			if err != nil || timeout < time.Millisecond || timeout > httpguard.MaxTimeout {
+				return fmt.Errorf("%q is not a time of at most %v; write one with its unit, such as 30m",
+					text, httpguard.MaxTimeout)
+			}
+			settings.TimeoutMs = uint32(timeout.Milliseconds())
+			return nil
+		})
+	flags.StringVar(&jobs.Url, "job-url", "",
+		"`WHERE` a job's status is: Location, or a URL with fields of the 202, such as /tasks/{id}")
+	flags.StringVar(&jobs.Field, "job-field", "", "the status's `FIELD` in the JSON there, such as job.state")
+	flags.StringSliceVar(&jobs.Committed, "job-committed", nil, "the final `STATUSES` of a job that took effect")
+	flags.StringSliceVar(&jobs.Refused, "job-refused", nil, "the final `STATUSES` of a job that did nothing")
+	flags.StringSliceVar(&jobs.Unknown, "job-unknown", nil, "the final `STATUSES` of a job that may have done a part")
+	addDeclarationFlags(command, &declarations)
+	flags.BoolVar(&request.Replace, "replace", false, "withdraw every setting not given here, but no declaration")
+	return command
+}
+
+// checkHasProxy refuses a service whose nodes, as the cluster file lists them, would use no setting.
+func (f *clusterFlags) checkHasProxy(service string) error {
+	path, _, err := f.target()
+	if err != nil || path == "" {
+		return err
+	}
+	file, err := client.ReadClusterFile(path)
+	if err != nil {
+		return err
+	}
+	hosts := slices.DeleteFunc(file.Nodes, func(n client.ClusterNode) bool {
+		return n.Service != service && !slices.Contains(n.Services, service)
+	})
+	if len(hosts) > 0 && !slices.ContainsFunc(hosts, func(n client.ClusterNode) bool { return n.ProxyURL != "" }) {
+		return fmt.Errorf("%s is not a reverse proxy, so it has no such settings; check the name", service)
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// maxSettings bounds one service's settings, in bytes.
+const maxSettings = 8 << 10
+
+// FindSettings returns what an operator has set for the service, or nil. Do not change it.
+func FindSettings(state *pb.ControlState, service string) *apiv1.ProxySettings {
+	return find(state.Settings, func(s *pb.ServiceSettings) bool { return s.Service == service }).GetSettings()
+}
+
+// setService takes values that the asking node has checked, since only the proxy's code knows which it can use.
+func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent, error) {
+	name := request.GetService()
+	service := d.service(name)
+	switch {
+	case service == nil:
+		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them", name)
+	case !service.External:
+		return nil, reason.Invalid.Errorf("the service %q commits atomically, so it has no proxy to change", name)
+	}
+	if err := d.needThirdVersion("a service's settings"); err != nil {
+		return nil, err
+	}
+	before, after := FindSettings(d.ControlState, name), &apiv1.ProxySettings{}
+	if !request.Replace {
+		proto.Merge(after, before)
+	}
+	if request.Settings.GetJobs() != nil {
+		after.Jobs = nil
+	}
+	proto.Merge(after, request.Settings)
+	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
+		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
+	}
+	if err := limits.Count("bytes of settings", proto.Size(after), maxSettings); err != nil {
+		return nil, err
+	}
+	if proto.Size(after) == 0 {
+		after = nil
+	}
+	if err := checkAccepted(service.Declarations, after); err != nil || proto.Equal(before, after) {
+		return nil, err
+	}
+	d.Settings = slices.DeleteFunc(d.Settings, func(s *pb.ServiceSettings) bool { return s.Service == name })
+	if after != nil {
+		d.Settings = append(d.Settings, &pb.ServiceSettings{Service: name, Settings: after})
+	}
+	detail := fmt.Sprintf("%s (before: %s)", SpellSettings(after), SpellSettings(before))
+	return &apiv1.AuditEvent{Action: "set-service", Target: name, Detail: detail}, nil
+}
+
+// checkAccepted refuses to have a 202 both end its permit and start a job, which would then land after the certificate.
+func checkAccepted(declarations *apiv1.Declarations, settings *apiv1.ProxySettings) error {
+	if settings.GetJobs() != nil && declared.IsFinal(declarations, declared.Accepted) {
+		return reason.Invalid.Errorf("a 202 cannot both be final and start a job that is followed; first withdraw " +
+			"the one that is untrue, with --replace in `rootfence service declare` or `rootfence service set`")
+	}
+	return nil
+}
+
+// SpellSettings lists the settings for people, by the names of their flags.
+func SpellSettings(s *apiv1.ProxySettings) string {
+	var parts []string
+	add := func(name string, values ...string) {
+		if value := strings.Join(values, ","); value != "" {
+			parts = append(parts, name+"="+value)
+		}
+	}
+	add("upstream", s.GetUpstream())
+	add("credential-file", s.GetCredentialFile())
+	add("resolver", s.GetResolver())
+	add("public-url", s.GetPublicUrl())
+	add("allow-headers", s.GetAllowHeaders()...)
+	add("varying-headers", s.GetVaryingHeaders()...)
+	add("allow-parameters", s.GetAllowParameters()...)
+	if s.GetTimeoutMs() > 0 {
+		add("timeout", (time.Duration(s.TimeoutMs) * time.Millisecond).String())
+	}
+	add("job-url", s.GetJobs().GetUrl())
+	add("job-field", s.GetJobs().GetField())
+	add("job-committed", s.GetJobs().GetCommitted()...)
+	add("job-refused", s.GetJobs().GetRefused()...)
+	add("job-unknown", s.GetJobs().GetUnknown()...)
+	if parts == nil {
+		return "nothing"
+	}
+	return strings.Join(parts, " ")
+}

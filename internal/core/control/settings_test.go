@@ -1,0 +1,61 @@
+package control
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestSettingsAddUpAndNeverContradictADeclaration(t *testing.T) {
+	set := func(settings *apiv1.ProxySettings, replace bool) *pb.ChangeControl {
+		request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings, Replace: replace}
+		return by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
+	}
+	allow := func(name string) *pb.ChangeControl {
+		return set(&apiv1.ProxySettings{AllowHeaders: []string{name}}, false)
+	}
+	follow := func(status string) *pb.ChangeControl {
+		return set(&apiv1.ProxySettings{Jobs: &apiv1.Jobs{Committed: []string{status}}}, false)
+	}
+	final := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: &apiv1.DeclareRequest{
+		Service: "crm", Declarations: &apiv1.Declarations{FinalStatuses: []int32{202}},
+	}}})
+	_, _, err := Decide(withProxy(t, topology.ThirdVersion-1), allow("A"), time.Time{})
+	if !errors.Is(err, reason.Invalid) {
+		t.Errorf("at version 2, got %v", err)
+	}
+	state := withProxy(t, topology.ThirdVersion)
+	for i, step := range []struct {
+		change  *pb.ChangeControl
+		want    string
+		refusal reason.Reason
+	}{
+		{change: set(nil, false), want: "nothing"},
+		{change: allow("B"), want: "allow-headers=B"},
+		{change: allow("A"), want: "allow-headers=A,B"},
+		{change: allow(strings.Repeat("C", maxSettings)), refusal: reason.TooLarge},
+		{change: follow("ok"), want: "allow-headers=A,B job-committed=ok"},
+		{change: follow("done"), want: "allow-headers=A,B job-committed=done"},
+		{change: final, refusal: reason.Invalid},
+		{change: set(nil, true), want: "nothing"},
+		{change: final, want: "nothing"},
+		{change: follow("done"), refusal: reason.Invalid},
+	} {
+		next, _, err := Decide(state, step.change, time.Time{})
+		if step.refusal != "" && errors.Is(err, step.refusal) {
+			continue
+		}
+		if err != nil || SpellSettings(FindSettings(next, "crm")) != step.want {
+			t.Fatalf("step %d got %v, %v", i, next.GetSettings(), err)
+		}
+		if state, _, _ = Decide(next, step.change, time.Time{}); state != next {
+			t.Errorf("the retry of step %d changed the state", i)
+		}
+	}
+}
