@@ -119,6 +119,9 @@ type cell struct {
 
 func (r *row) play(situations []situation) (records []*record) {
 	r.holder = r.startHolder(0)
+	if r.command == nil {
+		r.setProxysTimeout()
+	}
 	for _, s := range situations {
 		name := s.String()
 		c := &cell{
@@ -325,6 +328,20 @@ func (r *row) timeout() time.Duration {
 		return shortTimeout
 	}
 	return time.Minute
+}
+
+// setProxysTimeout returns once every node has it.
+func (r *row) setProxysTimeout() {
+	request := &apiv1.SetServiceRequest{
+		Service: string(r.ending), Settings: &apiv1.ProxySettings{TimeoutMs: uint32(r.timeout().Milliseconds())},
+	}
+	localtest.Eventually(r.T, func() error {
+		reply, err := r.Client.Cluster(client.Options{}).SetService(r.Ctx, request)
+		if len(reply.GetUnconfirmed()) > 0 {
+			return errors.New("some nodes have not confirmed the timeout")
+		}
+		return err
+	})
 }
 
 func (r *row) waitReady() {
