@@ -75,6 +75,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)
 - [The proxy without guesses](the-proxy-without-guesses.md)
 - [A running proxy's settings, long calls and jobs](settings-and-jobs.md)
+- [Credentials that change, sign and expire](real-credentials.md)
 - [A fence evicts the root](a-fence-evicts-the-root.md)
 - [The MCP gateway closes on proof, and evicts a fenced root](mcp-proof-and-eviction.md)
 - [Caveats that became defaults, and those that are assumptions](caveats.md)

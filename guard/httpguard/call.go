@@ -147,6 +147,9 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 
 // inspect checks the body as what the upstream will be told that it is. It returns a multipart body's digest.
 func (u *upload) inspect(body io.Reader, buffer []byte) (ofParts []byte, err error) {
+	if u.secrets.Signs() && u.r.Method == http.MethodPut {
+		return nil, nil // An object's content has no parameters, whatever its type.
+	}
 	header := u.r.Header
 	if u.call.refusal == nil {
 		header = u.call.header

@@ -92,6 +92,9 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	if !endIsProved(response, x.call.method) {
 		return guard.Result{Kind: guard.NoAnswer}, nil
 	}
+	if x.refusesCredential(response.StatusCode) {
+		kind = guard.SendAgain
+	}
 	result := guard.Result{Kind: kind, Status: response.StatusCode}
 	if result.Kind == guard.Started {
 		result.ExternalRef = x.jobRef()
@@ -112,6 +115,7 @@ func (x *exchange) request(attempt guard.Attempt) *http.Request {
 	if c.body.Size() > 0 {
 		request.Body = io.NopCloser(c.body.Reader())
 	}
+	addChecksums(request.Header, x.relay.r)
 	request.Header[attemptHeader] = []string{attempt.ID}
 	if attempt.KeyScope == guard.RootScope {
 		attempt.PayloadDigest = c.digestWithoutHeaders

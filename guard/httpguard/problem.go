@@ -72,7 +72,7 @@ func (p *Proxy) logRefusal(r *http.Request, err error) {
 		"detail", detail.Message, "request", fmt.Sprintf("%.200s", request), "claimedCarrier", carrier)
 }
 
-func writeProblem(w http.ResponseWriter, err error) {
+func writeProblem(w http.ResponseWriter, err error, forS3 bool) {
 	detail, why := rpc.Detail(err), reason.Of(err)
 	status, header := rpc.HTTPStatus(why), w.Header()
 	header.Set(reason.Header, detail.Reason)
@@ -83,6 +83,10 @@ func writeProblem(w http.ResponseWriter, err error) {
 	}
 	if why == reason.Unauthenticated {
 		header.Set("WWW-Authenticate", "Rootfence-Token")
+	}
+	if forS3 {
+		writeS3Error(w, status, detail.Reason, detail.Message)
+		return
 	}
 	w.WriteHeader(status)
 	document := problem{

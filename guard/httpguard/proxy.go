@@ -98,7 +98,7 @@ func (p *Proxy) Handler(g *guard.Guard) http.Handler {
 		}
 		if err != nil {
 			p.logRefusal(r, err)
-			writeProblem(w, err)
+			writeProblem(w, err, current != nil && current.secrets.Signs())
 		}
 	})
 }

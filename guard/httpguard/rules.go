@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -33,6 +34,7 @@ var (
 
 // rules is all of a proxy that settings can change. A request keeps the rules that it arrived under.
 type rules struct {
+	secrets    *outbound.Secrets
 	upstream   *outbound.Upstream
 	bases      bases
 	headers    *headerRules
@@ -86,12 +88,19 @@ func CheckSettings(s *apiv1.ProxySettings) error {
 	return cmp.Or(badHeader, badParameter, checkJobs(s.GetJobs()))
 }
 
-func newRules(base Config, settings *apiv1.ProxySettings) (*rules, error) {
+func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keeper) (*rules, error) {
 	if err := CheckSettings(settings); err != nil {
 		return nil, err
 	}
 	config := base.with(settings)
-	upstream, err := outbound.New(config.Upstream, config.CredentialFile, config.Log)
+	secrets, err := keeper.Use(config.CredentialFile)
+	if err != nil {
+		return nil, fmt.Errorf("the upstream: %w", err)
+	}
+	if secrets.Signs() {
+		config = config.withS3Headers()
+	}
+	upstream, err := outbound.NewWith(config.Upstream, secrets, config.Log)
 	if err != nil {
 		return nil, fmt.Errorf("the upstream: %w", err)
 	}
@@ -100,7 +109,7 @@ func newRules(base Config, settings *apiv1.ProxySettings) (*rules, error) {
 	}
 	r := &rules{
 		upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout, unfenced: newUnfenced(config.Timeout),
-		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)),
+		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)), secrets: secrets,
 	}
 	if config.Upstream != base.Upstream {
 		r.place = fmt.Sprintf("%s%.8x", placeMark, sha256.Sum256([]byte(config.Upstream)))
@@ -120,7 +129,7 @@ func newRules(base Config, settings *apiv1.ProxySettings) (*rules, error) {
 		r.bases = append(r.bases, public)
 	}
 	if config.Resolver != "" {
-		endpoint, err := outbound.New(config.Resolver, config.CredentialFile, config.Log)
+		endpoint, err := outbound.NewWith(config.Resolver, secrets, config.Log)
 		if err != nil {
 			return nil, fmt.Errorf("the resolver: %w", err)
 		}
@@ -131,9 +140,11 @@ func newRules(base Config, settings *apiv1.ProxySettings) (*rules, error) {
 
 // liveRules follows the settings. While it cannot use them it refuses, so that no replica serves by older ones.
 type liveRules struct {
-	config   Config
-	building sync.Mutex
-	last     atomic.Pointer[build]
+	config     Config
+	keeper     *outbound.Keeper
+	building   sync.Mutex
+	complaints rate.Sometimes
+	last       atomic.Pointer[build]
 }
 
 // build is what came of some settings. Its rules are nil if they could not be used.
@@ -144,13 +155,15 @@ type build struct {
 }
 
 func (l *liveRules) start(config Config) error {
-	first, err := newRules(config, nil)
+	l.keeper = outbound.NewKeeper(config.Log.With("service", config.Service))
+	l.complaints.Interval = time.Minute
+	first, err := newRules(config, nil, l.keeper)
 	l.config = config
 	l.last.Store(&build{rules: first})
 	return err
 }
 
-func (l *liveRules) current() (*rules, error) {
+func (l *liveRules) bySettings() (*rules, error) {
 	if last := l.last.Load(); l.config.Settings == nil || last.rules != nil && last.settings == l.config.Settings() {
 		return last.rules, nil
 	}
@@ -160,7 +173,7 @@ func (l *liveRules) current() (*rules, error) {
 	changed := !proto.Equal(next.settings, settings)
 	if changed || next.rules == nil && time.Since(next.at) >= rebuildAfter {
 		var err error
-		if next.rules, err = newRules(l.config, settings); err != nil && changed {
+		if next.rules, err = newRules(l.config, settings, l.keeper); err != nil && changed {
 			l.config.Log.Error("the proxy refuses every request until it can use its settings",
 				"service", l.config.Service, "err", err)
 		}

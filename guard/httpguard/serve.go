@@ -31,6 +31,10 @@ type handler struct {
 }
 
 func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
+	r, err := h.unsign(r)
+	if err != nil {
+		return err
+	}
 	if gate.TakeBearer(r.Header); gate.LacksToken(r.Header) {
 		return h.passUnfenced(w, r)
 	}

@@ -2,19 +2,14 @@ package outbound
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"unicode"
-
-	"golang.org/x/net/http/httpguts"
-
-	"github.com/rootfence/rootfence/internal/base/textfile"
 )
-
-const maxCredentialFile = 32 << 10
 
 // secrecy says whether agents may see a header's value.
 type secrecy int
@@ -38,10 +33,11 @@ var (
 	secretParts = strings.Fields("auth key token secret pass cookie credential signature sess jwt bearer")
 )
 
-// Credential is the headers that an upstream trusts.
+// Credential is the headers that an upstream trusts. It never changes.
 type Credential struct {
-	header http.Header
-	public map[string]bool
+	secrets *Secrets
+	header  http.Header
+	public  map[string]bool
 	// hidden has each spelling of each value that agents must not see, and longest bounds what those match.
 	hidden  []pattern
 	longest int
@@ -49,39 +45,28 @@ type Credential struct {
 	inSecrets [256]bool
 }
 
-// readCredential reads a file of "[secret|public] Name: value" lines. Its errors never quote the file.
-func readCredential(path string, user *url.Userinfo) (*Credential, error) {
-	c := &Credential{header: http.Header{}, public: map[string]bool{}}
+// credential returns what an upstream gets, and what is masked in its answers. user is from its URL, or nil.
+func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
+	c := &Credential{header: http.Header{}, public: map[string]bool{}, secrets: s}
 	if user != nil {
-		c.add("Authorization", basic(user), secret)
+		if s.file.authorizes() {
+			return nil, errors.New("the credential file repeats the Authorization of the URL's user; keep one")
+		}
+		c.add(entry{"Authorization", basic(user), secret})
 	}
-	if path == "" {
-		return c, nil
+	for _, e := range s.file.headers {
+		c.add(e)
 	}
-	text, err := textfile.Read(path, maxCredentialFile)
-	if err != nil {
-		return nil, fmt.Errorf("reading the upstream's credential: %w", err)
+	if s.token != "" {
+		c.add(bearer(s.token))
 	}
-	lines := textfile.Lines(textfile.TrimLines(text))
-	isRemark := func(line string) bool { return line == "" || line[0] == '#' }
-	if !slices.ContainsFunc(lines, func(line string) bool { return !isRemark(line) }) {
-		return nil, fmt.Errorf("%s is empty; write a header in it, such as \"Authorization: Bearer SECRET\"", path)
+	for _, e := range s.file.secretSettings() {
+		c.conceal(e, 0)
 	}
-	for i, line := range lines {
-		name, value, kind := parseLine(line)
-		switch {
-		case isRemark(line):
-		case strings.ContainsFunc(value, isPastedMark):
-			return nil, fmt.Errorf("line %d of %s has a curly quote, a non-breaking space or an invisible character; "+
-				"type it again", i+1, path)
-		case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
-			return nil, fmt.Errorf("line %d of %s is not a header; write it like \"Authorization: Bearer SECRET\"",
-				i+1, path)
-		case c.header.Get(name) != "":
-			return nil, fmt.Errorf("line %d of %s repeats a header of an earlier line or of the URL's user; keep one",
-				i+1, path)
-		default:
-			c.add(http.CanonicalHeaderKey(name), value, kind)
+	for _, e := range s.former {
+		// A short one may be from a file that was cut off, and would withhold honest answers from then on.
+		if !c.public[e.name] {
+			c.conceal(e, minSecret)
 		}
 	}
 	return c, nil
@@ -121,15 +106,21 @@ func secrecyOf(header string) secrecy {
 	return unmarked
 }
 
-func (c *Credential) add(name, value string, kind secrecy) {
-	c.header.Set(name, value)
-	if kind == public {
-		c.public[name] = true
+func (c *Credential) add(e entry) {
+	c.header.Set(e.name, e.value)
+	if e.kind == public {
+		c.public[e.name] = true
 		return
 	}
-	for _, part := range secretsIn(name, value) {
+	c.conceal(e, 0)
+}
+
+// conceal hides each secret in the value that has at least the shortest length.
+func (c *Credential) conceal(e entry, shortest int) {
+	name, kind := e.name, e.kind
+	for _, part := range secretsIn(name, e.value) {
 		var doubt error
-		if kind == unmarked && len(part) < minBare {
+		if len(part) < shortest || kind == unmarked && len(part) < minBare {
 			continue // Such as "1" or "true".
 		} else if kind == unmarked {
 			doubt = fmt.Errorf(`it quotes the value of %s in the credential file; `+

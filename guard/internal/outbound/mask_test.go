@@ -17,7 +17,7 @@ func credentialOf(t testing.TB, lines string) *Credential {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "headers")
 	must.Do(t, os.WriteFile(path, []byte(lines), 0o600))
-	credential, err := readCredential(path, nil)
+	credential, err := (&Secrets{file: must.Get(readFile(path))}).credential(nil)
 	must.Do(t, err)
 	return credential
 }

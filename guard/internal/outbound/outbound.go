@@ -70,13 +70,26 @@ func ParseURL(rawURL string) (*url.URL, error) {
 	return u, nil
 }
 
-// New checks the URL and reads the credential. A user and password in the URL become Basic authentication.
+// New reads a credential file of headers once, and calls NewWith.
 func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
+	file, err := readFile(credentialFile)
+	if err != nil {
+		return nil, err
+	}
+	if len(file.settings) > 0 {
+		return nil, fmt.Errorf("%s has AWS or OAuth settings, which only the HTTP proxy takes; write headers in it",
+			credentialFile)
+	}
+	return NewWith(rawURL, &Secrets{file: file}, log)
+}
+
+// NewWith checks the URL. A user and password in it become Basic authentication.
+func NewWith(rawURL string, secrets *Secrets, log *slog.Logger) (*Upstream, error) {
 	target, err := ParseURL(rawURL)
 	if err != nil {
 		return nil, err
 	}
-	credential, err := readCredential(credentialFile, target.User)
+	credential, err := secrets.credential(target.User)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +120,13 @@ func Address(u *url.URL) string {
 // An answer to HEAD has no body whose end would show that its handler has returned, and a handler may send its
 // headers first. So the server is asked to close the connection when it is done, and the empty Body ends only then.
 func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
+	if u.secrets.LacksToken() {
+		return nil, errNoToken
+	}
 	maps.Copy(request.Header, u.header)
+	if u.secrets.Signs() {
+		request = u.secrets.file.sign(request)
+	}
 	if err := checkHeader(request.Header); err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
@@ -135,6 +154,12 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	b.ended.Store(b.content == http.NoBody)
 	response.Body = b
+	if response.StatusCode == http.StatusUnauthorized && u.secrets.rejected != nil {
+		u.secrets.rejected.Store(true)
+	}
+	if response.StatusCode >= http.StatusMultipleChoices && u.secrets.Signs() {
+		response.Body = withoutSignature(b, request)
+	}
 	return response, nil
 }
 

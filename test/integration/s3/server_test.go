@@ -1,6 +1,6 @@
 //go:build integration
 
-// Package s3 runs a cluster whose archive is in SeaweedFS, and the archive's guide.
+// Package s3 runs a cluster whose archive is in SeaweedFS, a proxy in front of it, and their guides.
 package s3
 
 import (

@@ -1,0 +1,113 @@
+package outbound
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func keeperOf(t *testing.T, text string) *Keeper {
+	k, path := NewKeeper(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "credential")
+	must.Do(t, os.WriteFile(path, []byte(text), 0o600))
+	must.Get(k.Use(path))
+	return k
+}
+
+func TestAChangedFile(t *testing.T) {
+	k := keeperOf(t, "X-Key: the-first-secret")
+	rewrite := func(text, want string) *Credential {
+		t.Helper()
+		must.Do(t, os.WriteFile(k.path, []byte(text), 0o600))
+		must.Do(t, os.Chtimes(k.path, time.Time{}, time.Now().Add(-time.Minute)))
+		k.looked = time.Time{}
+		c := must.Get(k.Current().credential(nil))
+		if got, _ := c.Sets("X-Key"); got != want {
+			t.Errorf("after %q the key is %q, want %q", text, got, want)
+		}
+		return c
+	}
+	for _, bad := range []string{"", "X-Ke", "X-Key:", "X-Key: “quoted”", "aws_access_key_id = A"} {
+		rewrite(bad, "the-first-secret")
+	}
+	rewrite("X-Key: the-se", "the-se")
+	text := []byte("the-first-secret the-second-secret the-sea")
+	must.Do(t, rewrite("X-Key: the-second-secret", "the-second-secret").MaskSecrets(text))
+	if want := "**************** ***************** the-sea"; string(text) != want {
+		t.Errorf("got %s, want %s", text, want)
+	}
+	before := k.Current()
+	must.Do(t, os.Remove(k.path))
+	if k.looked = (time.Time{}); k.Current() != before {
+		t.Error("a missing file changed the credential")
+	}
+}
+
+func TestBadSettings(t *testing.T) {
+	const aws = "aws_access_key_id = A\naws_secret_access_key = sesame\n"
+	for text, want := range map[string]string{
+		aws: "lacks aws_region", aws + aws: "line 3", "aws_secret = sesame": "known setting",
+		aws + "region = r\nAuthorization: sesame":                               "more than one",
+		aws + "region = r\noauth_scope = s":                                     "more than one",
+		"oauth_token_url=sesame\noauth_client_id=i\noauth_client_secret=sesame": "bad oauth_token_url",
+		aws + "region = r": "only the HTTP proxy",
+	} {
+		path := filepath.Join(t.TempDir(), "credential")
+		must.Do(t, os.WriteFile(path, []byte(text), 0o600))
+		_, err := New("http://127.0.0.1", path, nil)
+		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "sesame") {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestATokenIsRenewedBeforeItExpires(t *testing.T) {
+	var issued atomic.Int32
+	var down atomic.Bool
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if w.Header().Set("Content-Type", "application/json"); !down.Load() {
+			fmt.Fprintf(w, `{"access_token": "token-%d", "expires_in": 3600}`, issued.Add(1))
+		}
+	}))
+	defer provider.Close()
+	k := keeperOf(t, "oauth_client_id = i\noauth_client_secret = s\noauth_token_url = "+provider.URL)
+	want := func(token string) {
+		if got := k.Current().token; got != token {
+			t.Errorf("the token is %q, want %q", got, token)
+		}
+	}
+	var callers sync.WaitGroup
+	for range 64 {
+		callers.Go(func() { want("token-1") })
+	}
+	callers.Wait()
+	passHalfLife := func() {
+		k.mu.Lock()
+		k.grant.renewAt, k.grant.tried = time.Time{}, time.Time{}
+		waits, fetched := k.renew() != nil, k.grant.fetching
+		k.mu.Unlock()
+		if <-fetched; waits {
+			t.Error("a request waits although its token is good")
+		}
+	}
+	passHalfLife()
+	want("token-2")
+	down.Store(true)
+	passHalfLife()
+	want("token-2")
+	k.mu.Lock()
+	k.grant.expiry = time.Time{}
+	k.mu.Unlock()
+	if !k.Current().LacksToken() {
+		t.Error("an expired token is in use")
+	}
+}

@@ -1,0 +1,112 @@
+package outbound
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
+)
+
+const (
+	fetchTimeout = 5 * time.Second
+	// fetchEvery keeps failures, and agents that provoke a 401, from flooding the token endpoint.
+	fetchEvery = time.Second
+	// assumedLife is for a token that comes with no expiry.
+	assumedLife = time.Hour
+	maxToken    = 16 << 10
+)
+
+var errNoToken = fmt.Errorf("%w: the proxy has no OAuth token for it, and the node's log says why", ErrNotSent)
+
+// grant is the state of the tokens for one set of OAuth settings. The Keeper's lock guards it.
+type grant struct {
+	renewAt, expiry, tried time.Time
+	// fetching is closed when the try that is under way ends. It is nil if there is none.
+	fetching chan struct{}
+}
+
+func bearer(token string) entry { return entry{"Authorization", "Bearer " + token, secret} }
+
+// LacksToken reports that the file asks for an OAuth token, and none could be had. No request is then sent.
+func (s *Secrets) LacksToken() bool { return s.token == "" && s.file.settings[oauthURL] != "" }
+
+// renew begins to fetch a token if one is due. It returns what to wait for, unless the present one will do meanwhile.
+func (k *Keeper) renew() <-chan struct{} {
+	g, now := k.grant, time.Now()
+	if k.current.file.settings[oauthURL] == "" {
+		return nil
+	}
+	if k.current.token != "" && now.After(g.expiry) {
+		k.publish(k.current.file, "")
+	}
+	usable := k.current.token != "" && !k.current.rejected.Load()
+	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
+		g.fetching = make(chan struct{})
+		go k.fetch(g, k.current)
+	}
+	if usable {
+		return nil
+	}
+	return g.fetching
+}
+
+func (k *Keeper) fetch(g *grant, s *Secrets) {
+	began := time.Now()
+	token, err := s.fetchToken()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	close(g.fetching)
+	g.fetching, g.tried = nil, time.Now()
+	if err != nil {
+		k.log.Error("the OAuth token endpoint gave no token; check the credential file", "err", err)
+		return
+	}
+	if g != k.grant {
+		return // The file has changed meanwhile.
+	}
+	life := assumedLife
+	if !token.Expiry.IsZero() {
+		life = time.Until(token.Expiry)
+	}
+	// The pause begins with the try, so that it cannot outlast a token that lives for a second.
+	g.tried, g.renewAt, g.expiry = began, began.Add(life/2), began.Add(life)
+	k.publish(k.current.file, token.AccessToken)
+	// An endpoint may give the same token again.
+	k.current.rejected.Store(false)
+}
+
+// fetchToken's error is fit for the log.
+func (s *Secrets) fetchToken() (*oauth2.Token, error) {
+	settings := s.file.settings
+	config := clientcredentials.Config{
+		TokenURL: settings[oauthURL], ClientID: settings[oauthID], ClientSecret: settings[oauthSecret],
+		Scopes: strings.Fields(settings[oauthScope]),
+	}
+	if audience := settings[oauthAudience]; audience != "" {
+		config.EndpointParams = url.Values{"audience": {audience}}
+	}
+	// A redirect could take the client's secret to another host.
+	client := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), oauth2.HTTPClient, client), fetchTimeout)
+	defer cancel()
+	token, err := config.Token(ctx)
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		// The rest of the answer may quote the secret.
+		code := strings.ReplaceAll(refusal.ErrorCode, config.ClientSecret, "*")
+		return nil, fmt.Errorf("it answered %d %.40q", refusal.Response.StatusCode, code)
+	} else if err != nil {
+		return nil, err
+	}
+	if token.Type() != "Bearer" || token.AccessToken == "" || len(token.AccessToken) > maxToken ||
+		!httpguts.ValidHeaderFieldValue(token.AccessToken) {
+		return nil, fmt.Errorf("its answer is not a bearer token of up to %d bytes", maxToken)
+	}
+	return token, nil
+}
