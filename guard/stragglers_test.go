@@ -52,7 +52,8 @@ func TestEffectsThatLostTheirLeaderDoNotSwampTheNext(t *testing.T) {
 			effects[i].Key = strconv.Itoa(i)
 		}
 		var committed atomic.Int64
-		guard.NewPipeline(g, sink, returning(guard.Result{}, nil)).Start(t.Context(), effects, func(f []guard.Finished) {
+		pipeline := guard.NewPipeline(g, sink, returning(guard.Result{}, nil))
+		pipeline.Start(t.Context(), effects, func(f []guard.Finished) {
 			if f[0].Err == nil && f[0].Response.Receipt.Outcome == "committed" {
 				committed.Add(1)
 			}

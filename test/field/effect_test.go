@@ -65,7 +65,8 @@ func TestCancellationMistakenForAStop(t *testing.T) {
 	s.Want(err, reason.Forbidden)
 
 	// The runner asks for its own permits.
-	open, err = sink.ListPermits(s.Ctx, &apiv1.ListPermitsRequest{Service: "runner", HolderPrefix: open.Permits[0].Holder})
+	own := &apiv1.ListPermitsRequest{Service: "runner", HolderPrefix: open.Permits[0].Holder}
+	open, err = sink.ListPermits(s.Ctx, own)
 	s.Must(err)
 	settlement.Permit = open.Permits[0].Permit
 	_, err = sink.Settle(s.Ctx, settlement)

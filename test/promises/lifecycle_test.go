@@ -25,7 +25,8 @@ func TestSuspensionsAndRenewalsHoldWhileNodesAreKilled(t *testing.T) {
 		&apiv1.CreateRootRequest{Root: "run", Services: []string{"payments"}, TtlMs: 600_000})
 	must.Do(t, err)
 	spawned, err := c.Spawn(ctx, &apiv1.SpawnRequest{
-		Token: grant.Token, Carriers: []*apiv1.CarrierSpec{{Name: "payer", Kind: "task", Services: []string{"payments"}}},
+		Token:    grant.Token,
+		Carriers: []*apiv1.CarrierSpec{{Name: "payer", Kind: "task", Services: []string{"payments"}}},
 	})
 	must.Do(t, err)
 	run := []*apiv1.RootEpoch{{Root: "run", Epoch: 1}}

@@ -130,7 +130,8 @@ func appendEffect(b []byte, root ident.Root, row *ledger.Row) []byte {
 	if root == row.Carrier.Birth {
 		root = ""
 	}
-	b = binary.AppendUvarint(codec.AppendBytes(codec.AppendBytes(b, row.Carrier.Birth), root), uint64(row.Carrier.Ordinal))
+	b = codec.AppendBytes(codec.AppendBytes(b, row.Carrier.Birth), root)
+	b = binary.AppendUvarint(b, uint64(row.Carrier.Ordinal))
 	b = append(append(codec.AppendBytes(b, row.Key), row.PayloadDigest[:]...), byte(row.Outcome))
 	return codec.AppendBytes(b, row.Result)
 }
@@ -152,7 +153,8 @@ func (m *machine) applyEffects(entry replica.Entry) {
 	in := codec.Reader{Rest: entry.Data[1:]}
 	timeMs, rowsBefore, effects := int64(in.Uvarint()), in.Uvarint(), codec.Reader{Rest: in.Bytes()}
 	if rowsBefore != m.ledger.Rows() {
-		panic(fmt.Sprintf("sink: entry %d follows row %d, and the ledger has %d", entry.Index, rowsBefore, m.ledger.Rows()))
+		panic(fmt.Sprintf("sink: entry %d follows row %d, and the ledger has %d",
+			entry.Index, rowsBefore, m.ledger.Rows()))
 	}
 	c := &m.cursor
 	var roots [ledger.WarmBatch]ident.Root

@@ -94,7 +94,9 @@ func (a *Server) awaitSteps(
 		} else {
 			backoff.Wait(ctx, 1)
 		}
-		waits := slices.ContainsFunc(answers, func(r *pb.StepReached) bool { return !r.GetApplied() || r.OpenPermits > 0 })
+		waits := slices.ContainsFunc(answers, func(r *pb.StepReached) bool {
+			return !r.GetApplied() || r.OpenPermits > 0
+		})
 		if !waits || nextWait(until) == 0 || ctx.Err() != nil || a.config.Life.Err() != nil {
 			return answers
 		}

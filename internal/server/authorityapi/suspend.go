@@ -87,7 +87,8 @@ func concludeSuspend(changes []*suspensionChange) (*apiv1.SuspendResponse, error
 	switch {
 	case len(resumed) > 0:
 		failure = reason.Invalid.Errorf("%d of %d epochs have been resumed since this request suspended them: %s; "+
-			"to suspend them again, send a new requestId", len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
+			"to suspend them again, send a new requestId",
+			len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf("%d of %d epochs are being suspended, and effects may still land: %s; "+
 			"the suspension goes on, so repeat this call",

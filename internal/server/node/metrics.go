@@ -103,7 +103,8 @@ func (c collector) collectReplicas(out chan<- prometheus.Metric) (led []*topolog
 			"Whether this replica's node is so short of space that its group refuses new work.", status.LowOnDisk)
 		work := c.host.Work(status.Group)
 		s.spent("replica_busy_seconds_total", "Time in which the replica's goroutine was working.", work.Busy)
-		s.counter("replica_store_reads_total", "Reads of the store that the replica's goroutine waited for.", work.Reads)
+		s.counter("replica_store_reads_total",
+			"Reads of the store that the replica's goroutine waited for.", work.Reads)
 		s.spent("replica_store_read_seconds_total", "Time that it waited for those.", work.Reading)
 		if leads {
 			led = append(led, g)

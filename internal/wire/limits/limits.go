@@ -28,7 +28,7 @@ const (
 	Label       = 256
 	Payload     = 1 << 20
 	Result      = 66 << 10
-	// StateWrites bounds the keys and values that an atomic service sets for one effect, since they must fit in an entry.
+	// StateWrites bounds the keys and values that an atomic service sets for one effect. They must fit in an entry.
 	StateWrites = 32 << 20
 	// Message bounds one request, or one batch in a stream.
 	Message = 8 << 20

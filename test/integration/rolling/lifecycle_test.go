@@ -26,7 +26,8 @@ func TestSuspendingWaitsForTheVersion(t *testing.T) {
 	old := []*apiv1.RootEpoch{fleet.First("old")}
 	var errs [4]error
 	_, errs[0] = f.Client.Suspend(f.Ctx, &apiv1.SuspendRequest{Roots: old})
-	_, errs[1] = f.Client.CreateRoot(f.Ctx, &apiv1.CreateRootRequest{Root: "new", Services: []string{"payments"}, TtlMs: 1})
+	_, errs[1] = f.Client.CreateRoot(f.Ctx,
+		&apiv1.CreateRootRequest{Root: "new", Services: []string{"payments"}, TtlMs: 1})
 	_, errs[2] = f.Client.Revoke(f.Ctx, &apiv1.RevokeRequest{Labels: map[string]string{"user": "ada"}, Block: true})
 	_, errs[3] = f.Client.Finish(f.Ctx, &apiv1.FinishRequest{Token: carrier.Token})
 	for i, err := range errs {
