@@ -189,6 +189,9 @@ Twelve more violations are planted in a true history. Four real programs each la
 Each was compared with its version at 0c5f1f9. One loss was put back: the simulator's seeds had all moved to the newest version, so the rules that hold
 during a rolling upgrade had only the first seconds of 24 storms. `TestSeedsAtTheLowestVersion` gives them 100 whole ones.
 
+I accepted one change that I should not have: after a seed failed, archiving seeds no longer drew a log that keeps nothing. I took that draw to be unsatisfiable.
+A leader can keep the entries after a snapshot that it is sending, and now does, so the draw is back.
+
 ## What it does not cover
 
 - A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode and an S3 store.
