@@ -173,6 +173,9 @@ since none is undone. A lease would not have helped: the pause was 1.2 s. That a
 Three alarms were the check's own mistakes. `AbandonPermits` rightly leaves the upstream's answer out of a receipt; `Resume` of a revoked root is rightly `REVOKED`;
 and a `Renew` that is `REVOKED` does not say that the revoke is still pending. The first two are now required.
 
+A fourth was the manual's new rule that a root's stdio server may be stopped to make room (seed 32, check 17, with 85 roots for 64 processes). The next call then has a
+`not_processed` row and reaches no server. The judge allows that only at that service, once more than 64 roots have called it, and if the agent was not given an answer.
+
 ### Does it bite?
 
 Twelve more violations are planted in a true history. Four real programs each lacked one rule, and ran for 12 s at 10,000 calls a second:

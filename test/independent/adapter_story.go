@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -156,7 +157,7 @@ func (a *adapters) audit(ctx context.Context, s *site, stories []*adapterStory) 
 	a.upstream.mu.Lock()
 	defer a.upstream.mu.Unlock()
 	cluster := clusterRecord{rotation: s.rotation.record(), declaredAt: a.declaredAt.Load(),
-		restarts: a.upstream.restarts}
+		restarts: a.upstream.restarts, crowded: whenCrowded(stories)}
 	requests := 0
 	for _, st := range stories {
 		judgeAdapters(newJudgement(&st.history, s.outages, s.findings), &st.adapterHistory, cluster)
@@ -164,6 +165,23 @@ func (a *adapters) audit(ctx context.Context, s *site, stories []*adapterStory) 
 	}
 	s.count("requests through adapters", requests)
 	return nil
+}
+
+// whenCrowded returns when more roots had called the stdio server than a gateway keeps processes for.
+func whenCrowded(stories []*adapterStory) instant {
+	const maxProcesses = 64
+	var firsts firstTimes
+	for _, st := range stories {
+		for _, r := range st.requests {
+			if r.service == files && len(r.calls) > 0 {
+				firsts.note(r.carrier.birth, r.calls[0].sent)
+			}
+		}
+	}
+	if len(firsts) <= maxProcesses {
+		return never
+	}
+	return slices.Sorted(maps.Values(firsts))[maxProcesses]
 }
 
 // awaitAmendments reads certificates until they have every amendment, since a slow partition's may be left out.

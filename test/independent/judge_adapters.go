@@ -14,6 +14,8 @@ type clusterRecord struct {
 	declaredAt instant
 	// restarts has the times when the upstream closed its connections.
 	restarts []instant
+	// crowded is the first time at which a gateway may have had to stop one root's stdio server for another's.
+	crowded instant
 }
 
 // adapterJudgement holds one story against the guides. It does no I/O.
@@ -133,13 +135,25 @@ func (j *adapterJudgement) judgeRequest(r *request) {
 		j.flag(oneEffectForEachKey, "%s landed %d times", r, landings)
 	}
 	for _, found := range j.rowsOf[r] {
-		if r.visitOf(found.AttemptId) == nil && !found.standsOnAWord() {
+		if r.visitOf(found.AttemptId) == nil && !found.standsOnAWord() && !j.lostItsProcess(r, found) {
 			j.flag(upstreamMatchesLedger, "%s never reached the upstream as %v", r, found.Receipt)
 		}
 	}
 	for position, c := range r.calls {
 		j.judgeCall(r, c, position)
 	}
+}
+
+// lostItsProcess reports a row that tells an agent that its root's stdio server was stopped to make room.
+func (j *adapterJudgement) lostItsProcess(r *request, found row) bool {
+	told := func(c *agentCall) bool {
+		return c.got > j.crowded && (c.broken || c.reason == reason.Unavailable || c.reason == reason.OutcomeUnknown)
+	}
+	lost := r.service == files && found.Outcome == notProcessed && slices.ContainsFunc(r.calls, told)
+	if lost {
+		j.count("calls that found their root's stdio server replaced", 1)
+	}
+	return lost
 }
 
 func (r *request) visitOf(attempt string) *visit {

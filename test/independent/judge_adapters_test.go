@@ -27,7 +27,7 @@ func newAdapterSample() *adapterSample {
 	s.spawns, s.settlements = map[string]*spawn{}, map[string]*settlement{}
 	s.first = s.addEpoch("a", 100)
 	s.worker, s.idle = s.addCarrier("agent"), s.addCarrier("job")
-	s.cluster.declaredAt = at(200)
+	s.cluster.declaredAt, s.cluster.crowded = at(200), never
 	s.cluster.rotation = rotationRecord{at(300), at(310), at(311), []string{"old"}, at(320)}
 
 	s.made = s.ask(s.worker, shop, "201", 10, committed)
@@ -288,5 +288,26 @@ func TestAThinRunFails(t *testing.T) {
 	found.requireTraffic()
 	if found.broken[enoughTraffic] == 0 {
 		t.Fatal("seven requests were enough")
+	}
+}
+
+func TestOnlyACrowdedStdioServerHasRowsThatNeverReachedIt(t *testing.T) {
+	for _, c := range []struct {
+		service, behaviour, outcome string
+		crowded                     instant
+		allowed                     bool
+	}{
+		{files, "input_required", notProcessed, at(60), true},
+		{files, "input_required", notProcessed, at(80), false},
+		{files, "-32602", refused, at(60), false},
+		{crm, lostSession, notProcessed, at(60), false},
+	} {
+		s := newAdapterSample()
+		s.cluster.crowded = c.crowded
+		r := s.ask(s.worker, c.service, c.behaviour, 70, c.outcome)
+		r.visits, r.calls[0] = nil, &agentCall{sent: at(70), got: at(71), reason: reason.Unavailable}
+		if found := s.judge(); (found.broken[upstreamMatchesLedger] == 0) != c.allowed {
+			t.Errorf("%+v: it found %q", c, found.examples[upstreamMatchesLedger])
+		}
 	}
 }
