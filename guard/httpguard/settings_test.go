@@ -7,8 +7,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -257,4 +260,63 @@ func TestAJobIsFollowedToItsEnd(t *testing.T) {
 			t.Errorf("%d permits are open", len(open))
 		}
 	})
+}
+
+// slowQueue lands each job when its status is asked for the second time.
+type slowQueue struct {
+	mu     sync.Mutex
+	asked  []int
+	landed int
+}
+
+func (q *slowQueue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if r.Method == http.MethodPost {
+		w.WriteHeader(http.StatusAccepted)
+		fmt.Fprintf(w, `{"id": %d}`, len(q.asked))
+		q.asked = append(q.asked, 0)
+		return
+	}
+	id := must.Get(strconv.Atoi(path.Base(r.URL.Path)))
+	if q.asked[id]++; q.asked[id] == 2 {
+		q.landed++
+	}
+	fmt.Fprintf(w, `{"done": %t}`, q.asked[id] >= 2)
+}
+
+func (q *slowQueue) counts() (started, landed int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.asked), q.landed
+}
+
+func TestUnderLoadEveryJobHasLandedByTheAcknowledgement(t *testing.T) {
+	t.Parallel()
+	jobs := new(slowQueue)
+	r := newRig(t, jobs, false)
+	settings := &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Url: "/jobs/{id}", Field: "done", Committed: []string{"true"}}}
+	r.set(t, settings)
+	root := r.root(t)
+	var agents sync.WaitGroup
+	for agent := range 8 {
+		agents.Go(func() { r.orderUntilRevoked(t, root, agent) })
+	}
+	for started := 0; started < 500; started, _ = jobs.counts() {
+		settings.AllowHeaders = []string{fmt.Sprint("X-", started)}
+		r.set(t, settings)
+	}
+	root.Revoke()
+	started, landed := jobs.counts()
+	agents.Wait()
+	committed := 0
+	for _, row := range r.ledger(t, root) {
+		if row.Outcome == "committed" {
+			committed++
+		}
+	}
+	if inAll, _ := jobs.counts(); landed != started || inAll != started || committed != started {
+		t.Errorf("%d of %d jobs had landed by the acknowledgement, of %d in all, and %d rows are committed",
+			landed, started, inAll, committed)
+	}
 }
