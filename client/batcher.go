@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,9 @@ const (
 	// A blocked caller cannot fill the batch by sending more, so its call does not linger.
 	lingerPerCall = 400 * time.Microsecond
 	maxLinger     = 5 * time.Millisecond
+	// A batch also lingers for this part of the time that answers take. A fleet's many thin streams
+	// would otherwise send a message for nearly every call, and the more so the busier the network is.
+	lingerParts = 4
 	// A batch ends at batchCalls calls, or with the call that takes it past batchBytes.
 	batchCalls = 1024
 	batchBytes = 1 << 20
@@ -39,6 +43,8 @@ type batcher struct {
 	awaited bool
 	ready   chan struct{}
 	stream  *stream
+	// answerTime is a moving average of how long calls wait for their answers. It needs no lock.
+	answerTime atomic.Int64
 }
 
 // queued is an attempt that waits to be sent. It has ended if its call has another id by now.
@@ -110,10 +116,22 @@ func (b *batcher) run() {
 		now, calls := client.now(), 0
 		batch, calls = b.take(s, batch[:0], now)
 		if len(batch) > 0 {
-			nextAt = now + min(time.Duration(calls)*lingerPerCall, maxLinger)
+			nextAt = now + lingerAfter(calls, time.Duration(b.answerTime.Load()))
 			_ = s.SendMsg(raw(batch)) // a failure ends the stream, and the receiver hears why
 		}
 	}
+}
+
+// lingerAfter returns how long the batch after one of that many calls waits for more.
+func lingerAfter(calls int, answerTime time.Duration) time.Duration {
+	return min(max(time.Duration(calls)*lingerPerCall, answerTime/lingerParts), maxLinger)
+}
+
+// noteAnswer takes the time of one call. A stall counts for no more than it takes to reach maxLinger.
+func (b *batcher) noteAnswer(took time.Duration) {
+	const weight = 8
+	average := b.answerTime.Load()
+	b.answerTime.Store(average + (int64(min(took, lingerParts*maxLinger))-average)/weight)
 }
 
 // peek reports whether calls wait, whether more would be worth waiting for, and whether a caller is blocked on one.
@@ -241,8 +259,11 @@ func match[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64,
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	routed := false
-	for _, a := range answers {
+	for i, a := range answers {
 		if c := g.calls.find(a.GetId()); c != nil && c.node == b.node {
+			if i == 0 {
+				b.noteAnswer(now - c.sentAt)
+			}
 			routed = routed || c.pinned == nil && c.sentAt > g.learntAt
 			g.conclude(c, a, reason.FromProto(a.GetError()), now, out)
 		}
