@@ -5,9 +5,13 @@
 package sim
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"testing"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // fixedSeeds take about 25 seconds on two cores.
@@ -66,5 +70,20 @@ func runSeeds(t *testing.T, from uint64, count int, coverage map[string]int) {
 		if total < least {
 			t.Errorf("the seeds reached %q %d times, and should at least %d times", what, total, least)
 		}
+	}
+}
+
+// A cluster follows the lowest version's rules for as long as one of its nodes has not been upgraded.
+func TestSeedsAtTheLowestVersion(t *testing.T) {
+	for seed := range uint64(fixedSeeds / 4) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed+1, 0))
+			plan := drawPlan(random)
+			plan.version = topology.LowestVersion
+			if failure := play(plan, random, nil, (*world).storm).Failure; failure != nil {
+				t.Fatal(failure)
+			}
+		})
 	}
 }

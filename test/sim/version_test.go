@@ -51,18 +51,3 @@ func TestVersionScripts(t *testing.T) {
 		})
 	}
 }
-
-// A cluster follows the lowest version's rules for as long as one of its nodes has not been upgraded.
-func TestSeedsAtTheLowestVersion(t *testing.T) {
-	for seed := range uint64(fixedSeeds / 4) {
-		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed+1, 0))
-			plan := drawPlan(random)
-			plan.version = topology.LowestVersion
-			if failure := play(plan, random, nil, (*world).storm).Failure; failure != nil {
-				t.Fatal(failure)
-			}
-		})
-	}
-}
