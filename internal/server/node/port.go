@@ -118,10 +118,11 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 			continue
 		}
 		greeting.Go(func() {
-			defer context.AfterFunc(ctx, func() { socket.Close() })()
+			// This ends before the handoff, or a stop could close the socket under its first call.
+			keepOpen := context.AfterFunc(ctx, func() { socket.Close() })
 			conn, isHTTP2, err := p.greet(socket)
 			switch {
-			case err != nil:
+			case !keepOpen() || err != nil:
 				socket.Close()
 			case isHTTP2 && toRPC != toWeb:
 				wholeMessage := timeoutPerMessage * p.timeout

@@ -31,7 +31,8 @@ func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 		}
 	}
 	cores := runtime.GOMAXPROCS(0)
-	threads := cmp.Or(settings.MaxProcs, threadsFor(cores, neighbours(c.Map.Proto.Nodes, c.Map.Node(c.ID)), c.Authority))
+	sharing := neighbours(c.Map.Proto.Nodes, c.Map.Node(c.ID))
+	threads := cmp.Or(settings.MaxProcs, threadsFor(cores, sharing, c.Authority))
 	if threads != cores && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(threads)
 	}
