@@ -108,7 +108,11 @@ func (s *Server) changeMap(
 // operator, so it becomes INVALID, which clients show instead of retrying.
 func (s *Server) checkWithRetries(ctx context.Context, m *topology.Map, check func(*cluster) error) error {
 	for began, failures := time.Now(), 1; ; failures++ {
-		err := check(s.inspect(ctx, m))
+		// Until a node has saved a map, it still reaches its peers at their old addresses.
+		var err error = reason.Unavailable.Errorf("this node has not saved the newest map yet; try again")
+		if s.config.Host.Map().Proto.Version >= m.Proto.Version {
+			err = check(s.inspect(ctx, m))
+		}
 		obstacle, ok := errors.AsType[*reason.Error](err)
 		if !ok || !obstacle.Reason.Temporary() {
 			return err

@@ -28,8 +28,11 @@ type mutant struct {
 
 type edit struct{ file, old, new string }
 
-// suites are tried in order, until one fails.
-var suites = []string{"Scripts", "TestSeeds"}
+// slowScripts each play many storms.
+const slowScripts = "Test(Webhook|SuspensionStorm|Version)Scripts"
+
+// suites are flags of go test. They are tried in order, until one fails.
+var suites = [][]string{{"-run", "Scripts", "-skip", slowScripts}, {"-run", slowScripts}, {"-run", "TestSeeds"}}
 
 var violation = regexp.MustCompile(`--- FAIL: (\S+) \S+\n[^\n]*violation of ("[^"]*")`)
 
@@ -89,8 +92,8 @@ func (m mutant) try() (caught string, err error) {
 		return "", err
 	}
 	for _, suite := range suites {
-		output, err := exec.Command(
-			"go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-run", suite, "./test/sim").CombinedOutput()
+		args := append([]string{"test", "./test/sim", "-overlay", overlay, "-vet=off", "-count=1"}, suite...)
+		output, err := exec.Command("go", args...).CombinedOutput()
 		for _, found := range violation.FindAllSubmatch(output, 3) {
 			caught += fmt.Sprintf("\n    %s by %s", found[2], found[1])
 		}
