@@ -54,6 +54,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The proxy's speed, and refusing excess in the client](proxy-speed-and-excess.md)
 - [The scheduler, against its rivals](scheduler.md)
 - [Six machines with default settings](six-machines.md)
+- [Version 3 on separate machines](machines-version-3.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
 - [Rows stay in Pebble, and segment files lost](ledger-storage.md)
 - [A start takes seconds, whatever the rate was](bounded-restart.md)
