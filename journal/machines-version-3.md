@@ -67,6 +67,8 @@ The first two are calm until the storm begins, and are worse than version 2's dr
 **We have not found why a revoke takes 10 s in 62004.** It can begin before the surge, and with no election. We suspected the stragglers' bound, and then the 10 s for which a guard repeats a lost admission.
 A cut took 10.7 s with no bound, and 12 s when the guard gave up at the first `OVERLOADED`, so neither change was kept. In both draws the leaders' goroutines waited for store reads 4 to 9% of the time,
 against about none in draws with fewer rebinds. One follower waited 86% of the time. Our one profile caught a run that had not tipped over yet. Listing permits took 17% of the leader's goroutine in it.
+A partition caches 32 MiB of roots' records, at 192 bytes for each rebound carrier, so many rebinds may overflow that. A cut with two services and 12,000 revokes made only 4 reads a second,
+with that cache or with eight times the room. So that guess is unconfirmed, and the cache stays as it is.
 
 Four times the mission, for 50 s, confirmed 513,000 effects a second. It failed 9.5%, nearly all at `payments`, with a certificate p99 of 716. The storm itself failed none, at 44 ms (0546592).
 
