@@ -48,7 +48,7 @@ var lifecycleMutants = []mutant{
 	{"block-checked-on-arrival", []edit{
 		{shard + "roots.go", "	granted, writes := m.planAuthorize(a)\n", "	blocks := m.blocks\n" +
 			"	m.blocks = openBlocks(m.stored, 'B')\n	granted, writes := m.planAuthorize(a)\n" +
-				"	m.blocks = blocks\n"},
+			"	m.blocks = blocks\n"},
 	}},
 	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.check(a.Root, previous.Labels)", "nil"}}},
 	{"late-copy-of-block", []edit{
