@@ -197,7 +197,7 @@ A leader can keep the entries after a snapshot that it is sending, and now does,
 
 ## What it does not cover
 
-- A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode and an S3 store.
+- A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode, Temporal, `service set` and an S3 store.
 - Suspension, growth and restores under the adapters, and a restore of history that the archive did not yet have.
 - The Python and TypeScript guards, vouching, adding a service, and replacing a node under adapters.
 - Narrowed tokens, the limits, large or streamed bodies, `SignIndex`, and the lists of roots and carriers.
@@ -228,3 +228,12 @@ With adapters, at `-rate 60000 -faults 0 -effects 0`, on 32 cores that other wor
 | feec201 | 11, 40 s | 594 | 305,127 | 4,150,013 | 297 s | no violation |
 | 0ad3a9e | 21, 30 s | 349 | | | 338 s | check 27: the holder that stayed alive |
 | 47486bd, with silence counted on the leader's clock | 21, 30 s | 394 | 268,042 | 2,862,395 | 178 s | no violation |
+
+With the checks of version 3, at the default rate and duration, on 30 cores that other work shared. Neither had a violation.
+
+| commit | seeds | faults | requests through adapters | effects | time |
+|---|---|--:|--:|--:|--:|
+| 9cb6459 | 501 on, eight clusters | 703 | 308,701 | 100,971,118 | 661 s |
+| 2571a07 | 601 on, five clusters | 435 | 238,078 | 45,491,668 | 352 s |
+
+The first had 32 growths, 34 faults of the store, 16,621 archived ledgers, 1,341 suspensions and 447 blocks.
