@@ -93,3 +93,9 @@ Four more were put into the product by hand, for one run of the answer and error
 
 No holder is paused, no upstream has a resolver but PostgreSQL and MCP's tasks, and a twin is the same carrier, never a sibling.
 The adapters' own tests have those, so none of them was deleted. A stalled agent reaches the three guards only through the driver's handler.
+
+## A failure under load
+
+On a machine with five times as many runnable threads as cores, two cells of the gateway took 1.15 s, against 0.08 for their control. Their agent ignores a question, and the server sends its large answer
+only once that is declined. With timestamps on a busy machine, the gateway learnt of the fence after 30 to 290 ms, and the answer then took 45 to 320 ms. The control's answer comes before the cut.
+So we take the failure for that transfer, slowed by the load, though we did not reproduce it. Checking for a fence more often would save at most 0.3 s, at a cost to every long stream. Neither the gateway nor the limit was changed.
