@@ -37,6 +37,15 @@ The rows where leaves never give way also had a window of 1 MiB for evidence, an
 ran for about a fifth of it. Alone, its work for one root is 18 µs until the acknowledgement and 46 in all (`BenchmarkMassRevoke`), or 0.4 s for a shard's 9,000.
 The certificates need about 20 core-seconds.
 
+### It is still unstable
+
+On 32 quiet cores, two later versions took 11.9 and 10.8 s to acknowledge all roots, and failed some effects. Both had changes of leader, which the run of 4.2 s did not.
+We guessed that leaves stop giving way too soon, and ran 1.5 s beside 6 s, on 16 cores each and one disk. The first took 5.9 s with 6 changes of leader, and the second 13.7 s with 17.
+So the longer wait was not kept. A run on 18 cores with no change of leader took 2.3 s.
+
+The time follows the changes of leader, and the logs suggest that they are handovers. A leader hands over when one write of its log takes 300 ms, which a full machine may cause
+with a healthy disk. We have not confirmed that, and it is the next thing to measure.
+
 ## Wrong guesses
 
 - **That the mass mode could simply go,** once leaves were made off the partitions' goroutines (79d4045 is without it). Replies with leaves go ahead of requests in a shard's mailbox. So the

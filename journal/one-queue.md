@@ -38,6 +38,11 @@ The files that held these mechanisms lost 443 lines and gained 288.
   Now only unfinished messages count.
 - **A full filter of keys was dropped while it was rebuilt.** Every key of that root then needed a search. That is the likely cause of a live p99 of 471 ms, in a draw with no busy goroutine. The full filter now stays until the new one is ready.
 
+## What is left
+
+On 32 quiet cores, [two of the four floods and both overloads miss their goals](../docs/performance.md#mass-revokes-floods-and-overloads). `flood-five` and the overload of two services ran before the front's pause.
+In the draws that fail, most refusals come from the client's own bound on memory. So a backlog still stands in front of the queue when the machine is full.
+
 ## Wrong guesses
 
 - **That one judge meant one place to refuse.** The first version refused only in the queue, and the excess then stood in the sockets, where no deadline reaches. The front needs the answer too.
