@@ -43,7 +43,7 @@ Both together, alternately on the cut of 9002, on a machine that ran nothing els
 | third | 129,000; 129,000 | 148; 144 | 13.5; 14.8 |
 
 So the gain on a quiet host is about 3% of the CPU, for 1.4 GiB. We had expected more. The spikes' case for it is the leader's pauses, which fell from 3 ms a second to 0.5, and we did not measure those again.
-A fixed floor for the heap, huge pages on every node and a higher priority for the groups' threads lost in the spikes, and were not tried again.
+A fixed floor for the heap lost in the spikes, and was not tried again. Nor did [huge pages](deciding-ahead.md#what-is-left) or [other priorities for threads](machines-version-3.md#what-did-not-help) win when we repeated them.
 
 ## What is left
 
