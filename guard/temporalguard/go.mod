@@ -3,7 +3,7 @@ module github.com/rootfence/rootfence/guard/temporalguard
 go 1.26.0
 
 require (
-	github.com/rootfence/rootfence v0.3.0
+	github.com/rootfence/rootfence v0.4.0
 	go.temporal.io/api v1.64.4
 )
 

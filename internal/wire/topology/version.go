@@ -10,13 +10,14 @@ const (
 	FirstVersion Version = iota + 1
 	SecondVersion
 	ThirdVersion
+	FourthVersion
 )
 
 const (
 	// LowestVersion is the oldest that this program serves at, or talks to as a peer.
 	LowestVersion = SecondVersion
 	// HighestVersion is the newest that this program knows.
-	HighestVersion = ThirdVersion
+	HighestVersion = FourthVersion
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.

@@ -3,8 +3,8 @@ module github.com/rootfence/rootfence/test/integration/temporal
 go 1.26.0
 
 require (
-	github.com/rootfence/rootfence v0.3.0
-	github.com/rootfence/rootfence/guard/temporalguard v0.3.0
+	github.com/rootfence/rootfence v0.4.0
+	github.com/rootfence/rootfence/guard/temporalguard v0.4.0
 	go.temporal.io/api v1.64.4
 	go.temporal.io/sdk v1.53.0
 )
