@@ -29,7 +29,8 @@ type election struct {
 	leaderTimeout time.Duration
 	leaderHeard   Instant
 	// wonAt is the tick at which this replica last became the leader.
-	wonAt uint64
+	wonAt  uint64
+	steady steadiness
 }
 
 func (r *replica) jitter(limit time.Duration) time.Duration {
@@ -85,6 +86,7 @@ func (r *replica) tickLeader() {
 	}
 	r.advance()
 	if r.state == raft.StateLeader {
+		r.watchDisk()
 		r.followMapAsLeader()
 	} else {
 		r.campaignAt = 0 // Its campaign tells whoever still hears it.
@@ -133,7 +135,7 @@ func (r *replica) changeLeader(state raft.StateType, leader topology.NodeID) {
 	r.sender.cancel()
 	if state == raft.StateLeader {
 		r.firstWon.CompareAndSwap(0, r.term)
-		r.wonAt = r.ticks
+		r.wonAt, r.steady = r.ticks, steadiness{beatAt: r.node.shell.Now()}
 	}
 	led := r.state == raft.StateLeader
 	r.state, r.leader = state, leader

@@ -18,7 +18,7 @@ const (
 	fitWindow = fitTicks * tickInterval
 	// settleTime is how long the preferred member must be fit before it gets the leadership back.
 	settleTime = 2 * time.Second
-	// A leader whose writes take stalledDisk hands over, but not to a member whose own
+	// A leader whose writes keep taking stalledDisk hands over, but not to a member whose own
 	// take slowDisk. The gap keeps the leadership still when all the disks are slow.
 	stalledDisk = 300 * time.Millisecond
 	slowDisk    = 100 * time.Millisecond
@@ -165,13 +165,14 @@ func (r *replica) allVote() bool {
 // chooseSuccessor returns the voter that should lead instead of this one, or 0.
 func (r *replica) chooseSuccessor() topology.NodeID {
 	wanted := r.group().Members
-	mustGo := r.node.resigned.Load() || r.node.writer.delay(r.now) > stalledDisk || !r.assigned() && r.mapIsCurrent() &&
-		r.allVote()
+	mustGo := r.node.resigned.Load() || r.now < r.steady.stalledUntil || !r.assigned() && r.mapIsCurrent() && r.allVote()
 	for rank, id := range wanted {
 		if id == r.node.self || !slices.Contains(r.members.voters, id) {
 			continue
 		}
-		if since := r.peer(id).fitSince; since != 0 && (mustGo || rank == 0 && r.now-since >= settleTime) {
+		// A leader whose rounds are late has much under way, which the next would have to take up.
+		since := r.peer(id).fitSince
+		if since != 0 && (mustGo || rank == 0 && r.now-max(since, r.steady.lateAt) >= settleTime) {
 			return id
 		}
 	}

@@ -207,6 +207,7 @@ func (r *replica) apply(entries []*raftpb.Entry) {
 		}
 		r.applied = positionOf(e)
 		r.unsavedBytes += weight(e)
+		r.beatIfLate()
 	}
 }
 

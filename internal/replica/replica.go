@@ -112,6 +112,7 @@ func (r *replica) post(priority Priority, event func()) bool {
 	return r.mailbox.Post(priority, func() {
 		defer r.catchReadError()
 		event()
+		r.beatIfLate()
 	})
 }
 

@@ -82,6 +82,8 @@ type node struct {
 	// applyCost is how long each byte of an entry keeps its group's actor busy, until busyUntil.
 	applyCost time.Duration
 	busyUntil replica.Instant
+	// duringApply, if set, runs in the middle of the round that applies an entry.
+	duringApply func()
 }
 
 // disks is all that a node finds at a start.
@@ -180,6 +182,9 @@ func (m witness) Apply(e replica.Entry) any {
 		m.w.t.Fatalf("index %d is both %s and %s", e.Index, before, entry)
 	}
 	m.w.applied[e.Index] = entry
+	if m.n.duringApply != nil {
+		m.n.duringApply()
+	}
 	return m.Machine.Apply(e)
 }
 
