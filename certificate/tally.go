@@ -77,13 +77,16 @@ func PackCounts(root ident.Root, tallies []Tally) []*leafv1.Counts {
 	var packed []*leafv1.Counts
 	start := 0
 	for end := 1; end <= len(tallies); end++ {
-		last := tallies[end-1].Carrier
-		if end == len(tallies) || tallies[end].Carrier.Birth != last.Birth ||
-			tallies[end].Carrier.Ordinal-last.Ordinal > maxOrdinalGap {
+		if end == len(tallies) || !SharesCounts(tallies[end-1].Carrier, tallies[end].Carrier) {
 			packed, start = append(packed, packGroup(root, tallies[start:end])), end
 		}
 	}
 	return packed
+}
+
+// SharesCounts reports that PackCounts keeps a carrier's tally with that of the one before it.
+func SharesCounts(before, next ident.Carrier) bool {
+	return next.Birth == before.Birth && next.Ordinal-before.Ordinal <= maxOrdinalGap
 }
 
 func packGroup(root ident.Root, tallies []Tally) *leafv1.Counts {

@@ -116,11 +116,8 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 		var missing bool
 		missing, errs[i] = m.checkAdoption(root, record, adoption)
 		if missing {
-			at, _ := findAdoption(record, adoption.Carrier)
-			m.manifests.get(root, record).weight += adoptionWeight(adoption)
-			record.Adopted = slices.Insert(record.Adopted, at, adoption)
+			m.insertAdoption(root, record, adoption)
 			m.save(root, record)
-			m.reserveAdoption(root, adoption, +1)
 			m.stream.NoteMessage(noteAdopted, string(root), adoption)
 		}
 	}

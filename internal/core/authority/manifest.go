@@ -100,6 +100,8 @@ type manifest struct {
 	tallies int
 	// weight is that of the entries, and of the carriers that the root has adopted.
 	weight int
+	// adoptedReach is machine.adoptedReach's, or nil until that is asked for.
+	adoptedReach []uint32
 	// frozen is how much of data has been given to a checkpoint.
 	frozen int
 }

@@ -3,7 +3,9 @@ package authority
 import (
 	"maps"
 	"math/bits"
+	"slices"
 
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -13,7 +15,8 @@ import (
 // that is not final has a share of the reserve, which depends only on its record and its manifest.
 
 // reserveKey names these sizes. To change one, change the key too: a shard then adds up its roots anew.
-const reserveKey = "1"
+// A store that has the older key was last written by an older program, whatever else it has.
+const reserveKey, olderReserveKey = "2", "1"
 
 // What a revoke stores, in bytes, besides names and labels.
 const (
@@ -37,10 +40,12 @@ func withSpare(bytes, spare int64) int64 { return bytes + min(bytes, spare) }
 // Reserve implements replica.Reserver.
 func (m *machine) Reserve() int64 { return withSpare(m.reserve.EvidenceBytes, spareEvidenceBytes) }
 
-// openReserve adds up the roots if the store has no total, as one of version 1 has not.
+// openReserve adds up the roots if the store has no total by these sizes.
 func (m *machine) openReserve() {
 	m.reserve = &pb.Reserve{FenceBytes: map[uint32]int64{}}
-	if stored := m.reserves.Get(reserveKey); stored != nil {
+	if m.reserves.Get(olderReserveKey) != nil {
+		m.reserves.Delete(olderReserveKey)
+	} else if stored := m.reserves.Get(reserveKey); stored != nil {
 		m.reserve.EvidenceBytes = stored.EvidenceBytes
 		maps.Copy(m.reserve.FenceBytes, stored.FenceBytes)
 		return
@@ -61,8 +66,9 @@ func (m *machine) reserveRoot(root ident.Root, record *pb.RootRecord, sign int) 
 	}
 	m.reserve.EvidenceBytes += int64(sign * size)
 	m.reserveFences(root, m.partitions(record.Services, root.Slot(), record.Layouts), sign)
-	for _, a := range record.Adopted {
-		m.reserveAdoption(root, a, sign)
+	m.reserveLeaves(root, m.adoptedReach(root, record), sign)
+	for i := range record.Adopted {
+		m.reserve.EvidenceBytes += int64(sign * adoptedBytes(root, record.Adopted, i))
 	}
 }
 
@@ -75,11 +81,48 @@ func bornBytes(root ident.Root, record *pb.RootRecord, f *manifest) int {
 	return f.tallies*tally + bits.OnesCount64(uint64(f.reach))*(leafBytes+2*len(root))
 }
 
-// reserveAdoption also covers the release, which both roots of the carrier store.
-func (m *machine) reserveAdoption(root ident.Root, a *pb.Adoption, sign int) {
-	partitions := m.adoptedPartitions(a)
-	size := len(partitions)*(leafBytes+len(a.Carrier)) + 4*(releaseBytes+len(a.Carrier)+len(root))
-	m.reserve.EvidenceBytes += int64(sign * size)
+// adoptedBytes is the evidence of an adopted carrier: its tallies, and the release that both its roots store.
+// A leaf names another birth root once for each run of its carriers.
+func adoptedBytes(root ident.Root, adopted []*pb.Adoption, i int) int {
+	if i == len(adopted) {
+		return 0
+	}
+	a, tally := adopted[i], tallyBytes
+	if i == 0 || !certificate.SharesCounts(ident.CarrierFromKey(adopted[i-1].Carrier), ident.CarrierFromKey(a.Carrier)) {
+		tally += len(a.Carrier) + tallyOverhead
+	}
+	return len(a.Spec.Services)*tally + 4*(releaseBytes+len(a.Carrier)+len(root))
+}
+
+// insertAdoption adds a carrier to a root's record, and what that needs to the reserve.
+func (m *machine) insertAdoption(root ident.Root, record *pb.RootRecord, a *pb.Adoption) {
+	f, reached := m.manifests.get(root, record), m.adoptedReach(root, record)
+	at, _ := findAdoption(record, a.Carrier)
+	before := adoptedBytes(root, record.Adopted, at)
+	record.Adopted = slices.Insert(record.Adopted, at, a)
+	after := adoptedBytes(root, record.Adopted, at) + adoptedBytes(root, record.Adopted, at+1)
+	m.reserve.EvidenceBytes += int64(after - before)
+	added := slices.DeleteFunc(m.adoptedPartitions(a), func(p uint32) bool { return slices.Contains(reached, p) })
+	m.reserveLeaves(root, added, +1)
+	f.weight, f.adoptedReach = f.weight+adoptionWeight(a), append(reached, added...)
+}
+
+// adoptedReach returns the partitions of the carriers that a root which is not final has adopted, each once.
+func (m *machine) adoptedReach(root ident.Root, record *pb.RootRecord) []uint32 {
+	f := m.manifests.get(root, record)
+	if f.adoptedReach == nil {
+		for _, a := range record.Adopted {
+			f.adoptedReach = append(f.adoptedReach, m.adoptedPartitions(a)...)
+		}
+		slices.Sort(f.adoptedReach)
+		f.adoptedReach = slices.Clone(slices.Compact(f.adoptedReach))
+	}
+	return f.adoptedReach
+}
+
+// reserveLeaves is for partitions that adopted carriers reach. A root has one leaf and one fence at each.
+func (m *machine) reserveLeaves(root ident.Root, partitions []uint32, sign int) {
+	m.reserve.EvidenceBytes += int64(sign * len(partitions) * (leafBytes + 2*len(root)))
 	m.reserveFences(root, partitions, sign)
 }
 

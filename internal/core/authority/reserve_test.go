@@ -1,10 +1,13 @@
 package authority
 
 import (
+	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -33,6 +36,35 @@ func TestTheReserveFollowsWhatIsStillToBeRevoked(t *testing.T) {
 	g.want(err, "")
 	if reserve() != 0 || renewed.(*pb.Renewed).ReserveBytes != 0 {
 		t.Errorf("with no root left, the reserve is %d, and %v at the partition", reserve(), renewed)
+	}
+}
+
+func TestAdoptedCarriersShareTheirLeavesAndFences(t *testing.T) {
+	g := newRig(t)
+	heir, far := g.root(issuer, "heir", 0), g.root(issuer, "far", 1)
+	m := g.shardOf(heir).machine
+	g.child(itself(far), names10000()[:100]...)
+	g.want(g.rebind(issuer, ident.Carrier{Birth: far, Ordinal: 50}, heir), "")
+	first := proto.CloneOf(m.reserve)
+	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(100) {
+		g.want(g.rebind(issuer, ident.Carrier{Birth: far, Ordinal: uint32(i + 1)}, heir), "")
+	}
+	each := (m.reserve.EvidenceBytes - first.EvidenceBytes) / 99
+	if each < 2*releaseBytes || each >= leafBytes || !maps.Equal(m.reserve.FenceBytes, first.FenceBytes) {
+		t.Errorf("each further carrier reserves %d bytes, and the fences went from %v to %v",
+			each, first.FenceBytes, m.reserve.FenceBytes)
+	}
+
+	// An older program leaves its own total, and this one's as it was.
+	want, s := m.reserve, g.shardOf(heir)
+	g.restart()
+	g.want(s.Commit(func(w store.Writer) {
+		w.Set([]byte("q"+olderReserveKey), store.Encode(first))
+		w.Set([]byte("q"+reserveKey), store.Encode(first))
+	}), "")
+	s.open()
+	if !proto.Equal(s.machine.reserve, want) {
+		t.Errorf("added up anew, the reserve is %v, want %v", s.machine.reserve, want)
 	}
 }
 

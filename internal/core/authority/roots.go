@@ -220,9 +220,7 @@ func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint3
 	}
 	born := m.manifests.get(root, record)
 	partitions = m.partitions(born.reach.names(nil, record.Services), root.Slot(), record.Layouts)
-	for _, a := range record.Adopted {
-		partitions = append(partitions, m.adoptedPartitions(a)...)
-	}
+	partitions = append(partitions, m.adoptedReach(root, record)...)
 	slices.Sort(partitions)
 	return uint32(born.len() + len(record.Adopted)), slices.Clone(slices.Compact(partitions))
 }
