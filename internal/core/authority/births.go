@@ -127,9 +127,8 @@ func childKey(parent ident.Carrier, name string) string { return string(parent.K
 
 // existingChild returns the key of the child that has e's parent and name, or nil.
 func (m *machine) existingChild(root ident.Root, record *pb.RootRecord, parentIsShared bool, e entry) ([]byte, error) {
-	f := m.manifests.get(root, record)
-	if ordinal := f.find(e.identity); ordinal != 0 {
-		if !bytes.Equal(f.at(ordinal).encoded, e.encoded) {
+	if ordinal := m.manifests.find(root, record, e.identity); ordinal != 0 {
+		if !bytes.Equal(m.manifests.get(root, record).at(ordinal).encoded, e.encoded) {
 			return nil, nameTaken(string(e.name))
 		}
 		return ident.Carrier{Birth: root, Ordinal: ordinal}.Key(), nil

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -15,9 +16,35 @@ const (
 	cachedRootBytes     = 32 << 20
 	cachedRecordBytes   = 2 << 20
 	cachedManifestBytes = 8 << 20
+	cachedSketchBytes   = 16 << 20
 	// cachedSmallBytes is for each table of counters, routes or ids.
 	cachedSmallBytes = 4 << 20
 )
+
+// rootCache keeps what was lately used of final roots. It has two generations, and drops the older
+// when the newer holds its capacity.
+type rootCache[V interface{ size() int }] struct {
+	capacity, bytes int
+	recent, older   map[ident.Root]V
+}
+
+func (c *rootCache[V]) get(root ident.Root) V {
+	value, found := c.recent[root]
+	if !found {
+		if value, found = c.older[root]; found {
+			c.put(root, value)
+		}
+	}
+	return value
+}
+
+func (c *rootCache[V]) put(root ident.Root, value V) {
+	size := len(root) + value.size()
+	if c.recent == nil || c.bytes+size > c.capacity {
+		c.older, c.recent, c.bytes = c.recent, map[ident.Root]V{}, 0
+	}
+	c.recent[ident.Root(strings.Clone(string(root)))], c.bytes = value, c.bytes+size
+}
 
 // openRecords returns a table of values that never change once they are stored, and may be large.
 func openRecords[M any, V interface {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -20,9 +19,9 @@ type manifests struct {
 	state  store.Reader
 	prefix byte
 	open   openManifests
-	// final has those of final roots that were read back, which take finalBytes.
-	final      map[ident.Root]*manifest
-	finalBytes int
+	// final has those of final roots that were read back.
+	final    rootCache[*manifest]
+	sketches rootCache[*sketch]
 	// grown has roots with entries that no checkpoint has, and retired those that turned final since the last.
 	grown   []piece
 	retired []ident.Root
@@ -31,7 +30,9 @@ type manifests struct {
 }
 
 func newManifests(state store.Reader, prefix byte) *manifests {
-	return &manifests{state: state, prefix: prefix, final: map[ident.Root]*manifest{}}
+	ms := &manifests{state: state, prefix: prefix}
+	ms.final.capacity, ms.sketches.capacity = cachedManifestBytes, cachedSketchBytes
+	return ms
 }
 
 func (ms *manifests) key(root ident.Root, offset uint32) []byte {
@@ -44,7 +45,7 @@ func (ms *manifests) get(root ident.Root, record *pb.RootRecord) *manifest {
 	if f := ms.open.get(root); f != nil {
 		return f
 	}
-	if f := ms.final[root]; f != nil {
+	if f := ms.final.get(root); f != nil {
 		return f
 	}
 	if isTombstone(record) {
@@ -67,15 +68,12 @@ func (ms *manifests) keep(root ident.Root, record *pb.RootRecord, f *manifest) {
 		ms.open.add(root, f)
 		return
 	}
-	if ms.finalBytes+f.size() > cachedManifestBytes {
-		ms.final, ms.finalBytes = map[ident.Root]*manifest{}, 0
-	}
-	ms.final[ident.Root(strings.Clone(string(root)))], ms.finalBytes = f, ms.finalBytes+f.size()
+	ms.final.put(root, f)
 }
 
 // fetch appends a fetch that gives keep what the store has of the manifest, unless that is in memory.
 func (ms *manifests) fetch(fetches []store.Fetch, root ident.Root, keep func(*manifest)) []store.Fetch {
-	if ms.open.get(root) != nil || ms.final[root] != nil {
+	if ms.open.get(root) != nil || ms.final.get(root) != nil {
 		return fetches
 	}
 	f := &manifest{}
@@ -84,7 +82,7 @@ func (ms *manifests) fetch(fetches []store.Fetch, root ident.Root, keep func(*ma
 
 // data returns a manifest's entries, which must not be changed. It builds no index for those of a final root.
 func (ms *manifests) data(root ident.Root, record *pb.RootRecord) (data []byte) {
-	if !record.Final || ms.open.get(root) != nil || ms.final[root] != nil {
+	if !record.Final || ms.open.get(root) != nil || ms.final.get(root) != nil {
 		return slices.Clip(ms.get(root, record).data)
 	}
 	return ms.read(root, record)

@@ -139,15 +139,7 @@ func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
 func (m *machine) knows(carrier ident.Carrier) bool {
 	birth := m.peek(carrier.Birth)
 	return isTombstone(birth) ||
-		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.countBorn(carrier.Birth, birth)
-}
-
-// countBorn reads no manifest of a final root, which may have left memory.
-func (m *machine) countBorn(root ident.Root, record *pb.RootRecord) int {
-	if record.Final {
-		return int(record.Carriers) - len(record.Adopted)
-	}
-	return m.manifests.get(root, record).len()
+		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.count(carrier.Birth, birth)
 }
 
 func (r *rebinder) queueAdoption(b *rebind) {

@@ -28,7 +28,7 @@ func (m *machine) adoptedPartitions(a *pb.Adoption) []uint32 {
 
 // bornPartitions returns the partitions of a carrier whose home is this shard.
 func (m *machine) bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32 {
-	scope := m.manifests.get(carrier.Birth, birth).scopeAt(carrier.Ordinal)
+	scope := m.manifests.scopeAt(carrier.Birth, birth, carrier.Ordinal)
 	return m.partitions(scope.names(nil, birth.Services), carrier.Home(), birth.Layouts)
 }
 

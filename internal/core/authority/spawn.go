@@ -237,14 +237,14 @@ func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children 
 	if err := r.checkHere(root, record); err != nil {
 		return nil, err
 	}
-	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.get(root, record).len() {
+	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.count(root, record) {
 		// The token proves that the parent exists, so a newer leader has it.
 		return nil, reason.Unavailable.Errorf(
 			"this node of shard %s does not know the parent yet; try again", r.group.Name)
 	}
 	allowed := ^scope(0)
 	if parent.Birth == root && parent.Ordinal > 0 {
-		allowed = r.manifests.get(root, record).scopeAt(parent.Ordinal)
+		allowed = r.manifests.scopeAt(root, record, parent.Ordinal)
 	}
 	encoded := make([]byte, 0, 24*len(children))
 	for _, child := range children {
