@@ -24,6 +24,8 @@ const (
 	// first has been wanted for maxYield. That bounds the delay of evidence, and never its rate.
 	manyRevokes = 256
 	maxYield    = 1500 * time.Millisecond
+	// deliveryTimeout is for a partition that answers nothing, and still says that it leads.
+	deliveryTimeout = 10 * time.Second
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
@@ -48,9 +50,20 @@ type link struct {
 	recheckAt    replica.Instant
 	watchers     []watcher
 
-	// deliveries and fetches count the calls under way, with items and without.
-	deliveries, fetches  int
+	// deliveries has the calls with items that are under way, oldest first, and fetches counts those for leaves.
+	deliveries           []*delivery
+	fetches              int
 	deliveredAt, retryAt replica.Instant
+}
+
+// delivery is a run of a feed that is on its way.
+type delivery struct {
+	offset uint64
+	items  []*pb.FeedItem
+	wanted []wantedLeaf
+	sentAt replica.Instant
+	// probeAt is when to find out whether it is lost.
+	probeAt replica.Instant
 }
 
 type wantedLeaf struct {
@@ -113,7 +126,10 @@ func (r *links) step(now replica.Instant) replica.Instant {
 		for r.fetchDue(l) <= now {
 			r.fetchLeaves(l, now)
 		}
-		wake = min(wake, r.deliveryDue(l), r.fetchDue(l))
+		if l.probeDue() <= now {
+			r.probe(l, now)
+		}
+		wake = min(wake, r.deliveryDue(l), r.fetchDue(l), l.probeDue())
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -123,11 +139,11 @@ func (r *links) step(now replica.Instant) replica.Instant {
 
 func (r *links) deliveryDue(l *link) replica.Instant {
 	switch unsent := l.feed.length() - l.sent; {
-	case unsent == 0 || l.deliveries >= maxDeliveries:
+	case unsent == 0 || len(l.deliveries) >= maxDeliveries:
 		return replica.Never
 	case l.feed.urgent > l.sent || unsent >= itemsPerDelivery:
 		return l.retryAt
-	case l.deliveries > 0:
+	case len(l.deliveries) > 0:
 		return replica.Never
 	}
 	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.cutsExpectedUntil))
@@ -165,23 +181,61 @@ func (r *links) sendItems(l *link, now replica.Instant) {
 	if len(l.wanted) <= fewLeaves {
 		wanted = l.takeWanted(end)
 	}
-	l.sent, l.deliveries, l.deliveredAt = end, l.deliveries+1, now
-	r.call(l, request, wanted, replica.CallOptions{Urgent: true}, func(delivered *pb.Delivered) {
-		l.deliveries--
+	d := &delivery{offset: l.sent, items: items, wanted: wanted, sentAt: now, probeAt: now + callTimeout}
+	l.sent, l.deliveries, l.deliveredAt = end, append(l.deliveries, d), now
+	r.call(l, request, wanted, replica.CallOptions{Urgent: true, Timeout: deliveryTimeout}, func(delivered *pb.Delivered) {
 		for _, place := range delivered.GetConfirmed() {
 			if int(place) < len(items) {
-				r.revoker.confirm(ident.Root(items[place].Fence.GetRoot()), l.partition)
+				r.revoker.confirm(viewRoot(items[place].Fence.GetRoot()), l.partition)
 			}
 		}
-		if l.applied >= end {
-			r.needUnconfirmed(l, items)
+		r.endDelivery(l, d, delivered != nil)
+	})
+}
+
+// endDelivery stops waiting for a delivery, and has its items sent again unless they are applied.
+func (r *links) endDelivery(l *link, d *delivery, answered bool) {
+	at := slices.Index(l.deliveries, d)
+	if at < 0 {
+		return
+	}
+	l.deliveries = slices.Delete(l.deliveries, at, at+1)
+	r.requeue(l, d.wanted)
+	if l.applied >= d.offset+uint64(len(d.items)) {
+		r.needUnconfirmed(l, d.items)
+		return
+	}
+	// Either this call failed, or one before it, in which case the items go again at once.
+	l.sent = l.applied
+	if !answered || d.offset <= l.applied {
+		l.retryAt = d.sentAt + retryDelay
+	}
+}
+
+func (l *link) probeDue() replica.Instant {
+	if len(l.deliveries) == 0 {
+		return replica.Never
+	}
+	return l.deliveries[0].probeAt
+}
+
+// probe tells a delivery that is lost from one that waits at a busy partition, which a second copy would only make
+// busier. An empty one follows it through the same queues. Once that is answered, the first gets as long again.
+func (r *links) probe(l *link, now replica.Instant) {
+	ahead := slices.Clone(l.deliveries)
+	for _, d := range ahead {
+		d.probeAt = now + callTimeout
+	}
+	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied}
+	r.call(l, request, nil, replica.CallOptions{Urgent: true, Timeout: deliveryTimeout}, func(answer *pb.Delivered) {
+		if answer == nil {
 			return
 		}
-		// Either this call failed, or one before it, in which case the items go again at once.
-		l.sent = l.applied
-		if delivered == nil || request.Offset <= l.applied {
-			l.retryAt = now + retryDelay
-		}
+		r.after(r.leader.Now()-now, func() {
+			for _, d := range ahead {
+				r.endDelivery(l, d, false)
+			}
+		})
 	})
 }
 
@@ -206,10 +260,11 @@ func (r *links) fetchLeaves(l *link, now replica.Instant) {
 	if len(wanted) == 0 {
 		return
 	}
-	l.fetches++
+	l.fetches, options.Timeout = l.fetches+1, timeoutFor(len(wanted))
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied}
 	r.call(l, request, wanted, options, func(delivered *pb.Delivered) {
 		l.fetches--
+		r.requeue(l, wanted)
 		if len(delivered.GetLeaves()) == 0 {
 			l.retryAt = now + retryDelay
 		}
@@ -223,15 +278,12 @@ func (r *links) call(
 	for _, w := range wanted {
 		request.Wanted = append(request.Wanted, []byte(w.revoke.root))
 	}
-	// Giving up on a large delivery would lose its confirmations.
-	options.Timeout = timeoutFor(len(request.Items) + len(wanted))
 	replica.Call(r.leader, topology.GroupID(l.partition), request, options, func(delivered *pb.Delivered, _ error) {
 		// A deposed leader of the partition may answer with less than is known, and a
 		// partition may have had more from this shard's successor.
 		l.applied = max(l.applied, min(delivered.GetApplied(), l.feed.length()))
 		l.sent = max(l.sent, l.applied)
 		r.revoker.gather(delivered.GetLeaves())
-		r.requeue(l, wanted)
 		r.rebinder.notifyRebinds(l)
 		done(delivered)
 	})
