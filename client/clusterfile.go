@@ -29,12 +29,13 @@ type ClusterFile struct {
 	WebhookSecret string `json:"webhookSecret,omitempty"`
 }
 
-// ClusterNode is one process of a cluster. The fields from PID on are set only for a local one.
+// ClusterNode is one process of a cluster or, if that is a sink of several services, its ports for one of them.
+// Those entries have the same Name. The fields from PID on are set only for a local cluster.
 type ClusterNode struct {
 	Name string `json:"name"`
 	// Role is "authority" or "sink".
 	Role string `json:"role"`
-	// Service is the service of a sink that hosts one. Services has all that the node hosts.
+	// Service is the service of a sink. Services has all that are served at URL.
 	Service  string   `json:"service,omitempty"`
 	Services []string `json:"services,omitempty"`
 	URL      string   `json:"url"`
@@ -51,6 +52,19 @@ type ClusterNode struct {
 // Hosts reports whether the node is a sink of the service.
 func (n *ClusterNode) Hosts(service string) bool {
 	return service != "" && (n.Service == service || slices.Contains(n.Services, service))
+}
+
+// Processes returns the first entry of each node, with all of that node's Services.
+func (f *ClusterFile) Processes() (nodes []ClusterNode) {
+	for _, n := range f.Nodes {
+		at := slices.IndexFunc(nodes, func(first ClusterNode) bool { return first.Name == n.Name && n.Name != "" })
+		if at < 0 {
+			nodes = append(nodes, n)
+		} else {
+			nodes[at].Services = slices.Concat(nodes[at].Services, n.Services)
+		}
+	}
+	return nodes
 }
 
 // ClusterUpstream is the process that a stand-in service acts on.

@@ -14,7 +14,7 @@ serve() { taskset -c $((first + $2)) rootfence serve --config "$dir/cluster/node
 await_health() { timeout 60 sh -c 'until rootfence status >/dev/null 2>&1; do sleep 0.2; done'; }
 
 jq -n --arg data "$dir/data" '{version: 1, dataDir: $data, machines: [{host: "127.0.0.1"}],
-  services: [{name: "payments", handler: "payments", partitions: 1}]}' >"$dir/description.json"
+  services: [{name: "payments", handler: "payments", isolated: true}]}' >"$dir/description.json"
 rootfence init "$dir/description.json" --out "$dir/cluster" >/dev/null
 for n in 0 1 2; do
   for node in authority-$n payments-$n; do

@@ -7,7 +7,7 @@ if [[ $# -lt 3 || ${4:---bootstrap} != --bootstrap ]]; then
   exit 2
 fi
 mkdir -p "$3"
-for node in $(jq -r --arg host "//$2:" '.nodes[] | select(.url | contains($host)).name' "$1/cluster.json"); do
+for node in $(jq -r --arg host "//$2:" '[.nodes[] | select(.url | contains($host)).name] | unique[]' "$1/cluster.json"); do
   if [[ $# -gt 3 ]]; then
     rootfence bootstrap --config "$1/nodes/$node/node.json" >/dev/null
   fi

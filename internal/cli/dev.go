@@ -18,6 +18,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
+const isolateUsage = "give every service three processes, and keys, of its own"
+
 func newDevCommand() *cobra.Command {
 	var spec local.Spec
 	var services []string
@@ -26,7 +28,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a cluster on this machine",
-		Long: `Run three authority processes, and three sink processes for each service, on
+		Long: `Run three authority processes, and three sinks that the services share, on
 loopback ports, until SIGINT or SIGTERM. DIR/cluster.json appears once the
 cluster is ready. On a DIR that has a cluster, it brings that one back.
 
@@ -62,7 +64,9 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	proxies.register(command)
 	declarations.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))
-	flags.IntVar(&spec.Partitions, "partitions", 0, "partitions of each service (default 1)")
+	flags.IntVar(&spec.Partitions, "partitions", 0,
+		fmt.Sprintf("partitions of each service (default %d, or 1 with --isolate)", config.PartitionsPerTrio))
+	flags.BoolVar(&spec.Isolate, "isolate", false, isolateUsage)
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
 	flags.StringVar(&spec.RestoreFrom, "restore-from", "", restoreFromUsage)
@@ -96,16 +100,16 @@ func runDev(command *cobra.Command, spec local.Spec) error {
 }
 
 func printLocalCluster(w io.Writer, cluster *local.Cluster) error {
-	nodes := newTable(w, "NODE", "PID", "URL")
+	nodes := newTable(w, "NODE", "SERVICE", "PID", "URL")
 	for _, n := range cluster.File.Nodes {
-		nodes.row(n.Name, n.PID, n.URL)
+		nodes.row(n.Name, n.Service, n.PID, n.URL)
 	}
 	err := nodes.flush()
 	say(w, "")
 	say(w, "The cluster is ready. Ctrl-C stops it.")
 	for _, n := range cluster.File.Nodes {
 		if n.ProxyURL != "" {
-			say(w, "  proxy:        %s on %s", n.ProxyURL, n.Name)
+			say(w, "  proxy:        %s for %s on %s", n.ProxyURL, n.Service, n.Name)
 		}
 	}
 	authority := slices.IndexFunc(cluster.File.Nodes, func(n client.ClusterNode) bool {

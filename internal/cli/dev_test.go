@@ -101,13 +101,22 @@ func TestDevRunsTheDefaultCluster(t *testing.T) {
 		t.Errorf("the nodes are %v", counts)
 	}
 
-	// Any node of a service takes plain JSON, at the first attempt.
-	token := localtest.Carrier(t, localtest.Connect(t, file), "r", "tickets", "mail", "jobs")
-	for _, node := range file.Nodes[6:] {
+	if processes := file.Processes(); len(processes) != 6 {
+		t.Errorf("the processes are %v", processes)
+	}
+
+	// Any port of a service takes plain JSON that does not name it, at the first attempt.
+	token := localtest.Carrier(t, localtest.Connect(t, file), "r", "payments", "tickets", "mail", "jobs")
+	for _, node := range file.Nodes[3:] {
 		body, _ := json.Marshal(map[string]string{"token": token, "key": node.Name})
 		reply, err := http.Post(node.URL+"/rootfence.v1.Sink/Commit", "application/json", bytes.NewReader(body))
-		if err != nil || reply.Body.Close() != nil || reply.StatusCode != http.StatusOK {
-			t.Errorf("a commit at %s gave %v: %v", node.Name, reply, err)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var answer struct{ Receipt struct{ Service string } }
+		err = errors.Join(json.NewDecoder(reply.Body).Decode(&answer), reply.Body.Close())
+		if err != nil || answer.Receipt.Service != node.Service {
+			t.Errorf("a commit for %s at %s gave %v, %v: %v", node.Service, node.Name, reply.Status, answer, err)
 		}
 	}
 

@@ -88,6 +88,8 @@ only if every promise and each of the file's limits holds.`,
 	set.IntVar(&options.Shards, "shards", 0, "authority shards of the local cluster")
 	set.IntVar(&options.Partitions, "partitions", 0, "partitions of each service of the local cluster")
 	set.BoolVar(&options.Colocate, "colocate", false, "let three processes host every group")
+	set.BoolVar(&options.Isolate, "isolate", false, isolateUsage)
+	command.MarkFlagsMutuallyExclusive("colocate", "isolate")
 	set.IntVar(&options.InFlight, "in-flight", 0,
 		"keep `N` live effects in flight in place of the file's rate, to find the most that the cluster takes")
 	set.StringVar(&options.Program, "program", "", "lay out and run the local cluster with another release's `PROGRAM`")
@@ -95,7 +97,7 @@ only if every promise and each of the file's limits holds.`,
 		"upgrade the nodes of --program to this program, one at a time, from `SECONDS` into timed traffic")
 	set.StringVar(&options.Profiles.Dir, "profiles", "", "save CPU profiles of the nodes and the drill into `DIR`")
 	set.StringSliceVar(&options.Profiles.Of, "profile-of", nil,
-		"profile only these `NAMES`, such as payments-0, authority-* or drill")
+		"profile only these `NAMES`, such as sink-0, authority-* or drill")
 	set.Float64Var((*float64)(&options.Profiles.At), "profile-at", 0, "start the profiles `SECONDS` into timed traffic")
 	set.Float64Var((*float64)(&options.Profiles.For), "profile-for", 0, "end the profiles after `SECONDS`")
 	set.Float64Var(&flags.rate, "rate", 0, "effects a second, in place of the file's")

@@ -31,6 +31,7 @@ type shift struct {
 
 // onShift runs the scenes one after another on one cluster. "crm" is external, with no resolver.
 func onShift(t *testing.T, spec local.Spec, scenes ...func(*shift)) {
+	spec.Isolate = !spec.Colocate // Scenes stop one service, and name its one partition.
 	spec.Binary, spec.Services = localtest.Binary(t), []local.Service{local.StandIn("payments"), local.StandIn("crm")}
 	cluster := localtest.Start(t, spec)
 	api := localtest.Connect(t, cluster.File)

@@ -24,7 +24,7 @@ func newServeCommand() *cobra.Command {
 
 It never creates a group. A node of a new cluster needs "rootfence bootstrap"
 first, and one that has lost its disk catches up from its peers.`,
-		Example: "  rootfence serve --config /etc/rootfence/payments-0/node.json",
+		Example: "  rootfence serve --config /etc/rootfence/sink-0/node.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})))

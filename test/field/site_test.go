@@ -52,6 +52,7 @@ func start(t *testing.T, spec local.Spec) *site {
 	}
 	t.Cleanup(func() { proxy.Close() })
 	spec.PeerProxy, spec.Shards, spec.Partitions = proxy.Address(), cmp.Or(spec.Shards, 1), cmp.Or(spec.Partitions, 1)
+	spec.Isolate = !spec.Colocate // The faults are aimed at one service's nodes.
 	if spec.Services == nil {
 		spec.Services = fleet.StandIns(fleet.Services...)
 	}

@@ -111,7 +111,7 @@ func adapterSpec(upstreamURL string, colocate bool) local.Spec {
 // findProxies reads node.json, since cluster.json has only one proxy for each node.
 func (a *adapters) findProxies(s *site) error {
 	a.endpoints = map[string][]string{}
-	for _, n := range s.cluster.File.Nodes {
+	for _, n := range s.cluster.File.Processes() {
 		var settings struct {
 			Services []struct{ Name, Listen string }
 		}

@@ -193,7 +193,7 @@ func (s *site) openFaultLog() (printf func(string, ...any), err error) {
 }
 
 func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
-	spec := local.Spec{Shards: 3, Partitions: firstPartitions, Colocate: s.seed%2 == 0}
+	spec := local.Spec{Shards: 3, Partitions: firstPartitions, Colocate: s.seed%2 == 0, Isolate: s.seed%4 == 1}
 	for _, name := range services {
 		spec.Services = append(spec.Services, local.StandIn(name))
 	}

@@ -134,7 +134,7 @@ func (s *site) tryOldIdentity() error {
 	if err != nil {
 		return err
 	}
-	for _, n := range s.cluster.File.Nodes[1:] {
+	for _, n := range s.cluster.File.Processes()[1:] {
 		var settings struct{ PeerListen string }
 		if err := readJSON(n.Config, &settings); err != nil {
 			return err

@@ -136,7 +136,7 @@ func (s *site) takeOver() (err error) {
 		return err
 	}
 	s.tierOf = map[string]*tier{}
-	for _, listed := range s.cluster.File.Nodes {
+	for _, listed := range s.cluster.File.Processes() {
 		roles := slices.DeleteFunc(slices.Clone(s.services), func(service string) bool {
 			return !listed.Hosts(service)
 		})

@@ -25,7 +25,9 @@ func grow(f *fleet.Fleet, partitions uint32) {
 // The roots of the traffic are in layout 0 and in added partitions, and the successor adopts carriers of them all.
 // The services grow again under it, and then each of their nodes loses its disk in turn.
 func TestPromisesHoldWhileServicesGrow(t *testing.T) {
-	f := fleet.Start(t, local.Spec{Shards: 2, Partitions: 1, Services: fleet.StandIns(fleet.Services...)})
+	f := fleet.Start(t, local.Spec{
+		Shards: 2, Partitions: 1, Isolate: true, Services: fleet.StandIns(fleet.Services...),
+	})
 	grow(f, 3)
 	traffic := f.Traffic(12, 5*time.Millisecond)
 	grow(f, 4)

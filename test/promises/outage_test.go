@@ -13,7 +13,9 @@ import (
 )
 
 func start(t *testing.T) *fleet.Fleet {
-	return fleet.Start(t, local.Spec{Shards: 3, Partitions: 2, Services: fleet.StandIns(fleet.Services...)})
+	return fleet.Start(t, local.Spec{
+		Shards: 3, Partitions: 2, Isolate: true, Services: fleet.StandIns(fleet.Services...),
+	})
 }
 
 // Each node is paused in turn, so one of them leads the carrier's partition when it is.

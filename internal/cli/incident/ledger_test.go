@@ -76,7 +76,8 @@ func TestEachRowOfASheetHasItsOwnTime(t *testing.T) {
 func TestALongLedgerIsReadAsItWasAnswered(t *testing.T) {
 	const rows = 9000
 	ctx, epoch := t.Context(), &apiv1.RootEpoch{Root: "run", Epoch: 1}
-	c := localtest.Connect(t, localtest.Start(t, local.Spec{Services: []local.Service{local.StandIn("tickets")}}).File)
+	spec := local.Spec{Services: []local.Service{local.StandIn("tickets")}, Partitions: 1}
+	c := localtest.Connect(t, localtest.Start(t, spec).File)
 	token, answers := localtest.Carrier(t, c, epoch.Root, "tickets"), make([]*apiv1.Receipt, rows)
 	must.Do(t, each(ctx, rows, func(ctx context.Context, i int) error {
 		answer, err := c.Commit(ctx, "tickets", &apiv1.CommitRequest{Token: token, Key: strconv.Itoa(i)})

@@ -77,7 +77,7 @@ func (r *run) watchArchive(ctx context.Context) {
 	every := max(time.Second, r.w.Duration.Duration()/usagePoints)
 	for at := r.rec.Start; at <= r.rec.End && r.rec.SleepUntil(ctx, at); at = max(at+every, r.rec.Now()) {
 		point := Usage{At: (at - r.rec.Start).Seconds(), DiskBytes: r.meter.diskBytes()}
-		for _, node := range r.file.Nodes {
+		for _, node := range r.file.Processes() {
 			_, resident, _ := r.meter.read(ctx, node) // A node that is down holds nothing.
 			point.MemoryBytes += resident
 		}
@@ -170,7 +170,7 @@ func (r *run) loseCluster(ctx context.Context) (at time.Time, err error) {
 		return allReady(health)
 	})
 	at = time.Now()
-	for _, node := range r.file.Nodes {
+	for _, node := range r.file.Processes() {
 		err = errors.Join(err, r.local.Kill(node.Name))
 	}
 	return at, err

@@ -84,10 +84,11 @@ func (r *run) watchGroups(ctx context.Context) (groups []measure.Group, calls me
 	var watching sync.WaitGroup
 	var all, relaying []measure.Stretch
 	windows := max((r.rec.End-r.rec.Start)/busyWindow, 1)
-	for i, node := range r.file.Nodes {
+	nodes := r.file.Processes()
+	for i, node := range nodes {
 		watching.Go(func() {
 			// The nodes take turns, so that the scrapes do not make a peak of their own.
-			lead := headStart * time.Duration(i) / time.Duration(len(r.file.Nodes))
+			lead := headStart * time.Duration(i) / time.Duration(len(nodes))
 			var before scrape
 			for n := range windows + 1 {
 				r.rec.SleepUntil(ctx, min(r.rec.Start+n*busyWindow, r.rec.End)-lead)

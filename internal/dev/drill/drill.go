@@ -40,6 +40,7 @@ type Options struct {
 	Shards     int              `json:"shards,omitempty"`
 	Partitions int              `json:"partitions,omitempty"`
 	Colocate   bool             `json:"colocate,omitempty"`
+	Isolate    bool             `json:"isolate,omitempty"`
 	// InFlight, if positive, replaces the workload's rate with a closed loop.
 	InFlight int `json:"in_flight,omitempty"`
 	// StartAt is when timed traffic starts, for generators that load one cluster together.

@@ -36,7 +36,7 @@ func (t *target) terms(ctx context.Context) map[uint32]uint64 {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	terms := map[uint32]uint64{}
-	for _, node := range t.file.Nodes {
+	for _, node := range t.file.Processes() {
 		asking.Go(func() {
 			options := client.Options{Once: true, Node: node.Name}
 			status, _ := t.client.Cluster(options).GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})

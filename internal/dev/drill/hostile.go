@@ -19,7 +19,7 @@ func (r *run) runHostile(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, event := range r.w.Hostile {
 		targets := 0
-		for _, node := range r.file.Nodes {
+		for _, node := range r.file.Processes() {
 			isAuthority, isSink := node.Role == string(workload.Authority), len(node.Services) > 0
 			if event.Target == workload.Authority && isAuthority || event.Target == workload.Sink && isSink {
 				targets++

@@ -43,7 +43,7 @@ type usage struct {
 
 func newMeter(t *target) *meter {
 	m := &meter{target: t, direct: t.local != nil && runtime.GOOS == "linux", nodes: map[string]*usage{}}
-	for _, node := range t.file.Nodes {
+	for _, node := range t.file.Processes() {
 		m.nodes[node.Name] = new(usage)
 	}
 	return m
@@ -72,7 +72,7 @@ func (m *meter) sample(ctx context.Context) {
 	defer m.sampling.Unlock()
 	var reading sync.WaitGroup
 	resident := map[string]float64{}
-	for _, node := range m.file.Nodes {
+	for _, node := range m.file.Processes() {
 		reading.Go(func() {
 			cpu, bytes, err := m.read(ctx, node)
 			if err != nil {
@@ -182,7 +182,7 @@ func (m *meter) peakGiB() measure.Value {
 // diskBytes returns the space that all nodes' data takes, if all are on this machine.
 func (m *meter) diskBytes() (total measure.Value) {
 	const blockBytes = 512
-	for _, node := range m.file.Nodes {
+	for _, node := range m.file.Processes() {
 		if _, err := os.Stat(node.DataDir); err != nil || !net.ParseIP(hostOf(node)).IsLoopback() {
 			return measure.Unmeasured()
 		}

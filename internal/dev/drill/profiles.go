@@ -42,7 +42,7 @@ func (p Profiles) wanted(name string) bool {
 
 func (p Profiles) check(file *client.ClusterFile) error {
 	names := []string{ownProfile}
-	for _, node := range file.Nodes {
+	for _, node := range file.Processes() {
 		names = append(names, node.Name)
 	}
 	for _, pattern := range p.Of {
@@ -73,7 +73,7 @@ func (r *run) saveProfiles(ctx context.Context) {
 	r.rec.SleepUntil(ctx, r.rec.Start+r.Profiles.At.Duration())
 	left := r.w.Duration - r.Profiles.At
 	length := max(min(cmp.Or(r.Profiles.For, left), left).Duration(), time.Second)
-	for _, node := range r.file.Nodes {
+	for _, node := range r.file.Processes() {
 		save(node.Name, func(file io.Writer) error {
 			ctx, cancel := context.WithTimeout(ctx, length+connectTimeout)
 			defer cancel()

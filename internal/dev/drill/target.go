@@ -47,8 +47,8 @@ func (o *Options) suit(w *workload.Workload) error {
 	refuse(w.ArchiveAfter > 0 && (o.Cluster != "" || o.Program != ""),
 		"archive_after_s gives a new cluster of this release an archive; leave it out, or --cluster and --program")
 	if o.Cluster != "" {
-		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate || o.Program != "",
-			"--dir, --shards, --partitions, --colocate and --program shape a new cluster, "+
+		refuse(o.Dir != "" || o.Shards != 0 || o.Partitions != 0 || o.Colocate || o.Isolate || o.Program != "",
+			"--dir, --shards, --partitions, --colocate, --isolate and --program shape a new cluster, "+
 				"and --cluster names a running one; leave them out")
 		refuse(len(w.ProcessFaults()) > 0,
 			"faults touch only processes that the run started, and --cluster names others; "+
@@ -133,7 +133,7 @@ func (t *target) start(ctx context.Context, w *workload.Workload, o Options) (er
 	}
 	spec := local.Spec{
 		Dir: t.dir, Binary: o.Binary, Release: o.Program, Log: o.Log,
-		Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate,
+		Shards: o.Shards, Partitions: o.Partitions, Colocate: o.Colocate, Isolate: o.Isolate,
 	}
 	if spec.ArchiveAfter = w.ArchiveAfter.Duration(); spec.ArchiveAfter > 0 {
 		if spec.Archive, err = t.makeArchive(); err != nil {

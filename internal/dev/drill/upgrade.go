@@ -45,7 +45,7 @@ func (r *run) upgrade(ctx context.Context) {
 
 // restartNodes starts with the authority if the seed is odd, and otherwise ends with it.
 func (r *run) restartNodes(ctx context.Context) error {
-	nodes := slices.Clone(r.file.Nodes)
+	nodes := r.file.Processes()
 	if r.w.Seed%2 == 0 {
 		slices.Reverse(nodes)
 	}

@@ -37,7 +37,6 @@ func (s *Spec) findSource(ctx context.Context) (*generations.Source, error) {
 		}
 		s.Services = append(s.Services, service)
 	}
-	// Its groups shared three processes, and would not fit in three for each service any better.
 	authority := source.Map.Shards[0].Members[0]
 	s.Colocate = s.Colocate || slices.ContainsFunc(source.Map.Groups, func(g *topology.Group) bool {
 		return g.Kind == topology.KindSink && slices.Contains(g.Members, authority)
@@ -51,7 +50,7 @@ func serviceOf(d config.ServiceDescription) Service {
 	}
 	return Service{
 		Name: d.Name, External: d.External, Handler: d.Handler, Upstream: d.Upstream, Listener: d.Listener,
-		CredentialFile: d.CredentialFile, Resolver: d.Resolver, Proxy: d.Proxy,
+		CredentialFile: d.CredentialFile, Resolver: d.Resolver, Proxy: d.Proxy, Isolated: !d.Shared(),
 	}
 }
 

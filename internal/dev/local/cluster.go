@@ -114,6 +114,8 @@ func (c *Cluster) start(ctx context.Context) error {
 			command = []string{c.spec.nodeProgram(), "serve", "--config"}
 		}
 		node.Argv = append(slices.Clip(command), node.Config)
+	}
+	for _, node := range c.File.Processes() {
 		if err := c.run(node.Name, node.Argv); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, node := range c.File.Nodes {
+	for _, node := range c.File.Processes() {
 		if err := c.await(ctx, node.Name, func() error { return probeNode(web, node.URL) }); err != nil {
 			return err
 		}

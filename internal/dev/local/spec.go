@@ -35,7 +35,9 @@ type Spec struct {
 	Shards, Partitions, SinksPerService int
 	AuthorityNodes                      int
 	// Colocate has three processes host every group.
-	Colocate      bool
+	Colocate bool
+	// Isolate gives every service processes and keys of its own.
+	Isolate       bool
 	Lease         time.Duration
 	ManifestLimit int
 	// LedgerMemory is in bytes, for each replica of a partition. It is rounded up to whole MiB.
@@ -66,6 +68,8 @@ type Service struct {
 	Declarations             config.Declarations
 	// Listener gives each of its nodes a port for the service's own HTTP handler.
 	Listener bool
+	// Isolated gives it processes and keys of its own, as Command does.
+	Isolated bool
 	// Command runs its nodes in place of "rootfence serve --config". The path of the configuration is appended.
 	Command []string
 }
@@ -91,8 +95,8 @@ func (s *Service) needsUpstream() bool {
 
 // ports returns at least as many as the cluster will listen on.
 func (s *Spec) ports() int {
-	const perNode = 3
-	// An authority node has an operator port too, and with Colocate a port for each service.
+	// A sink has at most this many for each service, and an authority node with Colocate one more.
+	const perNode = 4
 	authority := (perNode + len(s.Services)) * max(config.Replicas, s.AuthorityNodes)
 	return authority + len(s.Services)*(1+perNode*max(config.Replicas, s.SinksPerService))
 }
@@ -126,8 +130,15 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 			Listener: service.Listener, Partitions: cmp.Or(service.Partitions, s.Partitions),
 			Declarations: service.Declarations,
 		}
-		if !s.Colocate {
-			described.Nodes = max(config.Replicas, s.SinksPerService)
+		// Earlier releases know isolation only as a count of nodes, and have no other layout.
+		isolated := s.Isolate || service.Isolated || service.Command != nil
+		switch sinks := max(config.Replicas, s.SinksPerService); {
+		case s.Colocate:
+			described.Isolated = s.Isolate
+		case isolated || s.Release != "" && sinks > config.Replicas:
+			described.Nodes = sinks
+		case sinks > config.Replicas:
+			d.SinkNodes = sinks
 		}
 		d.Services = append(d.Services, described)
 	}
@@ -158,6 +169,7 @@ func (s *Spec) checkAgainst(have *config.Description) error {
 	for _, h := range have.Services {
 		service := s.service(h.Name)
 		note(differs("number of partitions of "+h.Name, cmp.Or(service.Partitions, s.Partitions), h.Partitions))
+		note(differs("isolation of "+h.Name, s.Isolate || service.Isolated, !h.Shared() && !have.Colocate))
 		note(differs("handler of "+h.Name, service.Handler, h.Handler))
 		note(differs("upstream of "+h.Name, redacted(service.Upstream), redacted(h.Upstream)))
 		note(differs("credential file of "+h.Name, service.CredentialFile, h.CredentialFile))

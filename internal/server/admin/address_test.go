@@ -26,7 +26,7 @@ func (r *rig) commit(token, key string) string {
 }
 
 func TestAWipedNodeFindsAClusterWhoseOtherNodesAreAllNew(t *testing.T) {
-	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}})
 	token := r.carrier("r", "tickets")
 	first := r.commit(token, "first")
 	for _, old := range []string{"authority-0", "authority-1", "authority-2", "tickets-1", "tickets-2"} {
@@ -46,7 +46,7 @@ func TestAWipedNodeFindsAClusterWhoseOtherNodesAreAllNew(t *testing.T) {
 }
 
 func TestAllOfAServicesNodesChangeAddress(t *testing.T) {
-	r := newRig(t, local.Spec{Services: []local.Service{tickets}, TLS: true})
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}, TLS: true})
 	token, port := r.carrier("r", "tickets"), r.freePorts()
 	first := r.commit(token, "first")
 	nodes := []string{"tickets-0", "tickets-1", "tickets-2"}

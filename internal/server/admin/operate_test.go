@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -276,7 +277,7 @@ func TestAServiceIsNotAddedOnANodeThatCannotBeChecked(t *testing.T) {
 }
 
 func TestKeysActOnEveryNodeAndTheAuditLogSurvivesACrash(t *testing.T) {
-	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}})
 	secret := strings.TrimSpace(r.run("key create audit --role auditor"))
 	auditor := r.connect(secret)
 	onEveryNode := func(want error) {
@@ -332,7 +333,7 @@ func TestKeysActOnEveryNodeAndTheAuditLogSurvivesACrash(t *testing.T) {
 }
 
 func TestKeysWorkThroughTheControlGroupsFailover(t *testing.T) {
-	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}})
 	health, err := r.client.Cluster(client.Options{}).GetHealth(r.ctx(), &apiv1.GetHealthRequest{})
 	r.must(err)
 	leader := health.Groups[0].Leader
@@ -354,4 +355,23 @@ func TestKeysWorkThroughTheControlGroupsFailover(t *testing.T) {
 	if _, err := woken.ListKeys(r.ctx(), &apiv1.ListKeysRequest{}); !errors.Is(err, reason.Unauthenticated) {
 		t.Errorf("the old leader woke, and answered a revoked key with %v", err)
 	}
+}
+
+func TestSharedSinksAreReplacedAndGrowUnderTraffic(t *testing.T) {
+	r := newRig(t, local.Spec{Services: []local.Service{tickets, mail}})
+	finish := r.traffic("tickets", "mail")
+	r.run("node add sink-3 --like sink-0")
+	r.serve("sink-3")
+	r.awaitHealthy()
+	r.run("node replace sink-0 sink-3")
+	r.must(r.Kill("sink-0"))
+	r.run(fmt.Sprint("service grow tickets --partitions ", config.PartitionsPerTrio+1))
+	r.run("service add notes --handler generic")
+	for _, node := range []string{"notes-0", "notes-1", "notes-2"} {
+		r.must(r.program("bootstrap", node).Run())
+		r.serve(node)
+	}
+	r.awaitHealthy()
+	r.traffic("notes")()
+	finish()
 }

@@ -118,7 +118,7 @@ func (r *rig) awaitHealthy() {
 // rollingRestart is the procedure of docs/operating.md.
 func (r *rig) rollingRestart() {
 	r.t.Helper()
-	for _, n := range r.File.Nodes {
+	for _, n := range r.File.Processes() {
 		r.await("node safe-to-restart "+n.Name, "It is safe")
 		r.must(r.Terminate(n.Name))
 		r.must(r.Restart(n.Name))

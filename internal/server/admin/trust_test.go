@@ -19,7 +19,7 @@ import (
 )
 
 func TestASinksEditedStateReachesNoOtherNode(t *testing.T) {
-	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}})
 	revoked, invented := access.NewKey(), access.NewKey()
 	create := &apiv1.CreateKeyRequest{Name: "temporary", Roles: []string{"auditor"}, Secret: revoked}
 	must.Get(r.client.Cluster(client.Options{}).CreateKey(r.ctx(), create))
@@ -80,7 +80,7 @@ func TestRetiredTokensAreRefusedBeforeAnyRestart(t *testing.T) {
 }
 
 func TestANodeThatHoldsNoReplicaServesWhatItsCertificateNames(t *testing.T) {
-	r := newRig(t, local.Spec{Services: []local.Service{tickets}})
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}})
 	for _, like := range []string{"authority-0", "tickets-0"} {
 		r.run("node add spare-" + like + " --like " + like)
 		r.serve("spare-" + like)

@@ -23,11 +23,11 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-// described has machines in three zones, and two services.
+// described has machines in three zones, and two services with nodes of their own.
 func described(machines int) config.Description {
 	d := config.Description{
 		DataDir:  "data",
-		Services: []config.ServiceDescription{{Name: "payments"}, {Name: "mail", External: true}},
+		Services: []config.ServiceDescription{{Name: "payments"}, {Name: "mail", External: true, Isolated: true}},
 	}
 	for i := range machines {
 		d.Machines = append(
@@ -71,7 +71,9 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 			for i := range c.services {
 				d.Services = append(
 					d.Services,
-					config.ServiceDescription{Name: fmt.Sprint("s", i), Nodes: c.nodes, Partitions: c.partitions},
+					config.ServiceDescription{
+						Name: fmt.Sprint("s", i), External: true, Nodes: c.nodes, Partitions: c.partitions,
+					},
 				)
 			}
 			plan := must.Get(config.Generate(d))
@@ -141,7 +143,7 @@ func TestTheAuthoritySpreadsOverTheMachines(t *testing.T) {
 		{6, 1, false, 3}, {6, 4, false, 4}, {30, 20, false, 20}, {6, 0, true, 3},
 	} {
 		d := described(c.machines)
-		d.Shards, d.Colocate = c.shards, c.colocate
+		d.Shards, d.Colocate, d.Services = c.shards, c.colocate, d.Services[:1]
 		plan, hosts := must.Get(config.Generate(d)), map[string]bool{}
 		authority := slices.DeleteFunc(plan.Nodes, func(n *config.Placement) bool { return !n.Authority })
 		for _, n := range authority {
@@ -190,6 +192,12 @@ func TestBadDescriptions(t *testing.T) {
 		},
 		`"fd00:0::1" are one machine`: func(d *config.Description) {
 			d.Machines[0].Host, d.Machines[1].Host = "fd00::1", "fd00:0::1"
+		},
+		"no service would run on them": func(d *config.Description) { d.SinkNodes = 3 },
+		"sinkNodes is 2":               func(d *config.Description) { d.SinkNodes, d.Services[1].Isolated = 2, false },
+		`"mail" is isolated, but`:      func(d *config.Description) { d.Colocate = true },
+		"names of the shared ones": func(d *config.Description) {
+			d.Services[0].Name, d.Services[1].Isolated = "sink", false
 		},
 		"set authorityNodes instead": func(d *config.Description) { d.Colocate, d.Services[0].Nodes = true, 6 },
 	} {

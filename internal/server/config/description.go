@@ -49,6 +49,8 @@ type Description struct {
 	AuthorityNodes int                  `json:"authorityNodes,omitzero"`
 	Shards         int                  `json:"shards,omitzero"`
 	Services       []ServiceDescription `json:"services"`
+	// SinkNodes counts the processes that the services share.
+	SinkNodes int `json:"sinkNodes,omitzero"`
 	// Colocate puts every partition on the authority's nodes.
 	Colocate bool `json:"colocate,omitzero"`
 	// Archive is where history goes. Without one, nothing is ever deleted.
@@ -84,7 +86,9 @@ type ServiceDescription struct {
 	Resolver       string `json:"resolver,omitempty"`
 	Proxy          *Proxy `json:"proxy,omitempty"`
 	// Listener gives the service a port of its own on each of its nodes.
-	Listener   bool `json:"listener,omitzero"`
+	Listener bool `json:"listener,omitzero"`
+	// Isolated gives it processes and keys of its own. So does a count of Nodes, or code that the program lacks.
+	Isolated   bool `json:"isolated,omitzero"`
 	Nodes      int  `json:"nodes,omitzero"`
 	Partitions int  `json:"partitions,omitzero"`
 
@@ -113,15 +117,7 @@ func (d Description) withDefaults() Description {
 		m := &d.Machines[i]
 		m.Zone = cmp.Or(m.Zone, m.Host)
 	}
-	for i := range d.Services {
-		s := &d.Services[i]
-		if d.Colocate {
-			s.Nodes = cmp.Or(s.Nodes, d.AuthorityNodes)
-		}
-		s.Nodes = cmp.Or(s.Nodes, Replicas)
-		// The fewest that give every node a replica.
-		s.Partitions = cmp.Or(s.Partitions, max(1, (s.Nodes+Replicas-1)/Replicas))
-	}
+	d.fillInServices()
 	return d
 }
 
@@ -154,18 +150,30 @@ func (d *Description) check() error {
 		problems = append(problems, checkSpelling(m, d.Machines[:i]))
 	}
 	var names []string
-	nodes := d.AuthorityNodes
+	nodes := d.AuthorityNodes + d.SinkNodes
+	if slices.ContainsFunc(d.Services, ServiceDescription.Shared) {
+		problems = append(problems, checkRange("sinkNodes", d.SinkNodes, Replicas, maxNodes))
+	} else if d.SinkNodes != 0 {
+		problems = append(problems, errors.New("sinkNodes is set, and no service would run on them; leave it out"))
+	}
 	for _, s := range d.Services {
 		names = append(names, s.Name)
 		_, badDeclarations := s.Entry()
 		problems = append(problems, badDeclarations)
 		problems = append(problems,
 			s.hosted().checkSpelling(),
-			checkRange(fmt.Sprintf("nodes of %q", s.Name), s.Nodes, Replicas, maxNodes),
+			checkRange(fmt.Sprintf("nodes of %q", s.Name), cmp.Or(s.Nodes, Replicas), Replicas, maxNodes),
 			checkRange(fmt.Sprintf("partitions of %q", s.Name), s.Partitions, 1, limits.PartitionsPerService))
-		if !d.Colocate {
+		switch {
+		case s.Name == topology.KindSink && !s.Shared() && d.SinkNodes != 0:
+			problems = append(problems, fmt.Errorf("the nodes of %q would have the names of the shared ones; "+
+				"choose another name", s.Name))
+		case !d.Colocate:
 			nodes += s.Nodes
-		} else if s.Nodes != d.AuthorityNodes {
+		case s.Isolated:
+			problems = append(problems, fmt.Errorf("%q is isolated, but colocate puts it on the authority's nodes; "+
+				"leave out either", s.Name))
+		case s.Nodes != d.AuthorityNodes:
 			problems = append(problems, fmt.Errorf("%q sets nodes, but colocate puts it on the authority's; "+
 				"set authorityNodes instead", s.Name))
 		}

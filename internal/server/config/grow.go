@@ -158,10 +158,8 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 	node := scratch.addNode(name, machine).Placement
 	node.Settings = model.withIdentityOf(node.Settings)
 	node.Archive = p.Description.Archive
-	for i, s := range node.Services {
-		if s.Listen != "" {
-			node.Services[i].Listen = scratch.nextAddress(machine)
-		}
+	for _, address := range node.serviceListeners() {
+		*address = scratch.nextAddress(machine)
 	}
 	if node.Authority {
 		node.OperatorListen = scratch.nextAddress(machine)
@@ -204,7 +202,7 @@ func (n Newcomer) copyFiles(dir string) error {
 
 func sameService(a, b Service) bool {
 	sameProxy := a.Proxy.Equal(b.Proxy)
-	a.Listen, a.Proxy = b.Listen, b.Proxy
+	a.Listen, a.ClientListen, a.Proxy = b.Listen, b.ClientListen, b.Proxy
 	return a == b && sameProxy
 }
 
@@ -274,10 +272,7 @@ func (p *Plan) relist(dir string) error {
 	}
 	planned := p.ClusterFile(dir)
 	for i, n := range planned.Nodes {
-		if at := slices.IndexFunc(
-			file.Nodes,
-			func(old client.ClusterNode) bool { return old.Name == n.Name },
-		); at >= 0 {
+		if at := slices.IndexFunc(file.Nodes, sameEntry(n)); at >= 0 {
 			planned.Nodes[i] = file.Nodes[at]
 		}
 	}

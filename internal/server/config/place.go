@@ -41,7 +41,7 @@ func (p *Plan) place() error {
 		m.Cores = cmp.Or(m.Cores, assumedCores)
 		placer.machines = append(placer.machines, &machineLoad{Machine: m})
 	}
-	authority, err := placer.addNodes(topology.KindAuthority, d.AuthorityNodes)
+	authority, err := placer.addNodes(topology.KindAuthority, topology.KindAuthority, d.AuthorityNodes)
 	if err != nil {
 		return err
 	}
@@ -52,21 +52,13 @@ func (p *Plan) place() error {
 	placer.addGroup(&apiv1.Group{Name: topology.KindControl, Kind: topology.KindControl}, control)
 	placer.addGroups(topology.KindAuthority, "", d.Shards, authority)
 
-	all := slices.Clone(authority)
-	for _, s := range d.Services {
-		pool := authority
-		if !d.Colocate {
-			if pool, err = placer.addNodes(s.Name, s.Nodes); err != nil {
-				return err
-			}
-			all = append(all, pool...)
-		}
-		placer.addService(s, pool)
+	if err := placer.addServices(authority); err != nil {
+		return err
 	}
 	for _, node := range authority {
 		node.OperatorListen = placer.nextAddress(node.machine)
 	}
-	for _, node := range all {
+	for _, node := range p.Nodes {
 		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
 		if err := node.check(); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
@@ -75,8 +67,34 @@ func (p *Plan) place() error {
 	return nil
 }
 
-// addNodes makes the nodes of the authority or of one service, spread over zones, and then over machines.
-func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
+func (p *placer) addServices(authority []*nodeLoad) (err error) {
+	d := &p.Description
+	var shared *sharedNodes
+	if first := slices.IndexFunc(d.Services, ServiceDescription.Shared); first >= 0 {
+		if shared, err = p.addSharedNodes(d.Services[first].Name); err != nil {
+			return err
+		}
+	}
+	for _, s := range d.Services {
+		if s.Shared() {
+			p.addService(s, shared.nodes)
+			p.addSharedGroups(s, shared)
+			continue
+		}
+		pool := authority
+		if !d.Colocate {
+			if pool, err = p.addNodes(s.Name, s.Name, s.Nodes); err != nil {
+				return err
+			}
+		}
+		p.addService(s, pool)
+		p.addGroups(topology.KindSink, s.Name, s.Partitions, pool)
+	}
+	return nil
+}
+
+// addNodes makes nodes on the machines that may run the owner, spread over zones, and then over machines.
+func (p *placer) addNodes(name, owner string, count int) ([]*nodeLoad, error) {
 	allowed := slices.DeleteFunc(slices.Clone(p.machines), func(m *machineLoad) bool { return !m.mayRun(owner) })
 	if len(allowed) == 0 {
 		return nil, fmt.Errorf("no machine runs %s; add it to some machines' runs", owner)
@@ -93,7 +111,7 @@ func (p *placer) addNodes(owner string, count int) ([]*nodeLoad, error) {
 		})
 		inZone[m.Zone]++
 		onMachine[m]++
-		node := p.addNode(fmt.Sprintf("%s-%d", owner, i), m)
+		node := p.addNode(fmt.Sprintf("%s-%d", name, i), m)
 		node.Authority = owner == topology.KindAuthority
 		pool = append(pool, node)
 	}
@@ -159,9 +177,11 @@ func (p *placer) addService(s ServiceDescription, pool []*nodeLoad) {
 		if s.Listener {
 			hosted.Listen = p.nextAddress(node.machine)
 		}
+		if s.Shared() {
+			hosted.ClientListen = p.nextAddress(node.machine)
+		}
 		node.Services = append(node.Services, hosted)
 	}
-	p.addGroups(topology.KindSink, s.Name, s.Partitions, pool)
 }
 
 // addGroups splits the slots among the shards, or among one service's partitions.
@@ -172,11 +192,7 @@ func (p *placer) addGroups(kind, service string, count int, pool []*nodeLoad) {
 		leaders[i] = p.chooseLeader(pool)
 	}
 	for i, leader := range leaders {
-		first, last := topology.Range(i, count)
-		p.addGroup(&apiv1.Group{
-			Name: fmt.Sprintf("%s.%d", cmp.Or(service, kind), i), Kind: kind, Service: service,
-			FirstSlot: uint32(first), LastSlot: uint32(last),
-		}, chooseMembers(leader, pool))
+		p.addGroup(groupOf(kind, service, i, count), chooseMembers(leader, pool))
 	}
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -199,28 +200,41 @@ func (p *Plan) ClusterFile(dir string) *client.ClusterFile {
 		TrustFile:   filepath.Join(dir, trustFile),
 	}
 	for _, node := range p.Nodes {
-		entry := client.ClusterNode{
-			Name: node.Name, Role: topology.KindAuthority, Services: node.ServiceNames(),
-			URL: node.url(node.Listen), Config: SettingsPath(dir, node.Name), DataDir: node.DataDir,
-		}
-		if !filepath.IsAbs(entry.DataDir) {
-			entry.DataDir = filepath.Join(filepath.Dir(entry.Config), entry.DataDir)
-		}
-		if node.OperatorListen != "" {
-			entry.OperatorURL = node.url(node.OperatorListen)
-		}
-		if !node.Authority {
-			entry.Role, entry.Service = topology.KindSink, entry.Services[0]
-		}
-		for _, s := range node.Services {
-			if s.Listen != "" && entry.ProxyURL == "" {
-				entry.ProxyURL = node.url(s.Listen)
-			}
-		}
 		if node.TLS != nil {
 			file.CAFile = filepath.Join(dir, caFile)
 		}
-		file.Nodes = append(file.Nodes, entry)
+		file.Nodes = append(file.Nodes, clusterEntries(dir, node)...)
 	}
 	return file
+}
+
+// clusterEntries returns an authority node's entry in cluster.json, or a sink node's one for each service.
+func clusterEntries(dir string, node *Placement) (entries []client.ClusterNode) {
+	entry := client.ClusterNode{
+		Name: node.Name, Role: topology.KindAuthority, Services: node.ServiceNames(),
+		URL: node.url(node.Listen), Config: SettingsPath(dir, node.Name), DataDir: node.DataDir,
+	}
+	if !filepath.IsAbs(entry.DataDir) {
+		entry.DataDir = filepath.Join(filepath.Dir(entry.Config), entry.DataDir)
+	}
+	if node.OperatorListen != "" {
+		entry.OperatorURL = node.url(node.OperatorListen)
+	}
+	for _, s := range node.Services {
+		sink := entry
+		sink.Role, sink.Service, sink.Services = topology.KindSink, s.Name, []string{s.Name}
+		sink.URL, sink.ProxyURL = node.url(cmp.Or(s.ClientListen, node.Listen)), ""
+		if s.Listen != "" {
+			sink.ProxyURL = node.url(s.Listen)
+		}
+		entries, entry.ProxyURL = append(entries, sink), cmp.Or(entry.ProxyURL, sink.ProxyURL)
+	}
+	if node.Authority {
+		return []client.ClusterNode{entry}
+	}
+	return entries
+}
+
+func sameEntry(a client.ClusterNode) func(client.ClusterNode) bool {
+	return func(b client.ClusterNode) bool { return a.Name == b.Name && a.Service == b.Service }
 }

@@ -110,13 +110,18 @@ func (p *Plan) portsOn(host string, except *Placement) (ports []int) {
 
 // listeners returns every address that the node listens on, in the order of their ports.
 func (s *Settings) listeners() []*string {
-	all := []*string{&s.Listen, &s.PeerListen}
-	for i := range s.Services {
-		all = append(all, &s.Services[i].Listen)
-	}
-	all = append(all, &s.OperatorListen)
-	return slices.DeleteFunc(all, func(address *string) bool { return *address == "" })
+	all := slices.Concat([]*string{&s.Listen, &s.PeerListen}, s.serviceListeners(), []*string{&s.OperatorListen})
+	return slices.DeleteFunc(all, unset)
 }
+
+func (s *Settings) serviceListeners() (all []*string) {
+	for i := range s.Services {
+		all = append(all, &s.Services[i].Listen, &s.Services[i].ClientListen)
+	}
+	return slices.DeleteFunc(all, unset)
+}
+
+func unset(address *string) bool { return *address == "" }
 
 func (s *Settings) listenAt(site Site) {
 	for i, address := range s.listeners() {
@@ -153,14 +158,14 @@ func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) er
 	if err != nil {
 		return err
 	}
-	planned := p.ClusterFile(dir)
+	moved := clusterEntries(dir, &Placement{Host: r.node.Host, Settings: r.settings})
 	for i, old := range file.Nodes {
-		if old.Name == r.node.Name {
-			file.Nodes[i] = planned.Nodes[slices.Index(p.Nodes, r.node)]
-			file.Nodes[i].URL, file.Nodes[i].Argv = r.Entry.Url, old.Argv
+		if at := slices.IndexFunc(moved, sameEntry(old)); at >= 0 {
+			file.Nodes[i] = moved[at]
+			file.Nodes[i].Argv = old.Argv
 		}
 	}
-	file.CAFile = cmp.Or(file.CAFile, planned.CAFile)
+	file.CAFile = cmp.Or(file.CAFile, p.ClusterFile(dir).CAFile)
 	return WriteClusterFile(dir, file)
 }
 

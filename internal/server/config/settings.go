@@ -88,6 +88,8 @@ type Service struct {
 	Proxy          *Proxy `json:"proxy,omitempty"`
 	// Listen is a port of the service's own, for a handler that serves HTTP.
 	Listen string `json:"listen,omitempty"`
+	// ClientListen is a client port at which a call that names no service is for this one. A shared node has them.
+	ClientListen string `json:"clientListen,omitempty"`
 }
 
 // Runtime tunes the process. Zero leaves the Go runtime's or the system's default.
@@ -244,6 +246,9 @@ func (s *Settings) check() error {
 		problems = append(problems, service.checkSpelling())
 		if service.Listen != "" {
 			problems = append(problems, s.checkClientAddress("listen of "+service.Name, service.Listen))
+		}
+		if service.ClientListen != "" {
+			problems = append(problems, s.checkClientAddress("clientListen of "+service.Name, service.ClientListen))
 		}
 	}
 	return errors.Join(append(problems, checkServiceNames(s.ServiceNames()))...)

@@ -92,11 +92,12 @@ func New(config Config) *Front {
 
 // Servers returns the API for one port. The gRPC server has no credentials, so its listener must end TLS.
 // The handler serves the unary calls over Connect, and answers any other path with NOT_FOUND.
-func (f *Front) Servers(callers rpcserver.Callers) (*grpc.Server, http.Handler) {
+// Sink calls that name no service are for the one given here, if any.
+func (f *Front) Servers(callers rpcserver.Callers, service string) (*grpc.Server, http.Handler) {
 	calls, web := rpcserver.NewGRPCServer(f.countCall, callers), rpcserver.NewConnectServer(f.countCall, callers)
 	for _, server := range []grpc.ServiceRegistrar{calls, web} {
 		apiv1.RegisterAuthorityServer(server, f.authority)
-		apiv1.RegisterSinkServer(server, f.sinks)
+		apiv1.RegisterSinkServer(server, f.sinks.For(service))
 		if f.cluster != nil {
 			apiv1.RegisterClusterServer(server, f.cluster)
 		}

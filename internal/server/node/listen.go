@@ -15,12 +15,13 @@ type ports struct {
 	clients *port
 	// operators is nil on a node that has no such port.
 	operators *port
-	services  map[string]*port
-	all       []net.Listener
+	// services has the ports of the services' own handlers, and serviceClients their client ports.
+	services, serviceClients map[string]*port
+	all                      []net.Listener
 }
 
 func listen(c *config.Node, certificates *certificates, pools pools) (*ports, error) {
-	p := &ports{services: map[string]*port{}}
+	p := &ports{services: map[string]*port{}, serviceClients: map[string]*port{}}
 	if err := p.open(c, certificates, pools); err != nil {
 		p.close()
 		return nil, err
@@ -43,11 +44,15 @@ func (p *ports) open(c *config.Node, certificates *certificates, pools pools) (e
 		}
 	}
 	for _, s := range c.Services {
-		if s.Listen == "" {
-			continue
+		if s.Listen != "" {
+			if p.services[s.Name], err = p.addPort(s.Listen, security, pools.clients); err != nil {
+				return err
+			}
 		}
-		if p.services[s.Name], err = p.addPort(s.Listen, security, pools.clients); err != nil {
-			return err
+		if s.ClientListen != "" {
+			if p.serviceClients[s.Name], err = p.addPort(s.ClientListen, security, pools.clients); err != nil {
+				return err
+			}
 		}
 	}
 	p.peers, err = p.add(c.PeerListen)

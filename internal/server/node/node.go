@@ -254,14 +254,17 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 // apiServers returns a task for each port that serves the API.
 func (n *node) apiServers(ports *ports) (tasks []func(context.Context)) {
 	metrics := n.metrics()
-	add := func(p *port, callers rpcserver.Callers) {
+	add := func(p *port, callers rpcserver.Callers, service string) {
 		p.byKey = callers.ByKey
-		calls, web := n.front.Servers(callers)
+		calls, web := n.front.Servers(callers, service)
 		tasks = append(tasks, func(ctx context.Context) { p.serve(ctx, n.routes(web, metrics), calls) })
 	}
-	add(ports.clients, n.callers)
+	add(ports.clients, n.callers, "")
+	for service, p := range ports.serviceClients {
+		add(p, n.callers, service)
+	}
 	if ports.operators != nil {
-		add(ports.operators, rpcserver.Callers{ByKey: n.callers.ByKey, OperatorsOnly: true})
+		add(ports.operators, rpcserver.Callers{ByKey: n.callers.ByKey, OperatorsOnly: true}, "")
 	}
 	return tasks
 }

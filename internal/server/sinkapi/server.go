@@ -42,6 +42,8 @@ type Config struct {
 
 // Server is the Sink API.
 type Server struct {
+	// portService is the service of a call that names none. Each port has a copy of the Server: see For.
+	portService string
 	apiv1.UnimplementedSinkServer
 	config     Config
 	cluster    string

@@ -71,7 +71,15 @@ type gate struct {
 	allowed *hosted
 }
 
+// For returns the same server, for a port at which a call that names no service is for this one.
+func (s *Server) For(service string) *Server {
+	atPort := *s
+	atPort.portService = service
+	return &atPort
+}
+
 func (s *Server) gate(key, service string) gate {
+	service = cmp.Or(service, s.portService)
 	if service == "" && len(s.config.Services) == 1 {
 		service = s.config.Services[0]
 	}

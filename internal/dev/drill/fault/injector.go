@@ -66,7 +66,7 @@ type incident struct {
 func New(config Config) *Injector {
 	in := &Injector{Config: config, ranked: make(chan struct{}), isolations: map[sinkOf]*record.Isolation{}}
 	if config.Cluster != nil {
-		for _, n := range config.Cluster.File.Nodes {
+		for _, n := range config.Cluster.File.Processes() {
 			in.nodes = append(in.nodes, &node{
 				ClusterNode: n, cluster: config.Cluster, backup: filepath.Join(config.Dir, n.Name),
 			})

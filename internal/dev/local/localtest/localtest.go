@@ -76,7 +76,7 @@ func Start(t testing.TB, spec local.Spec) *local.Cluster {
 	}
 	t.Cleanup(func() {
 		if t.Failed() {
-			for _, node := range cluster.File.Nodes {
+			for _, node := range cluster.File.Processes() {
 				t.Logf("the log of %s ends with:\n%s", node.Name, local.Tail(cluster.LogPath(node.Name)))
 			}
 		}
