@@ -156,6 +156,8 @@ func (s *fakeSink) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.S
 	})
 }
 
+func (*fakeSink) Service() string { return "mail" }
+
 // Send answers each call by itself, the last first.
 func (s *fakeSink) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer)) {
 	for _, call := range slices.Backward(calls) {

@@ -2,21 +2,9 @@ package guard
 
 import (
 	"context"
-	"runtime"
-	"sync"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
-	"github.com/rootfence/rootfence/reason"
 )
-
-// BatchSink is a Sink that also takes many calls at once.
-type BatchSink interface {
-	Sink
-	// Send makes one attempt at each call, and returns when each has had one answer.
-	// It passes the answers to take as they come, on the caller's goroutine.
-	Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer))
-}
 
 // BatchUpstream is an Upstream that needs no goroutine for each attempt, such as a queue's producer.
 type BatchUpstream interface {
@@ -35,7 +23,7 @@ type Act struct {
 }
 
 // End takes what Upstream.Act would have returned. It never blocks.
-func (a *Act) End(result Result, err error) { a.job.batch.pipeline.actEnded(a.job, result, err) }
+func (a *Act) End(result Result, err error) { a.job.acted(result, err) }
 
 // Finished is what Guard.Do would have returned for one effect of a batch.
 type Finished struct {
@@ -45,171 +33,93 @@ type Finished struct {
 	Err      error
 }
 
-// Pipeline does what Guard.Do does, for many effects at a time. They are admitted, started and settled in batches.
-// One that must wait or try again leaves its batch, and takes the rest of Do's steps on a goroutine of its own.
+// Pipeline is Guard.Do for a caller that has many effects, and no goroutine for each.
 type Pipeline struct {
-	guard      *Guard
-	sink       BatchSink
-	upstream   Upstream
-	stragglers stragglers
-
-	mu sync.Mutex
-	// ended has the acts that have ended and are not yet being settled.
-	ended []*job
+	guard    *Guard
+	upstream Upstream
 }
 
-// NewPipeline returns a pipeline on a guard and the guard's own sink. The upstream may be a BatchUpstream.
-func NewPipeline(g *Guard, sink BatchSink, upstream Upstream) *Pipeline {
-	return &Pipeline{
-		guard: g, sink: sink, upstream: upstream,
-		stragglers: stragglers{opening: lane{sink: sink}, ending: lane{sink: sink}},
-	}
-}
+// NewPipeline returns a pipeline to an upstream, which may be a BatchUpstream.
+func NewPipeline(g *Guard, upstream Upstream) *Pipeline { return &Pipeline{g, upstream} }
 
 // batch is what the effects of one call of Start share.
 type batch struct {
 	pipeline *Pipeline
-	ctx      context.Context
 	report   func([]Finished)
 }
 
-// job is one effect in a pipeline.
-type job struct {
-	task
-	batch *batch
-	index int
-
-	admitted *apiv1.AdmitResponse
-	act      Act
-	result   Result
-	actErr   error
-}
-
-// Start admits the effects, and returns before they have ended. Each is reported exactly once,
-// on any goroutine. The report must not block. A receipt may lack its carrier, service and key.
+// Start never blocks. Each effect is reported exactly once, on any goroutine. The report must not block.
+// A receipt may lack its carrier, service, key and payload digest.
+//
+// The acts of calls that have the same context may be started together.
 func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Finished)) {
-	b := &batch{pipeline: p, ctx: ctx, report: report}
-	jobs, calls := make([]*job, 0, len(effects)), make([]*apiv1.SinkCall, 0, len(effects))
-	var refused reports
+	b := &batch{pipeline: p, report: report}
+	admissions := make([]call, 0, len(effects))
+	var refused []Finished
 	for i := range effects {
-		j := &job{batch: b, index: i}
-		if err := j.prepare(effects[i], p.upstream, &p.stragglers); err != nil {
-			refused.add(j, nil, err)
+		j, err := p.guard.newJob(ctx, &effects[i], p.upstream)
+		if err != nil {
+			refused = append(refused, Finished{Index: i, Err: err})
 			continue
 		}
-		calls = append(calls, &apiv1.SinkCall{Id: uint64(len(jobs)), Admit: j.admission(p.guard.lock)})
-		jobs = append(jobs, j)
+		j.batch, j.index, admissions = b, i, append(admissions, (*admission)(j))
+		p.guard.heartbeat.add(j)
 	}
-	refused.flush()
-	p.sink.Send(calls, func(answers []*apiv1.SinkAnswer) {
-		var finished reports
-		acts := make([]*Act, 0, len(answers))
-		for _, answer := range answers {
-			j := jobs[answer.Id]
-			if p.takeAdmission(j, calls[answer.Id].Admit, answer, &finished) {
-				acts = append(acts, &j.act)
-			}
+	p.guard.lanes.opening.put(admissions...)
+	if len(refused) > 0 {
+		report(refused)
+	}
+}
+
+// burst gathers what follows from answers that came together, so that neighbours
+// share a call of their upstream's Start, or of their batch's report.
+type burst struct {
+	starting, finished []*job
+}
+
+func (b *burst) start(j *job)  { b.starting = append(b.starting, j) }
+func (b *burst) report(j *job) { b.finished = append(b.finished, j) }
+
+func (b *burst) flush() {
+	drain(&b.starting, func(a, b *job) bool { return a.batch.pipeline == b.batch.pipeline && a.ctx == b.ctx }, startActs)
+	drain(&b.finished, func(a, b *job) bool { return a.batch == b.batch }, reportJobs)
+}
+
+// drain empties the list, and gives do each run of jobs that go together.
+func drain(list *[]*job, together func(a, b *job) bool, do func([]*job)) {
+	for jobs := *list; len(jobs) > 0; {
+		n := 1
+		for n < len(jobs) && together(jobs[0], jobs[n]) {
+			n++
 		}
-		finished.flush()
-		p.startActs(ctx, acts)
-	})
-}
-
-// takeAdmission reports whether the job's act is to start now.
-func (p *Pipeline) takeAdmission(j *job, request *apiv1.AdmitRequest, a *apiv1.SinkAnswer, finished *reports) bool {
-	g, ctx, err := p.guard, j.batch.ctx, reason.FromProto(a.Error)
-	j.admitted = rpc.AdmitResponse(a)
-	switch {
-	case err == nil && mayActAtOnce(ctx, j.admitted):
-		j.act = Act{Attempt: g.begin(&j.task, j.admitted), Payload: j.effect.Payload, job: j}
-		return true
-	case err != nil && reason.Of(err) != reason.OutcomeUnknown:
-		finished.add(j, nil, err)
-	case isLasting(a.Receipt):
-		response, err := responseOf(a.Receipt, true)
-		finished.add(j, response, err)
-	default:
-		go j.finish(func() (*apiv1.CommitResponse, error) { return g.run(ctx, &j.task, request, j.admitted, err) })
+		do(jobs[:n])
+		jobs = jobs[n:]
 	}
-	return false
+	clear(*list)
+	*list = (*list)[:0]
 }
 
-func (p *Pipeline) startActs(ctx context.Context, acts []*Act) {
-	if upstream, ok := p.upstream.(BatchUpstream); ok && len(acts) > 0 {
-		upstream.Start(ctx, acts)
+func startActs(jobs []*job) {
+	ctx, upstream := jobs[0].ctx, jobs[0].batch.pipeline.upstream
+	batches, takesBatches := upstream.(BatchUpstream)
+	if !takesBatches {
+		for _, j := range jobs {
+			go func() { j.acted(upstream.Act(ctx, j.act.Attempt, j.act.Payload)) }()
+		}
 		return
 	}
-	for _, act := range acts {
-		go func() { act.End(p.upstream.Act(ctx, act.Attempt, act.Payload)) }()
-	}
-}
-
-// actEnded starts a goroutine for the first act of a burst. The rest join it while it is being scheduled.
-func (p *Pipeline) actEnded(j *job, result Result, err error) {
-	j.result, j.actErr = result, err
-	p.guard.heartbeat.remove(j.act.running)
-	p.mu.Lock()
-	p.ended = append(p.ended, j)
-	first := len(p.ended) == 1
-	p.mu.Unlock()
-	if first {
-		go p.settleEnded()
-	}
-}
-
-func (p *Pipeline) settleEnded() {
-	// A new goroutine runs ahead of those that are ready, which are often the rest of the burst.
-	runtime.Gosched()
-	p.mu.Lock()
-	jobs := p.ended
-	p.ended = nil
-	p.mu.Unlock()
-	g := p.guard
-	endings, calls := make([]ending, len(jobs)), make([]*apiv1.SinkCall, len(jobs))
+	acts := make([]*Act, len(jobs))
 	for i, j := range jobs {
-		endings[i] = g.endAct(&j.task, j.admitted, j.result, j.actErr)
-		calls[i] = &apiv1.SinkCall{Id: uint64(i), Settle: endings[i].request}
+		acts[i] = &j.act
 	}
-	p.sink.Send(calls, func(answers []*apiv1.SinkAnswer) {
-		var finished reports
-		for _, answer := range answers {
-			j, end := jobs[answer.Id], &endings[answer.Id]
-			if answer.Error == nil && answer.Receipt != nil {
-				response, err := g.conclude(end, answer.Receipt, nil)
-				finished.add(j, response, err)
-				continue
-			}
-			go j.finish(func() (*apiv1.CommitResponse, error) {
-				receipt, err := g.settle(j.batch.ctx, j.sink, end.request)
-				return g.conclude(end, receipt, err)
-			})
-		}
-		finished.flush()
-	})
+	batches.Start(ctx, acts)
 }
 
-// finish takes the job's remaining steps, and reports it alone.
-func (j *job) finish(rest func() (*apiv1.CommitResponse, error)) {
-	response, err := rest()
-	j.batch.report([]Finished{{j.index, response, err}})
-}
-
-// reports passes on neighbouring jobs of one batch in one call.
-type reports struct {
-	batch    *batch
-	finished []Finished
-}
-
-func (r *reports) add(j *job, response *apiv1.CommitResponse, err error) {
-	if j.batch != r.batch {
-		r.flush()
+func reportJobs(jobs []*job) {
+	finished := make([]Finished, len(jobs))
+	for i, j := range jobs {
+		finished[i].Index = j.index
+		finished[i].Response, finished[i].Err = j.outcome()
 	}
-	r.batch, r.finished = j.batch, append(r.finished, Finished{j.index, response, err})
-}
-
-func (r *reports) flush() {
-	if len(r.finished) > 0 {
-		r.batch.report(r.finished)
-		r.finished = nil
-	}
+	jobs[0].batch.report(finished)
 }

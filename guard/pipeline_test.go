@@ -22,6 +22,7 @@ type way struct {
 
 var ways = map[string]way{
 	"Do":                         {false, doAlone},
+	"Do with single calls":       {true, doWithSingleCalls},
 	"Do with a checked permit":   {true, doAlone},
 	"a pipeline":                 {true, doInPipeline},
 	"a pipeline that must check": {false, doInPipeline},
@@ -31,11 +32,23 @@ func doAlone(ctx context.Context, g *guard.Guard, _ *fakeSink, u guard.Upstream)
 	return g.Do(ctx, effect, u)
 }
 
-func doInPipeline(
-	ctx context.Context, g *guard.Guard, sink *fakeSink, u guard.Upstream,
+// doWithSingleCalls uses a guard that cannot see that its sink takes batches.
+func doWithSingleCalls(
+	ctx context.Context, _ *guard.Guard, sink *fakeSink, u guard.Upstream,
 ) (*apiv1.CommitResponse, error) {
+	g := newGuard(struct{ guard.Sink }{sink})
+	response, err := g.Do(ctx, effect, u)
+	closing, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if err := g.Close(closing); err != nil {
+		return nil, err
+	}
+	return response, err
+}
+
+func doInPipeline(ctx context.Context, g *guard.Guard, _ *fakeSink, u guard.Upstream) (*apiv1.CommitResponse, error) {
 	reported := make(chan guard.Finished, 1)
-	guard.NewPipeline(g, sink, u).Start(ctx, []guard.Effect{effect}, func(f []guard.Finished) { reported <- f[0] })
+	guard.NewPipeline(g, u).Start(ctx, []guard.Effect{effect}, func(f []guard.Finished) { reported <- f[0] })
 	finished := <-reported
 	return finished.Response, finished.Err
 }
@@ -74,7 +87,7 @@ func TestASlowActHoldsUpNoOtherOfItsBatch(t *testing.T) {
 		sink.open("taken", nil)
 		effects := []guard.Effect{{Token: "damaged"}, effect, effect, effect}
 		effects[1].Key, effects[2].Key, effects[3].Key = "taken", "slow", "quick"
-		guard.NewPipeline(g, sink, upstream).Start(t.Context(), effects, func(finished []guard.Finished) {
+		guard.NewPipeline(g, upstream).Start(t.Context(), effects, func(finished []guard.Finished) {
 			for _, f := range finished {
 				got[f.Index] += string(f.Response.GetReceipt().GetResult()) + string(reason.Of(f.Err))
 			}

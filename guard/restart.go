@@ -50,7 +50,8 @@ func (l *Lock) newHolder(scope KeyScope) string {
 	if l == nil {
 		return rand.Text() + string(scope) + ident.GuardMark
 	}
-	return l.process + strconv.FormatUint(l.holders.Add(1), 36) + string(scope) + ident.GuardMark
+	var number [13]byte
+	return l.process + string(strconv.AppendUint(number[:0], l.holders.Add(1), 36)) + string(scope) + ident.GuardMark
 }
 
 // NewUnderLock is New for a process that holds a lock, which may be nil. Until Close, the guard

@@ -19,8 +19,8 @@ const resultNotKept = "rootfence: this result could not be kept"
 
 var errNoReceipt = reason.OutcomeUnknown.Errorf("the sink answered a settlement without a receipt; check its version")
 
-// settlement builds a request that the sink cannot refuse for its size.
-func (g *Guard) settlement(permit string, outcome ident.Outcome, result Result) *apiv1.SettleRequest {
+// fit returns a result that the sink cannot refuse for its size.
+func (g *Guard) fit(result Result) Result {
 	if err := limits.OptionalText("the external reference", result.ExternalRef, limits.ExternalRef); err != nil {
 		g.log.Warn("settling a permit without its external reference", "err", err)
 		result.ExternalRef = ""
@@ -29,33 +29,26 @@ func (g *Guard) settlement(permit string, outcome ident.Outcome, result Result) 
 		g.log.Warn("settling a permit without its result", "err", err)
 		result.Body = []byte(resultNotKept)
 	}
-	return &apiv1.SettleRequest{
-		Permit: permit, Outcome: outcome.String(), ExternalRef: result.ExternalRef, Result: result.Body,
-		UpstreamFinished: outcome == ident.Unknown,
-	}
+	return result
 }
 
-// settle outlives its caller: this process may be the only one that knows the outcome.
-func (g *Guard) settle(ctx context.Context, sink permitSink, request *apiv1.SettleRequest) (*apiv1.Receipt, error) {
-	var receipt *apiv1.Receipt
-	send := func(ctx context.Context) error {
-		settled, err := sink.Settle(ctx, request)
-		receipt = settled.GetReceipt()
-		if err == nil && receipt == nil {
-			return errNoReceipt
-		}
-		return err
+// settlement builds a request that the sink cannot refuse for its size.
+func (g *Guard) settlement(permit string, outcome ident.Outcome, result Result) *apiv1.SettleRequest {
+	return writeSettlement(new(apiv1.SettleRequest), permit, outcome, g.fit(result))
+}
+
+func writeSettlement(r *apiv1.SettleRequest, permit string, outcome ident.Outcome, result Result) *apiv1.SettleRequest {
+	r.Permit, r.Outcome, r.ExternalRef, r.Result = permit, outcome.String(), result.ExternalRef, result.Body
+	r.UpstreamFinished = outcome == ident.Unknown
+	return r
+}
+
+// receiptOf takes the answer to a settlement.
+func receiptOf(answer *apiv1.SinkAnswer, err error) (*apiv1.Receipt, error) {
+	if err == nil && answer.Receipt == nil {
+		return nil, errNoReceipt
 	}
-	err := retry(ctx, send(context.WithoutCancel(ctx)), send)
-	if transient(err) {
-		// The caller may reuse the result's memory once Do has returned.
-		request.Result = append([]byte(nil), request.Result...)
-		g.finishLater("settle a permit as "+request.Outcome, func(ctx context.Context) error {
-			_, err := sink.Settle(ctx, request)
-			return err
-		})
-	}
-	return receipt, err
+	return answer.GetReceipt(), err
 }
 
 // leftovers owns the goroutines that finish what callers stopped waiting for.
@@ -76,8 +69,12 @@ func newLeftovers() *leftovers {
 
 // finishLater repeats the call in the background until it is answered. When too
 // many wait already it blocks, which slows callers down and forgets nothing.
-func (g *Guard) finishLater(what string, call func(context.Context) error) {
+func (g *Guard) finishLater(what string, write func(*request)) {
 	l := g.leftovers
+	call := func(ctx context.Context) error {
+		_, err := g.lanes.reending.ask(ctx, write)
+		return err
+	}
 	l.slots <- struct{}{}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -48,7 +48,7 @@ type Attempt struct {
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
 	ExternalRef string
 
-	running *slowAct
+	running *job
 }
 
 // Fenced returns a context that ends within about 300 ms of a fence on this attempt's root, while Act runs.
@@ -58,7 +58,7 @@ func (a Attempt) Fenced() context.Context {
 	if a.running == nil {
 		return context.Background()
 	}
-	return a.running.whenFenced()
+	return a.running.guard.heartbeat.whenFenced(a.running)
 }
 
 // Result is what the upstream answered. The receipt keeps it, so a replay gets it too.

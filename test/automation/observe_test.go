@@ -56,7 +56,7 @@ func (o observed) call(node, path string, header http.Header, want string) {
 	var got string
 	for _, n := range o.Cluster.File.Nodes {
 		o.Until("the proxy answers", func() bool {
-			if n.Name != node {
+			if n.Name != node || !n.Hosts("crm") {
 				return true
 			}
 			request, err := http.NewRequestWithContext(o.Ctx, http.MethodPost, n.ProxyURL+path,

@@ -34,8 +34,9 @@ type Runner struct {
 	places   *inflight.Places
 	log      *slog.Logger
 	// life outlasts callers: one that hangs up must not leave a permit open.
-	life context.Context
-	end  context.CancelFunc
+	life   context.Context
+	end    context.CancelFunc
+	second atomic.Pointer[second]
 }
 
 // New returns a runner. Its sink may trust every token.
@@ -43,7 +44,7 @@ func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *
 	r := &Runner{
 		upstream: upstream, guard: guard.NewUnderLock(sink, log, lock), places: inflight.New(maxActing), log: log,
 	}
-	r.pipeline = guard.NewPipeline(r.guard, sink, upstream)
+	r.pipeline = guard.NewPipeline(r.guard, upstream)
 	life, end := context.WithCancelCause(context.Background())
 	r.life, r.end = life, func() { end(errStopped) }
 	return r
@@ -55,9 +56,26 @@ func (r *Runner) Commit(carrier ident.Carrier, request *apiv1.CommitRequest) (*a
 		return nil, err
 	}
 	defer r.places.Leave(carrier)
-	ctx, cancel := context.WithTimeout(r.life, actTimeout)
-	defer cancel()
-	return r.guard.Do(ctx, copyEffect(request), r.upstream)
+	return r.guard.Do(r.actContext(), copyEffect(request), r.upstream)
+}
+
+// actContext returns a context that ends a little over actTimeout from now. The effects of one second share it.
+func (r *Runner) actContext() context.Context {
+	now := time.Now()
+	if s := r.second.Load(); s != nil && now.Before(s.end) {
+		return s.ctx
+	}
+	s := &second{end: now.Add(time.Second)}
+	s.ctx, s.cancel = context.WithDeadline(r.life, s.end.Add(actTimeout))
+	r.second.Store(s)
+	return s.ctx
+}
+
+// second has the context of the effects that start before its end. The context's own deadline releases it.
+type second struct {
+	end    time.Time
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 // Batch is effects that start together. Each has a place at its runner, so a batch must be started.
@@ -85,14 +103,9 @@ func (b *Batch) Start(report func([]guard.Finished)) {
 		return
 	}
 	r, carriers := b.runner, b.carriers
-	ctx, cancel := context.WithTimeout(r.life, actTimeout)
-	var reported atomic.Int64
-	go r.pipeline.Start(ctx, b.effects, func(finished []guard.Finished) {
+	r.pipeline.Start(r.actContext(), b.effects, func(finished []guard.Finished) {
 		for _, f := range finished {
 			r.places.Leave(carriers[f.Index])
-		}
-		if reported.Add(int64(len(finished))) == int64(len(carriers)) {
-			cancel()
 		}
 		report(finished)
 	})

@@ -162,3 +162,6 @@ func (h *hosted) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer)) {
 		b.start(calls)
 	}, take)
 }
+
+// Service implements guard.BatchSink.
+func (h *hosted) Service() string { return h.name }

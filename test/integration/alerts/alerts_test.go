@@ -54,7 +54,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 }
 
 func TestRulesOnRealNodes(t *testing.T) {
-	f := fleet.Start(t, local.Spec{Services: fleet.StandIns("crm"), Shards: 1, TLS: true})
+	f := fleet.Start(t, local.Spec{Services: fleet.StandIns("crm"), Shards: 1, TLS: true, Isolate: true})
 	p := startPrometheus(t, f.Cluster.File)
 	for _, metric := range found(t, rulesFile, `[^:](rootfence_\w+)`) {
 		p.awaitValue(metric)

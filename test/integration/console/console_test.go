@@ -51,7 +51,7 @@ func browse(t *testing.T, cluster *local.Cluster, file string) {
 var services = fleet.StandIns("payments", "tickets", "crm")
 
 func TestAnIncident(t *testing.T) {
-	browse(t, localtest.Start(t, local.Spec{Services: services}), "incident.test.js")
+	browse(t, localtest.Start(t, local.Spec{Services: services, Isolate: true}), "incident.test.js")
 }
 
 func TestSurvivorsAndAnOperatorsHabits(t *testing.T) {
@@ -59,7 +59,7 @@ func TestSurvivorsAndAnOperatorsHabits(t *testing.T) {
 }
 
 func TestSeeingBeforeAndAfterARevoke(t *testing.T) {
-	browse(t, localtest.Start(t, local.Spec{Services: services}), "oversight.test.js")
+	browse(t, localtest.Start(t, local.Spec{Services: services, Isolate: true}), "oversight.test.js")
 }
 
 func TestSuspending(t *testing.T) {

@@ -54,7 +54,7 @@ type stage struct {
 func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
 	s := &stage{adapter: a, upstream: startUpstream(t), credentialFile: filepath.Join(t.TempDir(), "headers")}
 	must.Do(t, os.WriteFile(s.credentialFile, []byte("Authorization: Bearer "+credential+"\n"), 0o600))
-	spec := local.Spec{Shards: 1, Partitions: 1, Colocate: a.command != nil}
+	spec := local.Spec{Shards: 1, Partitions: 1, Colocate: a.command != nil, Isolate: a.command == nil}
 	rows, reasons := map[ending][]situation{}, map[string]int{}
 	for _, e := range endings {
 		for _, cell := range situations(e) {
