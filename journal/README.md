@@ -51,6 +51,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Stalls and wake-ups](stalls-and-wake-ups.md)
 - [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [External effects in batches, and the client's linger](external-effects-in-batches.md)
+- [One road for an external effect](one-road.md)
 - [The proxy's speed, and refusing excess in the client](proxy-speed-and-excess.md)
 - [The scheduler, against its rivals](scheduler.md)
 - [Six machines with default settings](six-machines.md)

@@ -72,7 +72,9 @@ The rules removed one file, and eviction, compressed bodies and the fields of a 
 
 ## The pipeline stays
 
-`guard.Pipeline` repeats the order of `Guard.Do`'s steps. [Without it](../experiments/without-pipeline/do.patch), each effect is a goroutine
+Later, [`Do` was put on the same road](one-road.md).
+
+`guard.Pipeline` repeats the order of `Guard.Do`'s steps. Without it, each effect is a goroutine
 and two requests to its leader. `BenchmarkCommit` with batches of 256, three runs each, in the same turn:
 
 | | CPU µs for an effect | requests to a leader |

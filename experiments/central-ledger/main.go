@@ -165,7 +165,7 @@ func (x *experiment) makeRoots() {
 // describe gives every group processes of its own, so that a kill hits exactly one, and every process the same cores.
 func (x *experiment) describe(dir string) local.Spec {
 	spec := local.Spec{
-		Dir: dir, Shards: x.shards, AuthorityNodes: x.shards * config.Replicas,
+		Dir: dir, Shards: x.shards, AuthorityNodes: x.shards * config.Replicas, Isolate: true,
 		Env: []string{designVariable + "=" + string(x.design), "GOMAXPROCS=4"},
 	}
 	for i := range x.traffic.Services {

@@ -130,7 +130,7 @@ func paceCollector() (undo func()) {
 
 const (
 	reportUsage = "write the whole report to `FILE`"
-	wideUsage   = "draw the storm, the services, peaks and a history too"
+	wideUsage   = "draw the storm, the services, peaks, a history and the clients too"
 )
 
 func drawWorkload(seed int64, wide bool) *workload.Workload {

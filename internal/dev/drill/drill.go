@@ -100,7 +100,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (report *Re
 	}
 	defer r.upstreams.close()
 	r.generator = load.New(ctx, load.Config{
-		Workload: w, Client: r.client, TLS: r.tls, Record: r.rec, Payload: r.payloads(), InFlight: r.InFlight,
+		Workload: w, Client: r.client, Agents: r.agents, TLS: r.tls, Record: r.rec,
+		Payload: r.payloads(), InFlight: r.InFlight,
 	})
 	defer r.generator.Close()
 	r.meter = newMeter(r.target)

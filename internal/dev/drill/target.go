@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/fault"
+	"github.com/rootfence/rootfence/internal/dev/drill/load"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -62,6 +63,8 @@ func (o *Options) suit(w *workload.Workload) error {
 		"round_trip_ms is the delay between machines, and a local cluster has one; remove it or pass --cluster")
 	refuse(o.Colocate && w.SinksPerService > 3,
 		"--colocate runs three processes, and sinks_per_service asks for more; drop either")
+	refuse(o.Colocate && len(w.ProxyServices) > 0,
+		"with --colocate, cluster.json lists only one proxy for each node; drop it, or proxy_services")
 	refuse(o.Dir != "" && local.Exists(o.Dir),
 		"--dir already holds a cluster, and the drill starts a fresh one; choose an empty directory")
 	return errors.Join(append(problems, fault.Supported(w.ProcessFaults(), cmp.Or(o.Program, o.Binary)))...)
@@ -71,6 +74,7 @@ func (o *Options) suit(w *workload.Workload) error {
 type target struct {
 	file     *client.ClusterFile
 	client   *client.Client
+	agents   []load.Agent
 	tls      *tls.Config
 	http     *http.Client
 	trust    *certificate.Trust
@@ -106,8 +110,10 @@ func openTarget(ctx context.Context, w *workload.Workload, o Options) (_ *target
 		return nil, fmt.Errorf("carriers_per_root is %d, and this cluster's roots hold at most %d; lower it",
 			w.CarriersPerRoot, limit)
 	}
-	t.services, err = t.matchServices(w)
-	return t, err
+	if t.services, err = t.matchServices(w); err != nil {
+		return nil, err
+	}
+	return t, t.connectAgents(ctx, w.Clients)
 }
 
 // standIn returns the name and the handler of a workload's service.
@@ -115,6 +121,9 @@ func standIn(w *workload.Workload, n int) local.Service {
 	s := local.Service{Name: fmt.Sprintf("service%d", n), External: w.External(n), Handler: standin.HandlerGeneric}
 	if n < len(standin.Names) {
 		s.Name = standin.Names[n]
+	}
+	if w.Proxied(n) {
+		return local.ProtectedStandIn(s.Name)
 	}
 	if usual := standin.Handler(s.Name); s.External {
 		s.Handler = standin.HandlerUpstream
@@ -187,18 +196,20 @@ func (t *target) matchServices(w *workload.Workload) ([]record.Service, error) {
 		for n := range services {
 			want := standIn(w, n)
 			at := slices.IndexFunc(free, func(s *apiv1.Service) bool {
-				return s.External == want.External && (anyName || s.Name == want.Name)
+				return s.External == want.External && len(proxiesOf(t.file, s.Name)) > 0 == w.Proxied(n) &&
+					(anyName || s.Name == want.Name)
 			})
 			switch {
 			case services[n].Name != "":
 			case at >= 0:
 				services[n] = record.Service{
 					Name: free[at].Name, External: want.External, Slow: w.Slow(n), Splits: t.splits(free[at].Name),
+					Proxies: proxiesOf(t.file, free[at].Name),
 				}
 				free = slices.Delete(free, at, at+1)
 			case anyName && want.External:
 				return nil, fmt.Errorf(
-					"the cluster has no external stand-in left for service %d; "+
+					"the cluster has no external stand-in left for service %d, with a proxy only if that is asked; "+
 						"add one, and list its upstream in the cluster file", n)
 			case anyName:
 				return nil, fmt.Errorf(
@@ -229,6 +240,7 @@ func (t *target) crashes() error {
 
 // close stops whatever the drill started. A temporary directory survives only as evidence.
 func (t *target) close(log *slog.Logger, evidence bool) (err error) {
+	t.closeAgents()
 	if t.client != nil {
 		t.http.CloseIdleConnections()
 		err = t.client.Close()

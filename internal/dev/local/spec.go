@@ -72,6 +72,8 @@ type Service struct {
 	Isolated bool
 	// Command runs its nodes in place of "rootfence serve --config". The path of the configuration is appended.
 	Command []string
+
+	standIn bool
 }
 
 // StandIn returns the stand-in of that name or, for any other name, an external service that serves
@@ -89,8 +91,15 @@ func Protected(name, upstream string) Service {
 	return Service{Name: name, External: true, Handler: HandlerHTTP, Upstream: upstream, Listener: true}
 }
 
+// ProtectedStandIn returns a service that is a reverse proxy, with a resolver, to an upstream that is started with it.
+func ProtectedStandIn(name string) Service {
+	s := Protected(name, "")
+	s.standIn = true
+	return s
+}
+
 func (s *Service) needsUpstream() bool {
-	return s.Handler == standin.HandlerUpstream && s.Upstream == ""
+	return s.standIn || s.Handler == standin.HandlerUpstream && s.Upstream == ""
 }
 
 // ports returns at least as many as the cluster will listen on.
@@ -123,6 +132,10 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		if service.needsUpstream() {
 			service.Upstream = address(firstPort + len(upstreams))
 			upstreams[service.Name] = service.Upstream
+		}
+		if service.standIn {
+			service.Upstream = "http://" + service.Upstream
+			service.Resolver = service.Upstream + standin.ResolvePath
 		}
 		described := config.ServiceDescription{
 			Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream,

@@ -1,12 +1,14 @@
 package standin
 
 import (
+	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -40,13 +42,19 @@ func ServeUpstream(ctx context.Context, listener net.Listener, dir string) error
 	}
 	context.AfterFunc(serving, func() { listener.Close() })
 	var connections sync.WaitGroup
+	web := &webPort{Listener: listener, conns: make(chan net.Conn), done: serving.Done()}
+	server := &http.Server{Handler: w, ReadHeaderTimeout: helloTimeout}
+	connections.Go(func() {
+		stop(server.Serve(web))
+		server.Close()
+	})
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			stop(err)
 			break
 		}
-		connections.Go(func() { w.serve(serving, conn) })
+		connections.Go(func() { w.serve(serving, conn, web) })
 	}
 	connections.Wait()
 	if ctx.Err() != nil {
@@ -55,20 +63,25 @@ func ServeUpstream(ctx context.Context, listener net.Listener, dir string) error
 	return errors.Join(context.Cause(serving), w.close())
 }
 
-func (w *world) serve(ctx context.Context, conn net.Conn) {
-	defer conn.Close()
+func (w *world) serve(ctx context.Context, conn net.Conn, web *webPort) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	hello := make([]byte, len(helloCalls))
 	silent := time.AfterFunc(helloTimeout, func() { conn.Close() })
-	if _, err := io.ReadFull(conn, hello); !silent.Stop() || err != nil {
-		return
-	}
-	switch string(hello) {
-	case helloCalls:
+	_, err := io.ReadFull(conn, hello)
+	switch {
+	case !silent.Stop() || err != nil:
+	case string(hello) == helloCalls:
 		w.serveCalls(conn)
-	case helloControl:
+	case string(hello) == helloControl:
 		w.serveControl(conn)
+	case bytes.HasPrefix(hello, []byte(http.MethodPost)):
+		select {
+		case web.conns <- begun{conn, io.MultiReader(bytes.NewReader(hello), conn)}:
+			return
+		case <-ctx.Done():
+		}
 	}
+	conn.Close()
 }
 
 func (w *world) serveCalls(conn net.Conn) {

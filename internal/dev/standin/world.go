@@ -46,8 +46,11 @@ func (f fates) of(attempt string) *fate {
 // incoming is a request, and where its reply goes.
 type incoming struct {
 	request
-	replies *outbox[reply]
+	replies recipient
 }
+
+// recipient takes replies without blocking.
+type recipient interface{ put(...reply) }
 
 // tick is how finely the ends of slow calls are timed.
 const tick = 500 * time.Microsecond
@@ -88,7 +91,7 @@ type world struct {
 
 type outgoing struct {
 	reply
-	to *outbox[reply]
+	to recipient
 }
 
 func openWorld(dir string, failed func(error)) (w *world, err error) {

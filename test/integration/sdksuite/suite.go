@@ -169,7 +169,7 @@ func revokeRacesLoad(w *world) {
 	everyWorkerAdvances(w.t, progress)
 	faults := [][2]func(string) error{{w.cluster.Pause, w.cluster.Resume}, {w.cluster.Kill, w.cluster.Restart}}
 	for _, fault := range faults {
-		for _, node := range w.cluster.File.Nodes {
+		for _, node := range w.cluster.File.Processes() {
 			must.Do(w.t, fault[0](node.Name))
 			everyWorkerAdvances(w.t, progress)
 			must.Do(w.t, fault[1](node.Name))

@@ -54,6 +54,9 @@ func (j *judge) judgeRow(root record.RootID, receipt *apiv1.Receipt) {
 	}
 	var buf [4]*record.Reply
 	for _, reply := range j.deliveries(id, buf[:0]) {
+		if reply.Answer == record.Confirmed && j.Services[j.Effects.At(id).Service()].Proxied() {
+			reply.Root = root
+		}
 		if reply.Answer == record.Confirmed &&
 			(reply.Receipt != j.Receipt(receipt.Id) || reply.Root != root || reply.Outcome != outcome) {
 			j.breach(record.LedgerComplete, "the ledger's acceptance differs from the receipt",
@@ -64,9 +67,11 @@ func (j *judge) judgeRow(root record.RootID, receipt *apiv1.Receipt) {
 }
 
 func (j *judge) describes(receipt *apiv1.Receipt, id record.EffectID) bool {
-	e, digest := j.Effects.At(id), j.product.PayloadDigest(id)
-	return j.HasAddress(e.Carrier, receipt.Carrier) && receipt.Service == j.Services[e.Service()].Name &&
-		bytes.Equal(receipt.PayloadDigest, digest[:])
+	e := j.Effects.At(id)
+	service, digest := &j.Services[e.Service()], j.product.PayloadDigest(id)
+	// A proxy digests the whole request, in a way of its own.
+	return j.HasAddress(e.Carrier, receipt.Carrier) && receipt.Service == service.Name &&
+		(service.Proxied() || bytes.Equal(receipt.PayloadDigest, digest[:]))
 }
 
 // answers sums up all deliveries of one effect.

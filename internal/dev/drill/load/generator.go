@@ -32,7 +32,9 @@ const DrainTimeout = 90 * time.Second
 // Config is what a Generator needs.
 type Config struct {
 	Workload *workload.Workload
-	Client   *client.Client
+	// Client is the operators'. Agents send the effects and the spawns, and there is at least one.
+	Client *client.Client
+	Agents []Agent
 	// TLS is for the raw streams of floods and overloads.
 	TLS *tls.Config
 	// Record has its origin, prefix and services set, and is otherwise empty.
@@ -88,6 +90,8 @@ type counter struct {
 type service struct {
 	name  string
 	nodes []string
+	// proxies is empty unless it is called over HTTP.
+	proxies map[string]string
 	// timeout is how long a worker waits for an answer.
 	timeout time.Duration
 	// confirmed is counted by service, since each one's answers come on their own goroutines.
@@ -107,7 +111,7 @@ func New(ctx context.Context, config Config) *Generator {
 	g.timers = newTimers(g.ctx, g.rec)
 	for i, s := range g.rec.Services {
 		g.services = append(g.services, service{
-			s.Name, nodesOf(config.Client, s.Name), time.Second + w.LongestEffect(i), new(counter),
+			s.Name, nodesOf(config.Client, s.Name), s.Proxies, time.Second + w.LongestEffect(i), new(counter),
 		})
 		g.serviceNames = append(g.serviceNames, s.Name)
 	}

@@ -90,6 +90,7 @@ type delivery struct {
 	node    string
 	then    func()
 	service *service
+	agent   *Agent
 	request apiv1.CommitRequest
 }
 
@@ -98,7 +99,7 @@ func (g *Generator) deliver(id record.EffectID, reply *record.Reply, attempts in
 	e := g.rec.Effects.At(id)
 	d := &delivery{
 		retries: retries{limit: attempts}, g: g, id: id, reply: reply, node: node, then: then,
-		service: &g.services[e.Service()],
+		service: &g.services[e.Service()], agent: g.agentOfCarrier(e.Carrier),
 	}
 	d.request.Token, d.request.Key, d.request.Payload = g.tokens.token(e.Carrier), record.Key(id), g.Payload(id)
 	g.busy.Add(1)
@@ -111,8 +112,12 @@ func (d *delivery) attempt() {
 		d.g.later(restart, d.attempt)
 		return
 	}
+	if len(d.service.proxies) > 0 {
+		go func() { d.answered(d.callProxy()) }()
+		return
+	}
 	options := client.Options{Once: true, Timeout: d.timeout(d.service.timeout), Node: d.node}
-	d.g.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
+	d.agent.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
 }
 
 // workerDown reports whether a fault has stopped the worker that began this delivery, and until when.
@@ -182,7 +187,9 @@ func failedAtUpstream(receipt *apiv1.Receipt) bool {
 
 func (g *Generator) keepReceipt(reply *record.Reply, at *service, receipt *apiv1.Receipt) {
 	reply.Receipt, reply.Outcome = g.rec.Receipt(receipt.GetId()), ident.ParseOutcome(receipt.GetOutcome())
-	reply.Root = g.rec.RootNamed(receipt.GetRoot(), receipt.GetEpoch())
+	if len(at.proxies) == 0 {
+		reply.Root = g.rec.RootNamed(receipt.GetRoot(), receipt.GetEpoch())
+	}
 	if reply.Receipt == 0 || reply.Outcome == 0 {
 		g.rec.Complaints.Add(record.Progress, "a receipt is malformed", receipt.String)
 	}
@@ -201,6 +208,7 @@ func (d *delivery) end(answer record.Answer) {
 type spawnCall struct {
 	retries
 	g        *Generator
+	agent    *Agent
 	siblings []record.CarrierID
 	sent     record.Time
 	then     func(error)
@@ -224,7 +232,7 @@ func (g *Generator) spawnFor(e *record.Effect, r *root, then func(error)) {
 
 func (b *spawnCall) start(r *root) {
 	g, siblings := b.g, b.siblings
-	b.request.Token = r.token
+	b.request.Token, b.agent = r.token, g.agentOf(r.id)
 	if parent := g.rec.Carriers.At(siblings[0]).Parent; parent != record.NoCarrier {
 		b.request.Token = g.tokens.token(parent)
 	}
@@ -247,7 +255,7 @@ func (g *Generator) specify(spec *apiv1.CarrierSpec, id record.CarrierID) {
 
 func (b *spawnCall) attempt() {
 	options := client.Options{Once: true, Timeout: b.timeout(time.Second)}
-	b.g.Client.SpawnFunc(b.g.ctx, &b.request, options, b.answered)
+	b.agent.Client.SpawnFunc(b.g.ctx, &b.request, options, b.answered)
 }
 
 func (b *spawnCall) answered(response *apiv1.SpawnResponse, err error) {

@@ -83,11 +83,16 @@ type Record struct {
 type Service struct {
 	Name           string
 	External, Slow bool
+	// Proxies has the URL of each node's proxy, if agents call it over HTTP. A proxy's answer names no root.
+	Proxies map[string]string
 	// Splits has the first slot of each partition but the first, ascending.
 	Splits []ident.Slot
 	// ClockError bounds the error of the times that its upstream reports.
 	ClockError time.Duration
 }
+
+// Proxied reports whether agents call it over HTTP.
+func (s *Service) Proxied() bool { return len(s.Proxies) > 0 }
 
 // Root is a root, and what its operators saw.
 type Root struct {

@@ -14,6 +14,8 @@ const (
 	drawnServices   = 12
 	drawnRate       = 150_000
 	drawnStormRoots = 5000
+	// maxDrawnClients ends a range in which each power of ten is as likely as the next.
+	maxDrawnClients = 2000
 	// maxDrawnPayloadRate is in bytes a second.
 	maxDrawnPayloadRate = 150e6
 )
@@ -39,8 +41,8 @@ func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
 // Figures are published by their seeds, so a change to the order of the draws changes what those mean.
 func Draw(seed int64) *Workload { return draw(seed, drawnServices, func(*Workload) {}) }
 
-// DrawWide is Draw with the storm, the number of services, peaks and a history drawn too. Those have dice of their
-// own, so that a seed's narrow draw stays what it was.
+// DrawWide is Draw with the storm, the services, peaks, a history and the clients drawn too. Those have dice of
+// their own, so that a seed's narrow draw stays what it was.
 func DrawWide(seed int64) *Workload {
 	d := dice{rand.New(rand.NewPCG(uint64(seed), 1))}
 	return draw(seed, d.count(6, 18), func(w *Workload) {
@@ -49,6 +51,8 @@ func DrawWide(seed int64) *Workload {
 		w.widenStorm(d)
 		w.drawPeaks(d)
 		w.drawHistory(d)
+		w.widenSlowServices(d)
+		w.Clients = int(math.Round(math.Pow(maxDrawnClients, d.Float64())))
 	})
 }
 
@@ -130,6 +134,17 @@ func (w *Workload) widenStorm(d dice) {
 		// A fleet of 4,000 has no 10,000 roots to revoke at once.
 		storm.At, storm.Over, storm.Roots = Seconds(d.count(30, 70)), 0, d.count(1, min(10_000, w.Roots/4))
 		w.Storms = append(w.Storms, storm)
+	}
+}
+
+func (w *Workload) widenSlowServices(d dice) {
+	external := w.ExternalServices
+	w.SlowServices, w.SlowEffect, w.LostReplyFraction = nil, Pair[Millis]{}, 0
+	for _, at := range d.Perm(len(external))[:d.count(0, len(external))] {
+		w.SlowServices = append(w.SlowServices, external[at])
+	}
+	if slices.Sort(w.SlowServices); len(w.SlowServices) > 0 {
+		w.SlowEffect, w.LostReplyFraction = Pair[Millis]{Millis(d.count(10, 300)), 1000}, d.number(0, 0.005)
 	}
 }
 

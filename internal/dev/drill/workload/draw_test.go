@@ -83,7 +83,7 @@ func TestDrawsFillTheirRanges(t *testing.T) {
 func TestWideDrawsFillTheirRanges(t *testing.T) {
 	const draws = 4000
 	services, revokes := map[int]bool{}, map[int]bool{}
-	var atOnce, peaks, history float64
+	var atOnce, peaks, history, fewClients, mostClients, mostSlow, slowest float64
 	for seed := range int64(draws) {
 		w := DrawWide(seed)
 		rate := w.Storms[0].Roots / int(w.Storms[0].Over)
@@ -101,6 +101,15 @@ func TestWideDrawsFillTheirRanges(t *testing.T) {
 		if w.DeadRoots+w.HistoryEffects > 0 {
 			history++
 		}
+		if w.Clients < 45 { // the square root of 2,000
+			fewClients++
+		}
+		mostClients, mostSlow = max(mostClients, float64(w.Clients)), max(mostSlow, float64(len(w.SlowServices)))
+		slowest = max(slowest, float64(w.SlowEffect.Low))
+	}
+	if math.Abs(fewClients/draws-0.5) > 0.03 || math.Abs(mostClients-1950) > 50 || mostSlow < 16 || slowest != 300 {
+		t.Errorf("%v draws have few clients, and the most is %v; up to %v services are slow, by up to %v ms",
+			fewClients, mostClients, mostSlow, slowest)
 	}
 	near := func(n, share float64) bool { return math.Abs(n/draws-share) < 0.03 }
 	if len(services) != 13 || len(revokes) != 321 ||

@@ -66,6 +66,7 @@ func (w *Workload) fillDefaults() {
 		}
 	}
 	orOne(&w.Machines)
+	orOne(&w.Clients)
 	orOne(&w.DelegationDepth)
 	for i := range w.Faults {
 		orOne(&w.Faults[i].Count)

@@ -19,6 +19,7 @@ const (
 	maxEffects  = 2_000_000_000
 	maxServices = 64
 	maxSinks    = 999
+	maxClients  = 100_000
 	maxSeconds  = 86_400
 	maxMillis   = maxSeconds * 1000
 	maxSkew     = 20
@@ -118,6 +119,7 @@ func (w *Workload) validateFleet(p *problems) {
 	within(p, "delegation_depth", w.DelegationDepth, 1, math.MaxUint16)
 	within(p, "services", w.Services, 1, maxServices)
 	within(p, "sinks_per_service", w.SinksPerService, 0, maxSinks)
+	within(p, "clients", w.Clients, 1, maxClients)
 	within(p, "dead_roots", w.DeadRoots, 0, maxCarriers)
 	within(p, "history_effects", w.HistoryEffects, 0, maxEffects)
 	p.require(w.HistoryEffects == 0 || w.StartCarriers.High > 0,
@@ -145,6 +147,11 @@ func (w *Workload) validateTraffic(p *problems) {
 	for i, service := range w.SlowServices {
 		within(p, fmt.Sprintf("slow_services[%d]", i), service, 0, w.Services-1)
 	}
+	for i, service := range w.ProxyServices {
+		within(p, fmt.Sprintf("proxy_services[%d]", i), service, 0, w.Services-1)
+	}
+	p.require(len(w.ProxyServices) == 0 || len(w.Floods)+len(w.Overloads) == 0,
+		"floods and overloads are sent over gRPC, which a proxy does not take; leave out those, or proxy_services")
 	logNormal(p, "slow_effect_ms", w.SlowEffect, maxMillis)
 	within(p, "lost_reply_fraction", w.LostReplyFraction, 0, 1)
 }

@@ -37,6 +37,7 @@ type Workload struct {
 	DelegationDepth int       `json:"delegation_depth"`
 	Services        int       `json:"services"`
 	SinksPerService int       `json:"sinks_per_service"`
+	Clients         int       `json:"clients"`
 	HistoryEffects  int       `json:"history_effects"`
 	DeadRoots       int       `json:"dead_roots"`
 
@@ -51,6 +52,7 @@ type Workload struct {
 	ReplayDelay       Pair[Seconds] `json:"replay_delay_s"`
 	ExternalServices  []int         `json:"external_services,omitempty"`
 	SlowServices      []int         `json:"slow_services,omitempty"`
+	ProxyServices     []int         `json:"proxy_services,omitempty"`
 	SlowEffect        Pair[Millis]  `json:"slow_effect_ms"`
 	LostReplyFraction float64       `json:"lost_reply_fraction"`
 
@@ -230,9 +232,12 @@ var LimitNames = []string{
 // Slow reports whether the service's stand-in takes time.
 func (w *Workload) Slow(service int) bool { return slices.Contains(w.SlowServices, service) }
 
+// Proxied reports whether agents call the service over HTTP, through the proxy.
+func (w *Workload) Proxied(service int) bool { return slices.Contains(w.ProxyServices, service) }
+
 // External reports whether the service commits with permits.
 func (w *Workload) External(service int) bool {
-	return w.Slow(service) || slices.Contains(w.ExternalServices, service)
+	return w.Slow(service) || w.Proxied(service) || slices.Contains(w.ExternalServices, service)
 }
 
 // LongestEffect returns the most time that the service's stand-in takes.
@@ -294,7 +299,7 @@ func (w *Workload) Share(i, n int) *Workload {
 	part := *w
 	part.Seed += int64(i)
 	part.Roots, part.HistoryEffects = of(w.Roots), of(w.HistoryEffects)
-	part.DeadRoots = of(w.DeadRoots)
+	part.DeadRoots, part.Clients = of(w.DeadRoots), max(of(w.Clients), 1)
 	part.EffectsPerSecond /= float64(n)
 	part.Peaks = slices.Clone(w.Peaks)
 	for k := range part.Peaks {

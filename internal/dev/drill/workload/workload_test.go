@@ -12,7 +12,7 @@ const least = `"roots": 10, "carriers_per_root": 4, "services": 2, "duration_s":
 
 func TestEveryShippedWorkloadIsValid(t *testing.T) {
 	paths, _ := filepath.Glob("../../../../workloads/*.json")
-	small, _ := filepath.Glob("../../../../workloads/small/*.json")
+	small, _ := filepath.Glob("../../../../workloads/*/*.json")
 	if len(paths) == 0 || len(small) == 0 {
 		t.Fatal("found no workloads")
 	}

@@ -1,0 +1,75 @@
+package load
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/standin"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Agent is one client of the fleet's, with connections and batches of its own.
+type Agent struct {
+	Client *client.Client
+	// Web reaches the proxies.
+	Web http.RoundTripper
+}
+
+// agentOf returns the one that sends all that a root's own carriers do. The roots take turns.
+func (g *Generator) agentOf(root record.RootID) *Agent { return &g.Agents[int(root)%len(g.Agents)] }
+
+func (g *Generator) agentOfCarrier(id record.CarrierID) *Agent {
+	if len(g.Agents) == 1 {
+		return &g.Agents[0] // This spares the cache miss.
+	}
+	return g.agentOf(g.rec.Carriers.At(id).Root)
+}
+
+// callProxy makes one attempt over HTTP. Without a node it goes to any, as through a load balancer.
+func (d *delivery) callProxy() (*apiv1.CommitResponse, error) {
+	g, e := d.g, d.g.rec.Effects.At(d.id)
+	token, err := client.Narrow(d.request.Token, d.service.name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(g.ctx, d.timeout(d.service.timeout))
+	defer cancel()
+	url := d.service.proxies[cmp.Or(d.node, g.anySink(e.Service()))] +
+		standin.EffectTarget(g.rec.Address(e.Carrier), d.request.Key)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(d.request.Payload))
+	if err != nil {
+		return nil, err
+	}
+	// With GetBody, net/http would repeat a request that has a key. The workload says how workers retry.
+	request.GetBody = nil
+	request.Header = http.Header{"Rootfence-Token": {token}, "Idempotency-Key": {d.request.Key}}
+	response, err := d.agent.Web.RoundTrip(request)
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+		return nil, reason.Unavailable.Errorf("the proxy cannot be reached: %v", err)
+	} else if err != nil {
+		return nil, reason.OutcomeUnknown.Errorf("the proxy gave no answer: %v", err)
+	}
+	defer response.Body.Close()
+	return readProxysAnswer(response)
+}
+
+func readProxysAnswer(response *http.Response) (*apiv1.CommitResponse, error) {
+	// The head has the whole answer. The body only explains a refusal.
+	body, _ := io.ReadAll(response.Body)
+	receipt := &apiv1.Receipt{
+		Id: response.Header.Get("Rootfence-Receipt"), Outcome: response.Header.Get("Rootfence-Outcome"),
+	}
+	if receipt.Id != "" || failedAtUpstream(receipt) {
+		return &apiv1.CommitResponse{Receipt: receipt}, nil
+	}
+	why := cmp.Or(reason.Reason(response.Header.Get(reason.Header)), reason.OutcomeUnknown)
+	return nil, why.Errorf("status %d: %.200s", response.StatusCode, body)
+}
