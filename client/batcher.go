@@ -2,28 +2,35 @@ package client
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
+var maxLinger = func() time.Duration {
+	if n, err := strconv.Atoi(os.Getenv("RF_LINGER")); err == nil {
+		return time.Duration(n) * time.Microsecond
+	}
+	return 2 * time.Millisecond
+}()
+
 const (
-	// Each message makes a log entry, which costs as much as a hundred of the calls in it. So while earlier calls are
-	// unanswered, a batch follows the last by lingerPerCall for each call in that, up to maxLinger.
+	// A message costs as much as a hundred of the calls in it. So while earlier calls are unanswered,
+	// a batch follows the last by lingerPerCall for each call in that, up to maxLinger.
 	// A blocked caller cannot fill the batch by sending more, so its call does not linger.
 	lingerPerCall = 400 * time.Microsecond
-	maxLinger     = 5 * time.Millisecond
 	// A batch also lingers for this part of the time that answers take. A fleet's many thin streams
 	// would otherwise send a message for nearly every call, and the more so the busier the network is.
 	lingerParts = 4
@@ -34,47 +41,50 @@ const (
 	maxStreamed = 4 << 20
 )
 
-// batcher batches one group's calls to one node. Its state is guarded by the group's lock.
+// batcher sends one node the effects of all its groups on one stream, so that they share its rounds.
+// Spawns have a batcher of their own.
 type batcher struct {
-	group *group
-	node  *node
-	queue []queued
-	// awaited says that a caller is blocked on a call in the queue.
-	awaited bool
-	ready   chan struct{}
-	stream  *stream
-	// answerTime is a moving average of how long calls wait for their answers. It needs no lock.
+	client *Client
+	node   *node
+	spawns bool
+	ready  chan struct{}
+	// awaited says that a caller is blocked on a call that waits.
+	awaited atomic.Bool
+	// answerTime is a moving average of how long calls wait for their answers.
 	answerTime atomic.Int64
-}
 
-// queued is an attempt that waits to be sent. It has ended if its call has another id by now.
-type queued struct {
-	id   uint64
-	call *call
+	// lanes only grows, by a copy that is made under adding.
+	lanes  atomic.Pointer[[]*lane]
+	adding sync.Mutex
 }
 
 type stream struct {
 	grpc.ClientStream
 	cancel     context.CancelFunc
-	unanswered int
+	unanswered atomic.Int64
+	broken     atomic.Bool
 }
 
-func (g *group) batcherFor(n *node) *batcher {
-	b := g.batchers[n]
-	if b == nil {
-		b = &batcher{group: g, node: n, ready: make(chan struct{}, 1)}
-		g.batchers[n] = b
+func (n *node) batcherFor(g *group) *batcher {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	spawns := g.service == ""
+	if n.batchers[spawns] == nil {
+		b := &batcher{client: g.client, node: n, spawns: spawns, ready: make(chan struct{}, 1)}
+		b.lanes.Store(new([]*lane))
+		n.batchers[spawns] = b
 		g.client.start(b.run)
 	}
-	return b
+	return n.batchers[spawns]
 }
 
-func (b *batcher) enqueue(c *call) {
-	b.awaited = b.awaited || c.awaited
-	b.queue = append(b.queue, queued{c.id, c})
-	if len(b.queue) == 1 {
-		b.signal()
-	}
+func (b *batcher) addLane(g *group) *lane {
+	b.adding.Lock()
+	defer b.adding.Unlock()
+	lanes := *b.lanes.Load()
+	l := &lane{batcher: b, group: g, number: uint64(len(lanes))}
+	b.lanes.Store(new(append(slices.Clip(lanes), l)))
+	return l
 }
 
 func (b *batcher) signal() {
@@ -84,40 +94,43 @@ func (b *batcher) signal() {
 	}
 }
 
-func (b *batcher) dropEnded() {
-	b.queue = slices.DeleteFunc(b.queue, func(q queued) bool { return q.call.id != q.id })
-}
-
 func (b *batcher) run() {
-	client := b.group.client
-	var batch []byte
-	for nextAt := instant(0); ; {
+	var s *stream
+	next := batch{field: rpc.FieldSinkCalls}
+	if b.spawns {
+		next.field = rpc.FieldSpawnCalls
+	}
+	for nextAt, first := instant(0), 0; ; first++ {
 		select {
-		case <-client.life.Done():
+		case <-b.client.life.Done():
 			return
 		case <-b.ready:
 		}
-		s, queued, busy, awaited := b.peek()
-		if !queued {
+		if !slices.ContainsFunc(*b.lanes.Load(), func(l *lane) bool { return l.pending.Load() }) {
 			continue
 		}
-		if s == nil {
-			s = b.open()
-			if s == nil {
+		if s == nil || s.broken.Load() {
+			if s = b.open(); s == nil {
 				continue
 			}
 		}
-		if awaited {
+		if b.awaited.Swap(false) {
 			// Answers wake callers in bursts. Letting them run first saves most messages.
 			runtime.Gosched()
-		} else if busy {
-			time.Sleep(nextAt - client.now())
+		} else if s.unanswered.Load() > 0 && !next.full() {
+			time.Sleep(nextAt - b.client.now())
 		}
-		now, calls := client.now(), 0
-		batch, calls = b.take(s, batch[:0], now)
-		if len(batch) > 0 {
-			nextAt = now + lingerAfter(calls, time.Duration(b.answerTime.Load()))
-			_ = s.SendMsg(raw(batch)) // a failure ends the stream, and the receiver hears why
+		now, lanes := b.client.now(), *b.lanes.Load()
+		next.encoded, next.calls = next.encoded[:0], 0
+		for i := range lanes {
+			// The lanes take turns at going first, since the last may find the batch full.
+			if l := lanes[(first+i)%len(lanes)]; l.pending.Swap(false) {
+				l.take(s, &next, now)
+			}
+		}
+		if next.calls > 0 {
+			nextAt = now + lingerAfter(next.calls, time.Duration(b.answerTime.Load()))
+			_ = s.SendMsg(raw(next.message())) // a failure ends the stream, and the receiver hears why
 		}
 	}
 }
@@ -134,86 +147,31 @@ func (b *batcher) noteAnswer(took time.Duration) {
 	b.answerTime.Store(average + (int64(min(took, lingerParts*maxLinger))-average)/weight)
 }
 
-// peek reports whether calls wait, whether more would be worth waiting for, and whether a caller is blocked on one.
-func (b *batcher) peek() (s *stream, queued, busy, awaited bool) {
-	b.group.mu.Lock()
-	defer b.group.mu.Unlock()
-	b.group.dispatchArrivals(b.group.client.now())
-	s = b.stream
-	full := len(b.queue) >= batchCalls || len(b.queue) > 0 && len(b.queue)*len(b.queue[0].call.body) >= batchBytes
-	return s, len(b.queue) > 0, s != nil && s.unanswered > 0 && !full, b.awaited
-}
-
 // open returns a new stream, or fails the queued calls and returns nil.
 func (b *batcher) open() *stream {
-	g := b.group
-	ctx, cancel := context.WithCancel(g.client.life)
+	ctx, cancel := context.WithCancel(b.client.life)
 	s, err := &stream{cancel: cancel}, b.node.unusable
 	if err == nil {
 		method := apiv1.Sink_Stream_FullMethodName
-		if g.service == "" {
+		if b.spawns {
 			method = apiv1.Authority_SpawnStream_FullMethodName
 		}
 		s.ClientStream, err = b.node.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
 			method)
 	}
-	var out endings
-	defer func() { g.deliver(out) }()
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	if err == nil {
-		b.stream = s
-		g.client.start(func() { b.receive(s) })
+		b.client.start(func() { b.receive(s) })
 		return s
 	}
 	cancel()
 	b.node.suspect.Store(true)
 	err = reason.Unavailable.Errorf("%s: %s", b.node.url, messageOf(rpc.FromGRPC(err)))
-	b.dropEnded()
-	for _, q := range b.queue {
-		g.conclude(q.call, nil, err, g.client.now(), &out)
-	}
-	b.queue = nil
-	return nil
-}
-
-// take puts the next batch together from requests that their callers have encoded, and marks its calls as sent.
-// It returns nothing if there are none.
-func (b *batcher) take(s *stream, batch []byte, now instant) (encoded []byte, calls int) {
-	g := b.group
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.dispatchArrivals(now)
-	field, taken := rpc.FieldSinkCalls, 0
-	if g.service == "" {
-		field = rpc.FieldSpawnCalls
-	}
-	for ; b.stream == s && taken < min(len(b.queue), batchCalls) && len(batch) < batchBytes; taken++ {
-		if q := b.queue[taken]; q.call.id == q.id {
-			q.call.sentAt, q.call.stream = now, s
-			s.unanswered++
-			batch = appendCall(batch, field, q.call)
+	for _, l := range *b.lanes.Load() {
+		if l.pending.Swap(false) {
+			l.refuse(err)
 		}
 	}
-	b.queue = slices.Delete(b.queue, 0, taken)
-	if len(b.queue) > 0 {
-		b.signal()
-	} else {
-		b.awaited = false
-	}
-	if len(batch) == 0 || g.service == "" {
-		return batch, taken
-	}
-	return protowire.AppendString(protowire.AppendTag(batch, rpc.FieldSinkService, protowire.BytesType),
-		g.service), taken
-}
-
-func appendCall(b []byte, field protowire.Number, c *call) []byte {
-	size := protowire.SizeTag(rpc.FieldID) + protowire.SizeVarint(c.id) + protowire.SizeTag(c.field) +
-		protowire.SizeBytes(len(c.body))
-	b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(size))
-	b = protowire.AppendVarint(protowire.AppendTag(b, rpc.FieldID, protowire.VarintType), c.id)
-	return protowire.AppendBytes(protowire.AppendTag(b, c.field, protowire.BytesType), c.body)
+	return nil
 }
 
 // raw returns a message that is encoded as exactly these bytes.
@@ -226,23 +184,25 @@ func raw(encoded []byte) proto.Message {
 func (b *batcher) receive(s *stream) {
 	defer s.cancel()
 	var out endings
-	for err := error(nil); err == nil; out = out[:0] {
-		if b.group.service == "" {
+	var err error
+	for err == nil {
+		if b.spawns {
 			var m apiv1.SpawnAnswers
 			if err = s.RecvMsg(&m); err == nil {
-				match(b, m.Answers, m.Leaders, &out)
+				distribute(b, m.Answers, m.Leaders, &out)
 			}
 		} else {
 			var m apiv1.SinkAnswers
 			if err = s.RecvMsg(&m); err == nil {
-				match(b, m.Answers, m.Leaders, &out)
+				distribute(b, m.Answers, m.Leaders, &out)
 			}
 		}
-		if err != nil {
-			b.fail(s, err, &out)
-		}
-		b.group.deliver(out)
-		clear(out)
+	}
+	// Whatever the error says, the node may have taken the calls.
+	s.broken.Store(true)
+	err = reason.OutcomeUnknown.Errorf("the stream to %s broke: %s", b.node.url, messageOf(rpc.FromGRPC(err)))
+	for _, l := range *b.lanes.Load() {
+		l.fail(s, err)
 	}
 }
 
@@ -251,39 +211,21 @@ type streamedAnswer interface {
 	GetError() *apiv1.Error
 }
 
-// match concludes the attempts that the answers name, and follows the node's hint.
-func match[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64, out *endings) {
-	g := b.group
-	now := g.client.now()
+// distribute gives each lane its answers, which mostly stand together.
+func distribute[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64, out *endings) {
+	now, lanes := b.client.now(), *b.lanes.Load()
 	b.node.hear(now)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	routed := false
-	for i, a := range answers {
-		if c := g.calls.find(a.GetId()); c != nil && c.node == b.node {
-			if i == 0 {
-				b.noteAnswer(now - c.sentAt)
-			}
-			routed = routed || c.pinned == nil && c.sentAt > g.learntAt
-			g.conclude(c, a, reason.FromProto(a.GetError()), now, out)
+	for len(answers) > 0 {
+		number, n := answers[0].GetId()>>idBits, 1
+		for n < len(answers) && answers[n].GetId()>>idBits == number {
+			n++
 		}
-	}
-	// A node that the caller chose, or that was asked before the last change, may know less than the client.
-	if id := leaders[uint32(g.id)]; id != 0 && routed {
-		g.follow(g.client.routes.Load().byID[topology.NodeID(id)], now)
-	}
-}
-
-// fail ends the attempts on a broken stream. Whatever its error says, the node may have taken them.
-func (b *batcher) fail(s *stream, cause error, out *endings) {
-	g := b.group
-	err := reason.OutcomeUnknown.Errorf("the stream to %s broke: %s", b.node.url, messageOf(rpc.FromGRPC(cause)))
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	b.stream = nil
-	for c := range g.calls.all() {
-		if c.stream == s {
-			g.conclude(c, nil, err, g.client.now(), out)
+		if number < uint64(len(lanes)) {
+			match(lanes[number], answers[:n], leaders, now, out)
+			lanes[number].group.deliver(*out)
+			clear(*out)
+			*out = (*out)[:0]
 		}
+		answers = answers[n:]
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -155,7 +156,7 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 		for _, call := range batch.Calls {
 			if err = errSwallow; n.answers() {
 				if err = nil; n.onCommit != nil {
-					err = n.onCommit(batch.Service, call.Commit)
+					err = n.onCommit(cmp.Or(batch.Service, onlyAudience(call.Commit.Token)), call.Commit)
 				}
 			}
 			if err != errSwallow { //nolint:errorlint // it is never wrapped
@@ -170,6 +171,15 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 			_ = stream.Send(out)
 		}
 	}
+}
+
+// onlyAudience returns the service of a narrowed token.
+func onlyAudience(text string) (service string) {
+	parsed, _ := token.Parse(text)
+	for audience := range parsed.Audiences() {
+		service += audience
+	}
+	return service
 }
 
 // SpawnStream answers with the token that it was sent.

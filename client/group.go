@@ -33,9 +33,9 @@ type group struct {
 	// restUntil belongs to the watcher.
 	restUntil instant
 
-	// lastUsed is the batcher that got the last call. A new call wakes it to dispatch the arrivals.
+	// lastUsed is the lane that got the last call. A new call wakes its batcher to dispatch the arrivals.
 	// If it is stuck, the next sweep dispatches them.
-	lastUsed atomic.Pointer[batcher]
+	lastUsed atomic.Pointer[lane]
 
 	// Every sender writes to these three, and so they have a cache line of their own.
 	_                    cpu.CacheLinePad
@@ -52,13 +52,13 @@ type group struct {
 	// used and troubled say what has happened since the last sweep.
 	used, troubled bool
 
-	retries  retryBudget
-	batchers map[*node]*batcher
-	calls    table
+	retries retryBudget
+	lanes   map[*node]*lane
+	calls   table
 }
 
 func newGroup(c *Client, g *topology.Group) *group {
-	return &group{client: c, id: g.ID, service: g.Service, batchers: map[*node]*batcher{}}
+	return &group{client: c, id: g.ID, service: g.Service, lanes: map[*node]*lane{}}
 }
 
 func (g *group) setMembers(members []*node) {
@@ -145,13 +145,13 @@ func (g *group) submit(c *call) error {
 		return errFull
 	}
 	usual := c.unary == nil && c.pinned == nil
-	first := g.arrivals.push(c)
+	awaited, first := c.awaited, g.arrivals.push(c)
 	if last := g.lastUsed.Load(); last == nil || !usual {
 		g.mu.Lock()
 		g.dispatchArrivals(g.client.now())
 		g.mu.Unlock()
-	} else if first {
-		last.signal()
+	} else if first || awaited {
+		last.signal(awaited)
 	}
 	g.client.wakeWatcher()
 	if g.client.life.Err() != nil {
@@ -206,14 +206,14 @@ func (g *group) dispatch(c *call, now instant) {
 		g.invoke(c, now)
 		return
 	}
-	b := g.lastUsed.Load()
-	if b == nil || b.node != c.node {
-		b = g.batcherFor(c.node)
+	l := g.lastUsed.Load()
+	if l == nil || l.batcher.node != c.node {
+		l = g.laneTo(c.node)
 		if c.pinned == nil {
-			g.lastUsed.Store(b)
+			g.lastUsed.Store(l)
 		}
 	}
-	b.enqueue(c)
+	l.enqueue(c)
 }
 
 // register keeps the call under a new id, which ends its last attempt.
@@ -228,7 +228,7 @@ func (g *group) detach(c *call) {
 	}
 	g.calls.remove(c.id)
 	if c.stream != nil {
-		c.stream.unanswered--
+		c.stream.unanswered.Add(-1)
 	}
 	if c.cancel != nil {
 		c.cancel()
@@ -283,8 +283,8 @@ func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 		}
 		g.sweepCall(c, now, &out)
 	}
-	for _, b := range g.batchers {
-		b.dropEnded()
+	for _, l := range g.lanes {
+		l.dropEnded()
 	}
 	inUse = g.used || g.calls.len() > 0
 	if stalled && (g.answeredAt == 0 || now-g.answeredAt > stallAfter) {

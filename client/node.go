@@ -44,6 +44,8 @@ type node struct {
 	probedAt  instant
 	roundTrip time.Duration
 	opinion   opinion
+	// batchers has the one for effects, under false, and the one for spawns.
+	batchers map[bool]*batcher
 }
 
 // opinion is who leads each group, as a node answered when it was asked.
@@ -53,7 +55,7 @@ type opinion struct {
 }
 
 func newNode(nodeURL, operatorURL string, config *tls.Config) *node {
-	n := &node{url: nodeURL}
+	n := &node{url: nodeURL, batchers: map[bool]*batcher{}}
 	if operatorURL != "" {
 		n.operator, n.unusable = dial(operatorURL, config)
 	}

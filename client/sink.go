@@ -194,7 +194,7 @@ func (s *Sink) CheckPermit(ctx context.Context, request *apiv1.CheckPermitReques
 		}
 		at, own.Token = seatOfToken(t, s.service), narrowed
 	} else {
-		permit, err := permitid.Parse(own.Permit, s.client.Map().ClusterId)
+		permit, err := s.parsePermit(own.Permit)
 		if err != nil {
 			return nil, err
 		}
@@ -209,7 +209,7 @@ func (s *Sink) CheckPermit(ctx context.Context, request *apiv1.CheckPermitReques
 
 // Settle ends a permit, and returns its first settlement, whoever made that. The receipt has no payload digest.
 func (s *Sink) Settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
-	permit, err := permitid.Parse(request.GetPermit(), s.client.Map().ClusterId)
+	permit, err := s.parsePermit(request.GetPermit())
 	if err != nil {
 		return nil, err
 	}
@@ -219,6 +219,14 @@ func (s *Sink) Settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1
 	}
 	complete(a.Receipt, s.service, permit.Carrier, string(permit.Key), nil)
 	return &apiv1.SettleResponse{Receipt: a.Receipt}, nil
+}
+
+func (s *Sink) parsePermit(text string) (permitid.ID, error) {
+	permit, err := permitid.Parse(text, s.client.Map().ClusterId)
+	if err != nil {
+		return permit, err
+	}
+	return permit, permit.CheckService(s.service)
 }
 
 // ListPermits returns one page of the service's open permits.

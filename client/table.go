@@ -33,7 +33,11 @@ func (a *arrivals) drain(visit func(*call)) {
 	}
 }
 
-// table finds up to maxCalls calls by id. An id is never 0 and never used again, and its low bits are a slot.
+// idBits is the size of a call's id.
+const idBits = 48
+
+// table finds up to maxCalls calls by id. An id is never 0, and its low bits are a slot.
+// It is used again only after billions of others.
 type table struct {
 	slots []*call
 	free  []uint32
@@ -50,7 +54,7 @@ func (t *table) add(c *call) (id uint64) {
 	} else {
 		t.slots = append(t.slots, c)
 	}
-	t.added++
+	t.added = t.added%(1<<idBits/maxCalls-1) + 1
 	return t.added*maxCalls + uint64(slot)
 }
 

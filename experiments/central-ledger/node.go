@@ -212,14 +212,16 @@ func newSlowLink(network replica.Network, m *topology.Map, isAuthority bool) *sl
 	return l
 }
 
-func (l *slowLink) Send(to topology.NodeID, lane replica.Lane, frame []byte) {
+func (l *slowLink) Flush() {}
+
+func (l *slowLink) Queue(to topology.NodeID, lane replica.Lane, frame []byte) {
 	delay := time.Duration(l.delay.Load())
 	if delay == 0 || !l.far[to] {
-		l.Network.Send(to, lane, frame)
+		l.Send(to, lane, frame)
 		return
 	}
 	select {
-	case l.held <- heldFrame{time.Now().Add(delay), func() { l.Network.Send(to, lane, frame) }}:
+	case l.held <- heldFrame{time.Now().Add(delay), func() { l.Send(to, lane, frame) }}:
 	default: // A full link drops.
 	}
 }

@@ -84,8 +84,11 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 	group := call.route.group
 	if a.to == c.node.self {
 		c.node.offer(group, &request{
-			message: call.request, term: term, priority: call.priority, arrived: now, deadline: call.deadline,
-			reply:  func(message proto.Message, err error) { c.answer(a, message, err) },
+			message: call.request, term: term, priority: call.priority, gathered: call.gathered,
+			arrived: now, deadline: call.deadline,
+			reply: func(message proto.Message, err error) {
+				c.node.shell.Later(func() { c.answer(a, message, err) })
+			},
 			refuse: func() { c.refused(a) },
 		})
 		return
@@ -109,7 +112,11 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 
 // offer hands a request to the group's replica, if this process won the term that the caller names.
 func (n *Node) offer(group topology.GroupID, q *request) {
-	if r := n.replica(group); !r.post(q.priority, func() { r.onRequest(q) }) {
+	priority := q.priority
+	if q.gathered {
+		priority = Gathered
+	}
+	if r := n.replica(group); !r.post(priority, func() { r.onRequest(q) }) {
 		q.reply(nil, reason.Overloaded.Errorf("the leader of group %d has too many requests waiting; try again later",
 			group))
 	}

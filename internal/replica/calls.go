@@ -62,6 +62,7 @@ type call struct {
 	route    *route
 	request  proto.Message
 	priority Priority
+	gathered bool
 	deadline Instant
 	done     Reply
 	place    *list.Element
@@ -124,7 +125,10 @@ func (c *calls) start(group topology.GroupID, request proto.Message, options Cal
 		options.Timeout = defaultTimeout
 	}
 	now := c.node.shell.Now()
-	call := &call{request: request, priority: options.priority(), deadline: now + options.Timeout, done: done}
+	call := &call{
+		request: request, priority: options.priority(), gathered: options.Gathered, deadline: now + options.Timeout,
+		done: done,
+	}
 	c.mu.Lock()
 	defer c.unlock()
 	switch {

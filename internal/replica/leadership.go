@@ -65,6 +65,7 @@ type request struct {
 	// term is the leadership that it is meant for.
 	term              uint64
 	priority          Priority
+	gathered          bool
 	arrived, deadline Instant
 	reply             Reply
 	// refuse says that the request was not taken and may be sent elsewhere.
@@ -241,6 +242,8 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 }
 
 func (l *leadership) Hurry() { l.hurried = len(l.unsent) > 0 }
+
+func (l *leadership) Round() bool { return l.r.mailbox.Round() }
 
 func (l *leadership) Read(ready func()) {
 	if l.taking == nil || l.taking.priority != Background {

@@ -89,6 +89,9 @@ type Leader interface {
 	// Hurry has the proposals just made commit on whichever majority is first, at the price of a sync on
 	// every member. It is for those that a revoke waits for.
 	Hurry()
+	// Round reports whether this step is part of one of the node's rounds. If not, the Role has a step in the next.
+	// What a node's groups propose in one round shares each message and sync, so work that can wait should.
+	Round() bool
 	// Read calls back once a majority has confirmed this leadership after the
 	// call, and all that was committed at the call is applied.
 	Read(ready func())
@@ -112,6 +115,8 @@ type CallOptions struct {
 	Urgent bool
 	// Background calls are for evidence, lists and exports. At the leader they give way to all others.
 	Background bool
+	// Gathered calls carry work that waits for a round anyway, so they do not wake a leader on this node.
+	Gathered bool
 }
 
 func (o CallOptions) priority() Priority {

@@ -35,6 +35,10 @@ type Node struct {
 	resigned atomic.Bool
 	// complainedAt is the second of the last complaint about a peer.
 	complainedAt atomic.Int64
+	// lastSpared is when a leader last had an append for a spare follower,
+	// and lastLate the follower that last kept one waiting.
+	lastSpared atomic.Int64
+	lastLate   atomic.Uint64
 	// heldBytes is how much of Tuning.CatchUpBytes is in use.
 	heldBytes atomic.Int64
 	// reservedBytes is the sum of what the machines that are Reservers ask for.
@@ -57,7 +61,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.calls = newCalls(n)
-	n.writer.mailbox = n.shell.Spawn("log", n.writer.step)
+	n.writer.mailbox = n.shell.Spawn(LogActor, n.writer.step)
 	n.shell.Spawn("calls", n.calls.step)
 	n.place(groups, recovered)
 	return n, nil

@@ -23,6 +23,10 @@ type Shell interface {
 	Background(job func())
 	// Compute is Background for a job that seldom waits for the disk.
 	Compute(job func())
+	// Block is called by an actor, and runs something that waits for the disk. The other actors go on meanwhile.
+	Block(wait func())
+	// Later runs a reply soon, after those before it. Replies that leave together can share a message.
+	Later(reply func())
 	// Fail reports that a write failed, or that the data needs a newer program. The node must be stopped.
 	Fail(err error)
 }
@@ -31,6 +35,8 @@ type Shell interface {
 type Mailbox interface {
 	// Post never blocks and never runs the event itself. It reports false if the queue is full.
 	Post(priority Priority, event func()) bool
+	// Round is called by the actor, and is as in Leader.
+	Round() bool
 }
 
 // Priority says how soon an event runs.
@@ -49,7 +55,12 @@ const (
 	Urgent
 	Normal
 	Background
+	// Gathered events are Normal ones that need not run before the node's next round.
+	Gathered
 )
+
+// LogActor is the name of the actor that writes the shared log.
+const LogActor = "log"
 
 // Never is the wake time of an actor that waits only for events.
 const Never Instant = math.MaxInt64

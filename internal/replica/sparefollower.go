@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// maxHold and maxHeldBytes bound what the spare follower lacks.
-	maxHold      = 20 * time.Millisecond
+	maxHold      = 10 * time.Millisecond
 	maxHeldBytes = 256 << 10
 	// hedgeAfter is how long an entry may stay uncommitted before the spare gets it too.
 	hedgeAfter = 3 * time.Millisecond
@@ -21,13 +22,13 @@ const (
 //
 // A commit needs only one of them. The other, the spare, gets several appends at a
 // time, and so wakes and syncs a fraction as often. This only delays frames and
-// keeps their order, so it can cost time and nothing else.
+// keeps their order, so it can cost time and nothing else. All of a node's groups
+// choose the same spare and release their appends together, or it would wake for each round anyway.
 type spareFollower struct {
-	id    topology.NodeID
-	held  []heldAppend
-	bytes int
-	// lastAppend is when the spare's last append was made.
-	lastAppend Instant
+	// first is the other follower.
+	id, first topology.NodeID
+	held      []heldAppend
+	bytes     int
 	// hurried is set while entries that a revoke waits for are being sent, and then nothing is held.
 	hurried bool
 }
@@ -52,12 +53,9 @@ func (r *replica) sendMessage(m *raftpb.Message) {
 		o.send(r.node)
 		return
 	}
-	busy := r.now-t.lastAppend < maxHold
-	if entries {
-		t.lastAppend = r.now
-	}
+	busy := entries && r.now-Instant(r.node.lastSpared.Swap(int64(r.now))) < 2*maxHold
 	t.bytes += len(o.frame)
-	if entries && busy && !t.hurried && t.bytes < maxHeldBytes {
+	if busy && !t.hurried && t.bytes < maxHeldBytes {
 		t.held = append(t.held, heldAppend{o, m.Entries[len(m.Entries)-1].GetIndex(), r.now})
 		return
 	}
@@ -65,22 +63,28 @@ func (r *replica) sendMessage(m *raftpb.Message) {
 	o.send(r.node)
 }
 
-// chooseSpare returns the follower that has less, or 0 unless there are two and both keep up.
-func (r *replica) chooseSpare() (spare topology.NodeID) {
-	followers, least := 0, uint64(0)
+// chooseSpare returns 0 unless there are two followers and both keep up.
+func (r *replica) chooseSpare() topology.NodeID {
+	var room [2]*peer
+	followers := room[:0]
 	r.eachFollower(func(p *peer, progress tracker.Progress) {
-		if progress.IsLearner || progress.State != tracker.StateReplicate {
-			return
-		}
-		followers++
-		if spare == 0 || progress.Match < least || progress.Match == least && p.id == r.spare.id {
-			spare, least = p.id, progress.Match
+		if !progress.IsLearner && progress.State == tracker.StateReplicate {
+			followers = append(followers, p)
 		}
 	})
-	if followers != 2 || len(r.members.voters) != 3 {
+	if len(followers) != 2 || len(r.members.voters) != 3 {
 		return 0
 	}
-	return spare
+	// Each of three nodes prefers the one after it, which spreads the work.
+	first, spare := followers[0], followers[1]
+	if first.id < r.node.self && r.node.self < spare.id {
+		first, spare = spare, first
+	}
+	if r.now-spare.heard < 2*tickInterval && uint64(first.id) == r.node.lastLate.Load() {
+		first, spare = spare, first
+	}
+	r.spare.first = first.id
+	return spare.id
 }
 
 func (r *replica) releaseHeld() {
@@ -98,15 +102,15 @@ func (r *replica) stepSpare() (wake Instant) {
 	if len(held) == 0 {
 		return Never
 	}
-	wake = held[0].at + maxHold
-	for _, h := range held {
-		if h.index > r.commit {
-			wake = min(wake, h.at+hedgeAfter)
-			break
-		}
+	wake, hedgeAt := nextMultiple(held[0].at, maxHold), Never
+	if i := slices.IndexFunc(held, func(h heldAppend) bool { return h.index > r.commit }); i >= 0 {
+		hedgeAt = held[i].at + hedgeAfter
 	}
-	if r.now < wake {
-		return wake
+	if r.now < min(wake, hedgeAt) {
+		return min(wake, hedgeAt)
+	}
+	if r.now >= hedgeAt {
+		r.node.lastLate.Store(uint64(r.spare.first))
 	}
 	r.releaseHeld()
 	return Never

@@ -112,6 +112,8 @@ func (a *actor) Post(priority replica.Priority, event func()) bool {
 	return true
 }
 
+func (*actor) Round() bool { return true }
+
 func (n *node) Send(to nodeID, lane replica.Lane, frame []byte) {
 	n.w.packets = append(n.w.packets, packet{n.id, to, lane, frame})
 }
@@ -121,6 +123,8 @@ func (n *node) Random() uint64       { return n.w.random.Uint64() }
 func (n *node) Fail(err error)       { n.failed = err }
 
 func (n *node) Compute(job func()) { n.Background(job) }
+func (*node) Block(wait func())    { wait() }
+func (*node) Later(reply func())   { reply() }
 
 func (n *node) Background(job func()) {
 	if n.holdNextJob {

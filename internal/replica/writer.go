@@ -202,7 +202,8 @@ func (w *writer) append() (err error) {
 		}
 	}
 	w.buffer = b
-	if w.segment, err = w.log.Append(b); err != nil {
+	w.node.shell.Block(func() { w.segment, err = w.log.Append(b) })
+	if err != nil {
 		return err
 	}
 	for _, job := range w.queue {

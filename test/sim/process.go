@@ -93,9 +93,12 @@ func (p *process) Compute(job func()) {
 	p.w.after(p.w.between(p.w.plan.syncTime/16, 2*p.w.plan.syncTime), func() { p.run(false, job) })
 }
 
+func (p *process) Block(wait func())  { wait() }
+func (p *process) Later(reply func()) { reply() }
+
 func (p *process) Spawn(name string, step func() replica.Instant) replica.Mailbox {
 	a := &actor{process: p, step: step}
-	if name == "log" {
+	if name == replica.LogActor {
 		p.logWriter = a
 	}
 	a.wake()
@@ -110,6 +113,8 @@ type actor struct {
 	// due is set while a round is scheduled, and timer is what the last step asked for.
 	due   bool
 	timer replica.Instant
+	// asked counts the calls of Round.
+	asked int
 }
 
 func (a *actor) Post(priority replica.Priority, event func()) bool {
@@ -126,6 +131,15 @@ func (a *actor) Post(priority replica.Priority, event func()) bool {
 		a.wake()
 	}
 	return true
+}
+
+// Round makes one step in four wait for the next.
+func (a *actor) Round() bool {
+	if a.asked++; a.asked%4 != 0 {
+		return true
+	}
+	a.wake()
+	return false
 }
 
 func (a *actor) wake() {

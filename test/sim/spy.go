@@ -132,6 +132,7 @@ func (reader) Offload(_ replica.Priority, job, done func()) {
 }
 func (r reader) Arrived() replica.Instant                                               { return r.Now() }
 func (reader) Hurry()                                                                   {}
+func (reader) Round() bool                                                              { return true }
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}
 func (reader) Read(ready func())                                                        { ready() }

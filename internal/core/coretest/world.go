@@ -257,6 +257,9 @@ func (g *Group) Map() *topology.Map { return g.w.Layout }
 // Hurry implements replica.Leader.
 func (g *Group) Hurry() {}
 
+// Round implements replica.Leader. Every step is part of one.
+func (g *Group) Round() bool { return true }
+
 // LowOnDisk implements replica.Leader.
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
 

@@ -55,7 +55,10 @@ type Scheduler[T any] struct {
 	// patientCost is that of the work which would rather share an entry. The first of it is due at patientUntil.
 	patientCost  int
 	patientUntil time.Duration
-	forecast     forecast
+
+	// round is set by InRounds. hurried lets the next entry go without one.
+	round   func() bool
+	hurried bool
 
 	// inFlight counts the drafts too.
 	inFlight, drafts int
@@ -71,7 +74,6 @@ func New[T any](propose func(work []T, applied func()), shed func(work []T)) *Sc
 // Add queues a root's live work, whose deadline runs from when it arrived at the node.
 // It returns false if the root has no room, and the work must be refused.
 func (s *Scheduler[T]) Add(root ident.Root, cost int, arrived time.Duration, work T) bool {
-	s.forecast.noteLive(arrived)
 	return s.live.add(root, item[T]{cost: cost, arrived: arrived, work: work})
 }
 
@@ -100,23 +102,12 @@ func (s *Scheduler[T]) AddRequired(cost int, until time.Duration, work T) {
 	s.urgent.push(item[T]{cost: cost, work: work})
 }
 
-// AddDeferrable is AddUrgent for work that no revoke waits for yet. While live work comes steadily,
-// it shares the next entry of that, and makes none of its own.
-func (s *Scheduler[T]) AddDeferrable(cost int, now time.Duration, work T) bool {
-	if s.urgent.cost+cost > maxWaitingCost {
-		return false
-	}
-	s.AddRequired(cost, s.forecast.awaitLive(now), work)
-	return true
-}
+// InRounds has an entry that is not full wait until round reports true, and not for the entries in flight.
+// After a false report, Step must be called again once it would be true.
+func (s *Scheduler[T]) InRounds(round func() bool) { s.round = round }
 
-// Hurry lets the next entry go at once. It is for when a revoke waits for it, or a sync is about to happen anyway.
-func (s *Scheduler[T]) Hurry() {
-	s.overlapAt = 0
-	if s.forecast.awaited {
-		s.patientUntil = 0
-	}
-}
+// Hurry lets the work that waits go at once. It is for when a revoke waits for it.
+func (s *Scheduler[T]) Hurry() { s.overlapAt, s.hurried = 0, true }
 
 // Drafting says how many of the entries that Step has asked for are still being put together on other goroutines.
 func (s *Scheduler[T]) Drafting(entries int) { s.drafts = entries }
@@ -130,11 +121,11 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 		if due := s.due(now); now < due {
 			return min(due, s.live.nextSweep())
 		}
-		s.forecast.noteEntry(now)
 		s.inFlight++
-		s.overlapAt = now + overlapAfter
+		s.overlapAt, s.hurried = now+overlapAfter, false
 		s.propose(s.take(now), func() { s.inFlight-- })
 	}
+	s.hurried = false
 	return never
 }
 
@@ -148,8 +139,11 @@ func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 	case waiting == s.patientCost:
 		due = s.patientUntil
 	}
-	if s.inFlight > 0 {
+	switch {
+	case s.round == nil && s.inFlight > 0:
 		return max(due, s.overlapAt)
+	case s.round != nil && due <= now && !s.hurried && !s.round():
+		return never
 	}
 	return due
 }

@@ -36,12 +36,9 @@ func (r *role) deliver(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 		r.queueDelivery(d, newFences{}, reply)
 		return
 	}
-	if few := r.feeds.add(func() { r.proposeFeed(d, reply) }, r.leader.Now()); few {
-		r.feeds.flush()
-		r.scheduler.Hurry()
-		if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
-			r.leader.Hurry()
-		}
+	r.proposeFeed(d, reply)
+	if slices.ContainsFunc(d.Items, func(item *pb.FeedItem) bool { return item.Fence != nil }) {
+		r.leader.Hurry()
 	}
 }
 

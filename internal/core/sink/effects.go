@@ -100,7 +100,6 @@ func (r *role) proposeRun(run *effectsRun) {
 		r.leaveLog(run.work)
 		r.answerOps(run.work, run.out.result)
 	})
-	r.feeds.flush()
 }
 
 // execute runs the service, and makes the entry and the results. Of the machine it uses only the service.

@@ -36,7 +36,6 @@ type role struct {
 	// held has the effects that cannot be decided until one of those is applied.
 	held []waitingOp
 
-	feeds feedPace
 	// deliveries has those that wait for their leaves.
 	deliveries     []*delivery
 	leavesUnderWay map[ident.Root]int
@@ -59,6 +58,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		unconfirmed: map[ident.Root]replica.Instant{},
 	}
 	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
+	r.scheduler.InRounds(leader.Round)
 	var err error
 	if r.archivist, err = newArchivist(r); err != nil {
 		return archive.Refusal{Cause: err}
@@ -104,6 +104,6 @@ func (r *role) Step() replica.Instant {
 	r.reportDrained()
 	defer r.answerSuspended()
 	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),
-		r.proposeLateFeeds(now), r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
+		r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
 		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now))
 }

@@ -73,7 +73,7 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 		}
 		w.decode(op)
 		checks = checks || op.Kind == Check
-		if r.divert(op, w, r.screen(op, w, at)) && !r.enqueue(op, w, at.now) {
+		if r.divert(op, w, r.screen(op, w, at)) && !r.enqueue(op, w) {
 			r.answerNow(w, r.whyNoRoom(w.root == op.Carrier.Birth))
 		}
 	}
@@ -142,7 +142,7 @@ func (r *role) divert(op *Op, w *waitingOp, status Status) (goesOn bool) {
 }
 
 // enqueue reports whether there was room.
-func (r *role) enqueue(op *Op, w *waitingOp, now replica.Instant) bool {
+func (r *role) enqueue(op *Op, w *waitingOp) bool {
 	cost := w.cost()
 	if w.root != "" {
 		return r.scheduler.Add(w.root, cost, w.request.arrived, *w)
@@ -151,8 +151,6 @@ func (r *role) enqueue(op *Op, w *waitingOp, now replica.Instant) bool {
 		r.scheduler.Hurry() // A revoke is waiting for this.
 	} else if len(r.stepWaiters) > 0 && r.permits.find(op.Carrier, op.Key).isSuspended() {
 		r.scheduler.Hurry()
-	} else if op.Kind == Settle {
-		return r.scheduler.AddDeferrable(cost, now, *w)
 	}
 	return r.scheduler.AddUrgent(cost, *w)
 }
@@ -247,7 +245,6 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 			return r.checkAdmitted(out.permits[i], out.result(i), at)
 		})
 	})
-	r.feeds.flush()
 }
 
 // leaveLog takes operations that have been applied, or will not be proposed after all.

@@ -1,7 +1,7 @@
 // Package host runs package replica for real: goroutines, timers, the clock and the disk.
 //
-// It decides nothing. Each actor has one goroutine, which a Host owns and Close
-// ends. One process at a time uses a data directory. After a failed write, no
+// It decides only when things run. A few goroutines serve all the actors (runners.go), and Close
+// ends them. One process at a time uses a data directory. After a failed write, no
 // actor runs again.
 package host
 
@@ -29,7 +29,7 @@ type Config struct {
 	Self    topology.NodeID
 	DataDir string
 	Map     *topology.Map
-	Network replica.Network
+	Network Network
 	// Open has the state machine for each kind of group.
 	Open  map[string]replica.Open
 	Store store.Options

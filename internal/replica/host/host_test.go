@@ -36,7 +36,9 @@ type link struct {
 	from topology.NodeID
 }
 
-func (l link) Send(to topology.NodeID, _ replica.Lane, frame []byte) {
+func (link) Flush() {}
+
+func (l link) Queue(to topology.NodeID, _ replica.Lane, frame []byte) {
 	if h := l.c.hosts[to].Load(); h != nil {
 		h.Receive(l.from, frame)
 	}

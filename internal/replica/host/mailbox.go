@@ -2,14 +2,13 @@ package host
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
 )
 
-// The queues of a mailbox, in the order in which a round serves them.
+// The queues of a mailbox, in the order in which a turn serves them.
 const (
 	ownQueue = iota
 	urgentQueue
@@ -26,65 +25,77 @@ var queueOf = [...]struct{ queue, limit int }{
 	replica.Urgent:     {urgentQueue, 1 << 15},
 	replica.Normal:     {normalQueue, 1 << 13},
 	replica.Background: {backgroundQueue, 1 << 13},
+	replica.Gathered:   {normalQueue, 1 << 13},
 }
 
-// timePerRound is how long a round goes on with each queue. It runs at least one event of each, which
+// timePerTurn is how long a turn goes on with each queue. It runs at least one event of each, which
 // is that class's floor, and all of the first, since nothing may keep a replica from its heartbeats.
-var timePerRound = [queueCount]time.Duration{
+var timePerTurn = [queueCount]time.Duration{
 	urgentQueue: 2 * time.Millisecond, normalQueue: 2 * time.Millisecond, backgroundQueue: 500 * time.Microsecond,
 }
 
-// maxSleep keeps the arithmetic of an actor that never wants to wake within range.
-const maxSleep = time.Hour
-
-// mailbox is one actor's queues.
+// mailbox is one actor: its queues, and its place among the node's runners.
 type mailbox struct {
-	signal chan struct{}
-	// busy is the nanoseconds that the actor has spent awake.
+	runners *runners
+	step    func() replica.Instant
+	// labels name the actor in profiles.
+	labels context.Context
+	// busy is the nanoseconds that its turns have taken.
 	busy atomic.Int64
 
-	mu     sync.Mutex
+	// The runners' mutex guards these.
 	posted [queueCount][]func()
 	// waiting counts the posted events, and those that the actor has taken and not run.
 	waiting [queueCount]int
-	// asleep saves a Post the signal while the actor will look at the queues anyway.
-	asleep bool
+	// scheduled says that a turn is queued or under way, and again that another must follow it.
+	scheduled, again bool
+	wakeAt           replica.Instant
+	// usualTurn is a moving average.
+	usualTurn time.Duration
+	// gathering says that it waits for the next round, and called that the round has begun.
+	gathering, called bool
 
-	// taken belongs to the actor.
-	taken [queueCount][]func()
+	// These belong to the turn.
+	taken    [queueCount][]func()
+	inRound  bool
+	lastStep time.Duration
 }
 
-func newMailbox() *mailbox { return &mailbox{signal: make(chan struct{}, 1)} }
-
 func (m *mailbox) Post(priority replica.Priority, event func()) bool {
-	to := queueOf[priority]
-	m.mu.Lock()
+	to, r := queueOf[priority], m.runners
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if to.limit > 0 && m.waiting[to.queue] >= to.limit {
-		m.mu.Unlock()
 		return false
 	}
 	m.posted[to.queue] = append(m.posted[to.queue], event)
 	m.waiting[to.queue]++
-	wake := m.asleep && priority != replica.Quiet
-	m.asleep = m.asleep && !wake
-	m.mu.Unlock()
-	if wake {
-		m.wake()
+	switch priority {
+	case replica.Quiet:
+	case replica.Gathered:
+		r.gather(m)
+	default:
+		r.schedule(m)
+		r.summon(r.now())
 	}
 	return true
 }
 
-func (m *mailbox) wake() {
-	select {
-	case m.signal <- struct{}{}:
-	default:
+func (m *mailbox) Round() bool {
+	if m.inRound {
+		return true
 	}
+	m.runners.mu.Lock()
+	defer m.runners.mu.Unlock()
+	if !m.gathering && !m.called {
+		m.runners.gather(m)
+	}
+	return false
 }
 
-func (m *mailbox) take() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.asleep = false
+// begin takes the events for a turn. It needs the runners' mutex.
+func (m *mailbox) begin() {
+	m.again, m.inRound, m.called, m.wakeAt = false, m.called, false, replica.Never
 	for queue, posted := range m.posted {
 		m.taken[queue] = append(m.taken[queue], posted...)
 		clear(posted)
@@ -92,14 +103,14 @@ func (m *mailbox) take() {
 	}
 }
 
-// round runs some of the events of each queue.
-func (m *mailbox) round(now func() replica.Instant) {
-	m.take()
+// turn runs some of the events of each queue, and then the step.
+func (m *mailbox) turn(now func() replica.Instant) (wake replica.Instant) {
 	for queue, events := range m.taken {
 		if len(events) == 0 {
 			continue
 		}
-		ran, end := 0, now()+timePerRound[queue]
+		// Long steps would otherwise leave the queues a tiny share of the time.
+		ran, end := 0, now()+max(timePerTurn[queue], m.lastStep)
 		for ran == 0 || ran < len(events) && (queue == ownQueue || now() < end) {
 			events[ran]()
 			ran++
@@ -111,37 +122,25 @@ func (m *mailbox) round(now func() replica.Instant) {
 			m.taken[queue] = events[ran:]
 		}
 	}
+	began := now()
+	wake = m.step()
+	m.lastStep = now() - began
+	return wake
 }
 
-// idle reports that nothing waits, and then the next Post signals.
-func (m *mailbox) idle() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.asleep = true
+// end reports whether the actor needs another turn at once. It needs the runners' mutex.
+func (m *mailbox) end(took time.Duration) (more bool) {
+	m.busy.Add(int64(took))
+	m.scheduled, m.usualTurn = false, average(m.usualTurn, took)
 	for queue := range queueCount {
 		m.waiting[queue] = len(m.posted[queue]) + len(m.taken[queue])
-		m.asleep = m.asleep && m.waiting[queue] == 0
+		more = more || len(m.taken[queue]) > 0
 	}
-	return m.asleep
+	return more || m.again
 }
 
-// run is the actor's goroutine. The timer and the context use the one signal, which is cheaper than a select.
-func (m *mailbox) run(ctx context.Context, now, step func() replica.Instant) {
-	timer := time.AfterFunc(maxSleep, m.wake)
-	defer timer.Stop()
-	defer context.AfterFunc(ctx, m.wake)()
-	for ctx.Err() == nil {
-		began := now()
-		m.round(now)
-		wake := step()
-		ended := now()
-		m.busy.Add(int64(ended - began))
-		if !m.idle() {
-			continue
-		}
-		if sleep := wake - ended; sleep > 0 {
-			timer.Reset(min(sleep, maxSleep))
-			<-m.signal
-		}
-	}
+// average follows the durations that it is given, and counts a stall for no more than is worth sharing.
+func average(usual, latest time.Duration) time.Duration {
+	const weight = 8
+	return usual + (min(latest, 2*workPerRunner)-usual)/weight
 }

@@ -9,31 +9,44 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 )
 
+// handDriven returns a mailbox that no runner serves, and what gives it turns until it needs no more.
+func handDriven(t *testing.T, clock func() replica.Instant) (m *mailbox, drive func(afterTurn func())) {
+	r := newRunners(t.Context(), clock, nil, func(func()) {})
+	m = r.spawn("actor", func() replica.Instant { return replica.Never })
+	return m, func(afterTurn func()) {
+		for more := true; more; afterTurn() {
+			m.begin()
+			m.turn(clock)
+			more = m.end(0)
+		}
+	}
+}
+
 func TestABacklogIsBoundedAndDoesNotDelayUrgentEvents(t *testing.T) {
-	m, limit := newMailbox(), queueOf[replica.Normal].limit
 	var ran []int
-	accepted := 0
+	m, drive := handDriven(t, func() replica.Instant { return time.Duration(len(ran)) * 10 * time.Microsecond })
+	accepted, limit := 0, queueOf[replica.Normal].limit
 	for i := 0; m.Post(replica.Normal, func() { ran = append(ran, i) }); i++ {
 		accepted++
 	}
 	if accepted != limit || !m.Post(replica.Urgent, func() { ran = append(ran, -1) }) {
 		t.Fatalf("it took %d normal events, or refused an urgent one", accepted)
 	}
-	clock := func() replica.Instant { return time.Duration(len(ran)) * 10 * time.Microsecond }
-	for before := 0; !m.idle(); before = len(ran) {
-		m.round(clock)
+	before := 0
+	drive(func() {
 		if len(ran)-before > 257 {
-			t.Fatalf("a round has %d events", len(ran)-before)
+			t.Fatalf("a turn has %d events", len(ran)-before)
 		}
-	}
+		before = len(ran)
+	})
 	if len(ran) != limit+1 || !slices.IsSorted(ran) {
 		t.Fatalf("%d events ran, beginning with %v", len(ran), ran[:3])
 	}
 }
 
 func TestEachClassKeepsAFloorBehindRaft(t *testing.T) {
-	m := newMailbox()
 	var ran strings.Builder
+	m, drive := handDriven(t, func() replica.Instant { return time.Duration(ran.Len()) * time.Second })
 	for range 3 {
 		for name, priority := range map[string]replica.Priority{
 			"b": replica.Background, "n": replica.Normal, "u": replica.Urgent, "R": replica.Consensus,
@@ -41,24 +54,25 @@ func TestEachClassKeepsAFloorBehindRaft(t *testing.T) {
 			m.Post(priority, func() { ran.WriteString(name) })
 		}
 	}
-	for !m.idle() {
-		m.round(func() replica.Instant { return time.Duration(ran.Len()) * time.Second })
-	}
+	drive(func() {})
 	if ran.String() != "RRRunbunbunb" {
 		t.Fatalf("slow events ran as %s", &ran)
 	}
 }
 
-func TestAQuietEventWakesNobody(t *testing.T) {
-	m, ran := newMailbox(), 0
-	m.idle()
-	m.Post(replica.Quiet, func() { ran++ })
-	if len(m.signal) > 0 {
-		t.Fatal("a quiet event woke the actor")
+func TestAfterALongStepTheUrgentQueueGetsAsLong(t *testing.T) {
+	var now replica.Instant
+	m, _ := handDriven(t, func() replica.Instant { return now })
+	m.step = func() replica.Instant {
+		now += 50 * time.Millisecond
+		return replica.Never
 	}
-	m.Post(replica.Internal, func() { ran++ })
-	m.round(func() replica.Instant { return 0 })
-	if len(m.signal) == 0 || ran != 2 {
-		t.Fatal("an internal event did not wake the actor, or an event was lost")
+	m.turn(m.runners.now)
+	for range 100 {
+		m.Post(replica.Urgent, func() { now += time.Millisecond })
+	}
+	m.begin()
+	if m.turn(m.runners.now); len(m.taken[urgentQueue]) != 50 {
+		t.Fatalf("%d of 100 events are left", len(m.taken[urgentQueue]))
 	}
 }

@@ -3,27 +3,27 @@ package host
 import (
 	"context"
 	"math/rand/v2"
-	"runtime/pprof"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const maxIdleWorkers = 4
+// Network carries frames between nodes, as replica.Network says. Its methods never block, and are safe for concurrent use.
+type Network interface {
+	// Queue takes ownership of a frame, which need not leave before the next Flush.
+	Queue(to topology.NodeID, lane replica.Lane, frame []byte)
+	Flush()
+}
 
 // shell is the real replica.Shell.
 type shell struct {
-	replica.Network
 	clock
-	failed chan error
+	runners *runners
+	failed  chan error
 	// mailboxes has each actor's *mailbox, by its name.
 	mailboxes sync.Map
-
-	// jobs reaches the workers that are idle.
-	jobs chan func()
-	idle atomic.Int32
 
 	// starting orders new goroutines against stop.
 	starting sync.Mutex
@@ -32,11 +32,21 @@ type shell struct {
 	halt     context.CancelFunc
 }
 
-func newShell(network replica.Network) *shell {
-	s := &shell{Network: network, failed: make(chan error, 1), jobs: make(chan func())}
+func newShell(network Network) *shell {
+	s := &shell{failed: make(chan error, 1)}
 	s.stopped, s.halt = context.WithCancel(context.Background())
+	s.runners = newRunners(s.stopped, s.Now, network, s.Background)
 	return s
 }
+
+func (s *shell) Send(to topology.NodeID, lane replica.Lane, frame []byte) {
+	s.runners.network.Queue(to, lane, frame)
+	s.runners.hold(nil)
+}
+
+func (s *shell) Later(reply func()) { s.runners.hold(reply) }
+func (s *shell) Block(wait func())  { s.runners.block(wait) }
+func (s *shell) Compute(job func()) { s.runners.compute(job) }
 
 func (*shell) WallTime() time.Time { return time.Now() }
 
@@ -44,11 +54,8 @@ func (*shell) WallTime() time.Time { return time.Now() }
 func (*shell) Random() uint64 { return rand.Uint64() }
 
 func (s *shell) Spawn(name string, step func() replica.Instant) replica.Mailbox {
-	m := newMailbox()
+	m := s.runners.spawn(name, step)
 	s.mailboxes.Store(name, m)
-	s.Background(func() {
-		pprof.Do(s.stopped, pprof.Labels("actor", name), func(ctx context.Context) { m.run(ctx, s.Now, step) })
-	})
 	return m
 }
 
@@ -57,31 +64,6 @@ func (s *shell) Background(job func()) {
 	defer s.starting.Unlock()
 	if s.stopped.Err() == nil {
 		s.running.Go(job)
-	}
-}
-
-// Compute hands the job to a goroutine that has run one before, if one is idle. Its stack has grown already.
-func (s *shell) Compute(job func()) {
-	select {
-	case s.jobs <- job:
-	default:
-		s.Background(func() { s.work(job) })
-	}
-}
-
-func (s *shell) work(job func()) {
-	for {
-		job()
-		if s.idle.Add(1) > maxIdleWorkers {
-			s.idle.Add(-1)
-			return
-		}
-		select {
-		case job = <-s.jobs:
-			s.idle.Add(-1)
-		case <-s.stopped.Done():
-			return
-		}
 	}
 }
 

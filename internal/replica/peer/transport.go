@@ -74,6 +74,10 @@ type Transport struct {
 	// met maps a node to its *identity at the last handshake.
 	met sync.Map
 
+	// filled has the links that have got their first frame since the last Flush.
+	filling sync.Mutex
+	filled  []*link
+
 	sent, received, dropped, dials atomic.Uint64
 }
 
@@ -104,6 +108,12 @@ func (t *Transport) Serve(listener net.Listener, receive func(from topology.Node
 
 // Send implements replica.Network.
 func (t *Transport) Send(to topology.NodeID, lane replica.Lane, frame []byte) {
+	t.Queue(to, lane, frame)
+	t.Flush()
+}
+
+// Queue takes a frame, which leaves with the next Flush at the latest.
+func (t *Transport) Queue(to topology.NodeID, lane replica.Lane, frame []byte) {
 	t.mu.RLock()
 	l := t.links[route{to, lane}]
 	t.mu.RUnlock()
@@ -112,6 +122,18 @@ func (t *Transport) Send(to topology.NodeID, lane replica.Lane, frame []byte) {
 	}
 	if l == nil || len(frame) > replica.MaxFrame || !l.enqueue(frame) {
 		t.dropped.Add(1)
+	}
+}
+
+// Flush sends the queued frames, those of each link in one write. It never blocks.
+func (t *Transport) Flush() {
+	var room [16]*link
+	t.filling.Lock()
+	filled := append(room[:0], t.filled...)
+	t.filled = t.filled[:0]
+	t.filling.Unlock()
+	for _, l := range filled {
+		l.flush()
 	}
 }
 

@@ -153,9 +153,8 @@ func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error
 	if err != nil {
 		return err
 	}
-	if permit.Service != h.name {
-		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; "+
-			"send it to its own service", permit.Service, h.name)
+	if err := permit.CheckService(h.name); err != nil {
+		return err
 	}
 	if permit.Listed && kind == sink.Settle {
 		return reason.Forbidden.Errorf("a proxy, a gateway or another guard holds this permit; " +

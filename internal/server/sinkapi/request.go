@@ -81,7 +81,7 @@ func endsPermits(kind sink.OpKind) bool { return kind != sink.Commit && kind != 
 func (r *request) send(out *outbox) {
 	weight := relay.Weigh(len(r.ops), len(r.data))
 	out.Owe(weight)
-	options := replica.CallOptions{Timeout: requestTimeout, Urgent: r.urgent}
+	options := replica.CallOptions{Timeout: requestTimeout, Urgent: r.urgent, Gathered: !r.urgent}
 	ops := &pb.Ops{Data: r.data, InParts: true}
 	if r.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion {
 		ops.PayloadDigests = r.digests

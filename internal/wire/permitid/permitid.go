@@ -72,3 +72,12 @@ func decode(text string) (p ID) {
 	p.Attempt &= listedBit - 1
 	return p
 }
+
+// CheckService refuses the permit of another service.
+func (id ID) CheckService(service string) error {
+	if id.Service != service {
+		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; "+
+			"send it to its own service", id.Service, service)
+	}
+	return nil
+}
