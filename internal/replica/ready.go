@@ -15,6 +15,7 @@ const maxWritesBehind = 64
 func (r *replica) startRaft() {
 	must(r.log.SetHardState(&raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}))
 	r.raft = newRaftAdapter(r.node.self, r.log, r.applied.index, r.logger)
+	r.unapplied = unapplied{}
 	r.postponeCampaign()
 }
 
@@ -36,8 +37,11 @@ func (r *replica) onMessage(from topology.NodeID, e envelope, m *raftpb.Message)
 // advance carries out what raft wants done, and reports whether a Role may have more to do.
 // It applies one bounded batch, so that a long catch-up does not starve the mailbox.
 func (r *replica) advance() (progressed bool) {
-	if r.raft == nil || !r.raft.HasReady() {
+	if r.raft == nil {
 		return false
+	}
+	if !r.raft.HasReady() {
+		return r.applyIfDue() && r.state == raft.StateLeader
 	}
 	ready := r.raft.Ready()
 	newTerm := r.observe(&ready)
@@ -46,9 +50,7 @@ func (r *replica) advance() (progressed bool) {
 		case raftpb.MsgStorageAppend:
 			r.persist(m.Entries, newTerm, m.Responses)
 		case raftpb.MsgStorageApply:
-			r.apply(m.Entries)
-			r.raft.feed(m.Responses[0])
-			progressed = true
+			r.unapplied.add(m, r.now)
 		case raftpb.MsgSnap:
 			r.sender.begin(topology.NodeID(m.GetTo()))
 		default:
@@ -57,7 +59,7 @@ func (r *replica) advance() (progressed bool) {
 			}
 		}
 	}
-	r.spare.hurried = false
+	r.spare.hurried, progressed = false, r.applyIfDue()
 	if r.leadership != nil {
 		progressed = r.leadership.finishReads(ready.ReadStates) || progressed
 	}
@@ -179,7 +181,7 @@ func (r *replica) record(entries []*raftpb.Entry) *record {
 // wake for the sync, and learns of it with its next message.
 func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing) {
 	priority, generation := Internal, r.generation
-	if r.state == raft.StateFollower {
+	if r.state == raft.StateFollower && !r.unapplied.exceeds(1, r.now) {
 		priority = Quiet
 	}
 	r.writes++
@@ -194,37 +196,4 @@ func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing)
 			}
 		})
 	}})
-}
-
-func (r *replica) apply(entries []*raftpb.Entry) {
-	for _, e := range entries {
-		if r.halted {
-			return
-		}
-		if err := r.applyEntry(e); err != nil {
-			r.halt(err)
-			return
-		}
-		r.applied = positionOf(e)
-		r.unsavedBytes += weight(e)
-		r.beatIfLate()
-	}
-}
-
-func (r *replica) applyEntry(e *raftpb.Entry) error {
-	entry := Entry{Index: e.GetIndex(), Term: e.GetTerm(), Version: r.version, Data: e.Data}
-	switch kind := e.GetType(); {
-	case kind == raftpb.EntryConfChange:
-		r.applyChange(e)
-	case kind == entryVersion:
-		return r.applyVersion(e)
-	case kind != raftpb.EntryNormal:
-		return r.unknownEntry(e)
-	case len(e.Data) == 0:
-	case r.leadership != nil:
-		r.leadership.apply(entry)
-	default:
-		r.machine.Apply(entry)
-	}
-	return nil
 }

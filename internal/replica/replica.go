@@ -49,6 +49,7 @@ type replica struct {
 	// committed is the newest entry known to be committed. After damage it can be beyond the log.
 	committed position
 	applied   position
+	unapplied unapplied
 	members   membership
 	// version is the group's version as of applied.
 	version topology.Version

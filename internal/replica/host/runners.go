@@ -268,6 +268,7 @@ func (r *runners) run() {
 		case release && r.logDue:
 			r.logDue = false
 			r.take(task{actor: r.log}, now)
+			r.heldAt = 0 // Acknowledgements go ahead of the turns that the sync has caused.
 		case len(r.queue) > 0:
 			next := r.queue[0]
 			r.queue, r.queuedWork = slices.Delete(r.queue, 0, 1), r.queuedWork-next.work
