@@ -27,6 +27,8 @@ func Weigh(calls, bytes int) int { return calls + bytes>>10 }
 // Part is some of a stream's calls, with all that is needed to answer them.
 type Part[Answer any] struct {
 	Weight int
+	// Apart says that they were given to OweApart.
+	Apart bool
 	// Via is the group that was asked, or 0.
 	Via topology.GroupID
 	// Unpack appends the answers. It runs on the stream's writer, and not on a group's goroutine.
@@ -41,6 +43,8 @@ type Outbox[Answer any] struct {
 	ready           []Part[Answer]
 	// owed is the weight of the calls that were taken and are not yet answered.
 	owed int
+	// apart is the part of owed that another bound covers.
+	apart int
 	// ended is why no more calls are taken.
 	ended error
 	// memory counts what is owed against the stream's connection.
@@ -76,10 +80,20 @@ func (o *Outbox[Answer]) Owe(weight int) {
 	o.mu.Unlock()
 }
 
+// OweApart is Owe for calls that have a bound of their own. Until they are answered they
+// do not keep the stream from being read, so a slow upstream holds up no other service.
+func (o *Outbox[Answer]) OweApart(weight int) {
+	o.mu.Lock()
+	o.owed, o.apart = o.owed+weight, o.apart+weight
+	o.mu.Unlock()
+}
+
 // Post queues answers for the stream's writer. It never blocks.
 func (o *Outbox[Answer]) Post(p Part[Answer]) {
 	o.mu.Lock()
-	o.ready = append(o.ready, p)
+	if o.ready = append(o.ready, p); p.Apart {
+		o.apart -= p.Weight
+	}
 	o.mu.Unlock()
 	o.toWrite.Signal()
 }
@@ -108,7 +122,7 @@ func (o *Outbox[Answer]) end(why error) {
 // writer cannot finish meanwhile, so a call that is taken is also answered.
 func (o *Outbox[Answer]) admit(take func()) bool {
 	o.mu.Lock()
-	for o.owed > maxOwed && o.ended == nil {
+	for o.owed-o.apart > maxOwed && o.ended == nil {
 		o.toRead.Wait()
 	}
 	if o.ended != nil {
@@ -162,6 +176,8 @@ type Stream[Batch, Answer any] struct {
 	// Size need only be close.
 	Size func(Answer) int
 	Send func(answers []Answer, leaders map[uint32]uint64) error
+	// Sent, if set, hears that all the answers that were unpacked have been sent.
+	Sent func()
 }
 
 // Serve runs until the caller has no more calls or life ends, and then until those under way are answered.
@@ -191,7 +207,9 @@ func (s Stream[Batch, Answer]) Serve(life context.Context, caller replica.Caller
 		if err := s.write(answers, leaders); err != nil {
 			return err
 		}
-		clear(answers)
+		if clear(answers); s.Sent != nil {
+			s.Sent()
+		}
 		answers = answers[:0]
 	}
 }

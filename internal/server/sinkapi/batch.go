@@ -19,6 +19,7 @@ type batch struct {
 	server *Server
 	routes *topology.Map
 	out    *outbox
+	room   *answerRoom
 	// arrived is as in request.
 	arrived time.Time
 	// serviceOf returns a call's service, if the caller may use it.
@@ -41,8 +42,8 @@ type externalCalls struct {
 func (b *batch) start(calls []*apiv1.SinkCall) {
 	var refused []*apiv1.SinkAnswer
 	var refusals relay.Refusals
-	for i, call := range calls {
-		if err := b.add(call, calls[i:]); err != nil {
+	for _, call := range calls {
+		if err := b.add(call); err != nil {
 			refused = append(refused, &apiv1.SinkAnswer{Id: call.Id, Error: refusals.Detail(err)})
 		}
 	}
@@ -55,8 +56,8 @@ func (b *batch) start(calls []*apiv1.SinkCall) {
 	b.out.Give(refused)
 }
 
-// add takes one call. rest is those that the batch still has, with this one.
-func (b *batch) add(call *apiv1.SinkCall, rest []*apiv1.SinkCall) error {
+// add takes one call, and keeps no part of it.
+func (b *batch) add(call *apiv1.SinkCall) error {
 	h, err := b.serviceOf(call)
 	if err != nil {
 		return err
@@ -69,17 +70,14 @@ func (b *batch) add(call *apiv1.SinkCall, rest []*apiv1.SinkCall) error {
 	if op.Kind == sink.Commit && partition.External {
 		return b.addExternal(h.runner, partition.ID, op.Carrier, call)
 	}
-	at := slices.IndexFunc(b.requests, func(r *request) bool {
-		return r.partition == partition && r.urgent == endsPermits(op.Kind)
-	})
+	// A client sends each partition's calls together, so the last request is the likeliest.
+	at, class := len(b.requests)-1, classOf(op.Kind)
+	for at >= 0 && (b.requests[at].partition != partition || b.requests[at].class != class) {
+		at--
+	}
 	if at < 0 {
-		// Clients route by leader, so the first partition of a batch is often its only one.
-		expected := rest[:min((len(rest)+len(b.requests))/(1+len(b.requests)), opsPerRequest)]
-		at = len(b.requests)
-		b.requests = append(b.requests, &request{
-			server: b.server, partition: partition, arrived: b.arrived,
-			data: make([]byte, 0, encodedSize(expected, &op)), ops: make([]sentOp, 0, len(expected)),
-		})
+		at, b.requests = len(b.requests), append(b.requests, b.server.newRequest(partition, class, b.room))
+		b.requests[at].arrived = b.arrived
 	}
 	r := b.requests[at]
 	r.add(call.Id, &op)
@@ -88,18 +86,6 @@ func (b *batch) add(call *apiv1.SinkCall, rest []*apiv1.SinkCall) error {
 		r.send(b.out)
 	}
 	return nil
-}
-
-// encodedSize estimates the size of a request from its calls and the first of its operations.
-// Growing the buffer instead would copy large payloads several times.
-func encodedSize(calls []*apiv1.SinkCall, first *sink.Op) (size int) {
-	const lengthsAndNumbers = 16
-	each := len(first.Carrier.Birth) + len(first.Key) + len(first.PayloadDigest) + len(first.Holder) +
-		len(first.Operation) + len(first.ExternalRef) + lengthsAndNumbers
-	for i := 0; i < len(calls) && size < bytesPerRequest; i++ {
-		size += each + len(calls[i].Commit.GetPayload()) + len(calls[i].Settle.GetResult())
-	}
-	return size
 }
 
 func (b *batch) addExternal(
@@ -123,11 +109,11 @@ func (e *externalCalls) start(out *outbox) {
 	for _, weight := range e.weights {
 		total += weight
 	}
-	out.Owe(total)
+	out.OweApart(total)
 	// The report may outlive most of the effects, so it must not refer to them.
 	partition, ids, weights := e.partition, e.ids, e.weights
 	e.effects.Start(func(finished []guard.Finished) {
-		part := relay.Part[*apiv1.SinkAnswer]{Via: partition}
+		part := relay.Part[*apiv1.SinkAnswer]{Via: partition, Apart: true}
 		for _, f := range finished {
 			part.Weight += weights[f.Index]
 		}
@@ -158,7 +144,7 @@ func appendFinished(all []*apiv1.SinkAnswer, finished []guard.Finished, ids []ui
 func (h *hosted) Send(calls []*apiv1.SinkCall, take func([]*apiv1.SinkAnswer)) {
 	relay.Gather(func(out *outbox) {
 		own := func(*apiv1.SinkCall) (*hosted, error) { return h, nil }
-		b := batch{server: h.server, routes: h.server.config.Caller.Map(), out: out, serviceOf: own}
+		b := batch{server: h.server, routes: h.server.config.Caller.Map(), out: out, room: keptRoom(), serviceOf: own}
 		b.start(calls)
 	}, take)
 }

@@ -1,8 +1,10 @@
 package sinkapi
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -28,26 +30,53 @@ const (
 
 type outbox = relay.Outbox[*apiv1.SinkAnswer]
 
+// class is how operations travel to their leader, without the timeout.
+type class = replica.CallOptions
+
+func classOf(kind sink.OpKind) class {
+	switch kind {
+	case sink.Commit, sink.Admit:
+		return class{Gathered: true}
+	case sink.Check: // There is one for each open permit, and no fence may wait behind them.
+		return class{Background: true}
+	default: // A revoke may be waiting for a permit's end.
+		return class{Urgent: true}
+	}
+}
+
 // request is operations that go to one partition's leader in one call.
 type request struct {
 	server    *Server
 	partition *topology.Group
-	data      []byte
-	ops       []sentOp
-	// digests has those of the payloads. They are made here, where streams run side by side.
-	digests []byte
+	class     class
+	// draft is set until the request is sent, and ops from then on.
+	draft *draft
+	ops   []sentOp
+	// keys holds those that ops point to.
+	keys []byte
 	// arrived is when the node read the calls, or zero if that was just now.
 	arrived time.Time
 	// whole asks for receipts with the fields that a stream leaves out.
 	whole bool
-	// urgent says that it only checks and ends permits, which a revoke may be waiting for.
-	urgent bool
 
 	// These belong to whoever unpacks its replies.
-	answers  []apiv1.SinkAnswer
-	receipts []apiv1.Receipt
+	room     *answerRoom
 	refusals relay.Refusals
 	ended    bool
+}
+
+// draft is memory in which requests are put together, so that each is allocated once and at its size.
+type draft struct {
+	data []byte
+	// digests has those of the payloads. They are made here, where streams run side by side.
+	digests []byte
+	ops     []sentOp
+}
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+func (s *Server) newRequest(partition *topology.Group, class class, room *answerRoom) *request {
+	return &request{server: s, partition: partition, class: class, room: room, draft: drafts.Get().(*draft)}
 }
 
 // sentOp is what is needed to make an operation's answer.
@@ -60,36 +89,43 @@ type sentOp struct {
 }
 
 func (r *request) add(id uint64, op *sink.Op) {
-	r.data, r.urgent = op.Append(r.data), endsPermits(op.Kind)
-	if op.Kind == sink.Commit {
+	d := r.draft
+	if d.data = op.Append(d.data); op.Kind == sink.Commit {
 		digest := sha256.Sum256(op.Payload)
-		r.digests = append(slices.Grow(r.digests, (cap(r.ops)-len(r.ops))*sha256.Size), digest[:]...)
+		d.digests = append(d.digests, digest[:]...)
 	}
 	sent := sentOp{id: id, kind: op.Kind, carrier: op.Carrier}
-	// A streamed commit's key would keep its whole batch in memory, and its answer has no use for it.
-	if r.whole || op.Kind != sink.Commit {
-		sent.key = op.Key
+	if r.whole || op.Kind == sink.Admit {
+		r.keys = append(r.keys, op.Key...)
+		sent.key = r.keys[len(r.keys)-len(op.Key):]
 	}
-	r.ops = append(r.ops, sent)
+	d.ops = append(d.ops, sent)
 }
 
-func (r *request) full() bool { return len(r.ops) >= opsPerRequest || len(r.data) >= bytesPerRequest }
+func (r *request) full() bool {
+	return len(r.draft.ops) >= opsPerRequest || len(r.draft.data) >= bytesPerRequest
+}
 
-func endsPermits(kind sink.OpKind) bool { return kind != sink.Commit && kind != sink.Admit }
+// finishDraft returns the operations as the leader takes them.
+func (r *request) finishDraft() *pb.Ops {
+	d := r.draft
+	both := bytes.Join([][]byte{d.data, d.digests}, nil)
+	ops := &pb.Ops{Data: both[:len(d.data)], PayloadDigests: both[len(d.data):], InParts: true}
+	if !r.arrived.IsZero() {
+		ops.WaitedMicros = uint32(min(time.Since(r.arrived), requestTimeout).Microseconds())
+	}
+	r.ops, r.draft = slices.Clone(d.ops), nil
+	*d = draft{d.data[:0], d.digests[:0], d.ops[:0]}
+	drafts.Put(d)
+	return ops
+}
 
 // send never blocks. The answers come to the outbox, each as soon as the leader has it.
 func (r *request) send(out *outbox) {
-	weight := relay.Weigh(len(r.ops), len(r.data))
+	ops, options := r.finishDraft(), r.class
+	options.Timeout = requestTimeout
+	weight := relay.Weigh(len(r.ops), len(ops.Data))
 	out.Owe(weight)
-	options := replica.CallOptions{Timeout: requestTimeout, Urgent: r.urgent, Gathered: !r.urgent}
-	ops := &pb.Ops{Data: r.data, InParts: true}
-	if r.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion {
-		ops.PayloadDigests = r.digests
-		if !r.arrived.IsZero() {
-			ops.WaitedMicros = uint32(min(time.Since(r.arrived), requestTimeout).Microseconds())
-		}
-	}
-	r.data, r.digests = nil, nil
 	replica.Call(r.server.config.Caller, r.partition.ID, ops, options, func(results *pb.Results, err error) {
 		part := relay.Part[*apiv1.SinkAnswer]{Via: r.partition.ID}
 		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return r.unpack(all, results, err) }
@@ -105,15 +141,12 @@ func (r *request) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure err
 	if r.ended {
 		return all
 	}
-	if r.answers == nil {
-		r.answers = make([]apiv1.SinkAnswer, len(r.ops))
-	}
 	tally := r.server.tally(r.partition.Service)
 	var result sink.Result
 	answer := func(position int, failure error) {
 		if position < len(r.ops) && !r.ops[position].answered {
 			all = append(all, r.answer(position, &result, failure))
-			tally.add(&r.answers[position])
+			tally.add(all[len(all)-1])
 		}
 	}
 	in, positions := codec.Reader{Rest: reply.GetData()}, reply.GetPositions()
@@ -139,7 +172,7 @@ func (r *request) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure err
 }
 
 func (r *request) answer(position int, result *sink.Result, err error) *apiv1.SinkAnswer {
-	answer, op := &r.answers[position], &r.ops[position]
+	answer, op := r.room.slabs().answers.next(len(r.ops)), &r.ops[position]
 	answer.Id, op.answered = op.id, true
 	if err == nil {
 		err = result.Err()
@@ -177,23 +210,16 @@ func (r *request) receipt(i int, result *sink.Result) *apiv1.Receipt {
 		result.Row.Carrier, result.Row.Key = r.ops[i].carrier, r.ops[i].key
 		return r.names().Receipt(result.Root, &result.Row)
 	}
-	if r.receipts == nil {
-		r.receipts = make([]apiv1.Receipt, len(r.ops))
-	}
-	r.names().FillReceipt(&r.receipts[i], result.Root, &result.Row)
-	return &r.receipts[i]
+	receipt := r.room.slabs().receipts.next(len(r.ops))
+	r.names().FillReceipt(receipt, result.Root, &result.Row)
+	return receipt
 }
 
 // Send carries out one checked operation, and returns within about requestTimeout. Its answer is never nil.
 func (s *Server) Send(partition *topology.Group, op *sink.Op) (answer *apiv1.SinkAnswer, err error) {
-	r := &request{server: s, partition: partition, whole: true, data: make([]byte, 0, expectedSize(op))}
+	r := s.newRequest(partition, classOf(op.Kind), keptRoom())
+	r.whole = true
 	r.add(0, op)
 	relay.Gather(r.send, func(answers []*apiv1.SinkAnswer) { answer = answers[0] })
 	return answer, reason.FromProto(answer.Error)
-}
-
-// expectedSize is about what the operation takes when it is encoded.
-func expectedSize(op *sink.Op) int {
-	const otherFields = 128
-	return otherFields + len(op.Payload)
 }

@@ -56,7 +56,7 @@ func firstToken(request any) string {
 	switch r := request.(type) {
 	case interface{ GetToken() string }:
 		return r.GetToken()
-	case *apiv1.SinkBatch:
+	case *SinkBatch:
 		if len(r.Calls) > 0 {
 			return r.Calls[0].GetCommit().GetToken()
 		}

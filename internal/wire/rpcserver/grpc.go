@@ -2,9 +2,7 @@ package rpcserver
 
 import (
 	"context"
-	"errors"
 	"time"
-	"unicode/utf8"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -14,7 +12,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -235,33 +232,8 @@ func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 }
 
 func (q *decodeQueue) unmarshalRequest(data mem.BufferSlice, into any) error {
-	encoded := data.Materialize()
-	if batch, ok := into.(*apiv1.SinkBatch); ok && hasFewCalls(encoded) {
-		return unmarshalBatch(encoded, batch)
+	if batch, ok := into.(*SinkBatch); ok {
+		return batch.unmarshal(data, q)
 	}
-	return q.unmarshalBinary(encoded, into.(proto.Message))
-}
-
-// unmarshalBatch copies nothing, so it need not wait its turn, and whoever keeps a call keeps the whole batch.
-// The Sink API checks the text in each call.
-func unmarshalBatch(encoded []byte, batch *apiv1.SinkBatch) error {
-	if err := batch.UnmarshalVTUnsafe(encoded); err != nil {
-		return err
-	}
-	if !utf8.ValidString(batch.Service) {
-		return errors.New("the service's name is not UTF-8")
-	}
-	return nil
-}
-
-// hasFewCalls reports that a batch is within its limit, which bounds what it decodes to: a call has no list.
-func hasFewCalls(encoded []byte) bool {
-	for fields := 0; len(encoded) > 0; fields++ {
-		_, _, size := protowire.ConsumeField(encoded)
-		if size < 0 || fields > limits.CallsPerBatch {
-			return false
-		}
-		encoded = encoded[size:]
-	}
-	return true
+	return q.unmarshalBinary(data.Materialize(), into.(proto.Message))
 }

@@ -33,8 +33,8 @@ func (mirror) Commit(_ context.Context, r *apiv1.CommitRequest) (*apiv1.CommitRe
 
 func (mirror) Stream(s apiv1.Sink_StreamServer) error {
 	for {
-		batch, err := s.Recv()
-		if err != nil {
+		var batch SinkBatch
+		if err := s.RecvMsg(&batch); err != nil {
 			return err
 		}
 		answer := &apiv1.SinkAnswer{Receipt: &apiv1.Receipt{Result: batch.Calls[0].Commit.Payload}}

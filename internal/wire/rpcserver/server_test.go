@@ -43,8 +43,7 @@ func (echo) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitRe
 }
 
 func (echo) Stream(s apiv1.Sink_StreamServer) error {
-	_, err := s.Recv()
-	return err
+	return s.RecvMsg(new(rpcserver.SinkBatch))
 }
 
 func dial(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
