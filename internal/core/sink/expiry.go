@@ -44,7 +44,7 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 	if now < e.next {
 		return e.next
 	}
-	e.next = now + expiryInterval
+	e.next = now + max(expiryInterval, time.Duration(len(r.permits.stopped))*restToSearch)
 	owner := r.declarations()
 	var due []*permit
 	for _, p := range r.permits.stopped {

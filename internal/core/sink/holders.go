@@ -41,7 +41,7 @@ func (r *role) holderState(p *permit) string {
 	case p.stop != nil:
 		return ident.HolderStopped
 	case r.leader.Now()-max(p.heardAt, r.since) < aliveFor,
-		p.heardAt == 0 && r.silence(p, r.leader.WallTime()) < aliveFor:
+		p.heardAt == 0 && r.silence(p, r.moment()) < aliveFor:
 		return ident.HolderAlive
 	}
 	return ident.HolderSilent

@@ -21,6 +21,8 @@ const (
 	restToLook  = 300 * time.Nanosecond
 	restToSort  = time.Microsecond
 	restToSpell = 10 * time.Microsecond
+	// restToSearch puts off the next search for neglected permits, for each that the last one looked at.
+	restToSearch = 10 * time.Microsecond
 	// listBurst is the rest that may be owed before a list has to wait.
 	listBurst       = 50 * time.Millisecond
 	maxWaitingLists = 4096
@@ -34,6 +36,9 @@ type lists struct {
 	// waiting has the requests whose read is confirmed. Any later page is right for them.
 	waiting []waitingList
 	rested  replica.Instant
+	// neglected is what the last search found.
+	neglected  []*permit
+	nextSearch replica.Instant
 	// resolvers wait for a fence.
 	resolvers []waitingResolver
 }
@@ -116,21 +121,30 @@ func (r *role) serveLists(now replica.Instant) replica.Instant {
 }
 
 func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Duration) {
-	now := r.leader.WallTime()
+	now := r.moment()
 	var matches []*permit
-	looked := len(r.permits.byRoot)
-	for root, open := range r.permits.byRoot {
-		if query.root != "" && root.Name() != query.root {
-			continue
+	looked := 0
+	consider := func(open []*permit) {
+		looked++
+		if query.root == "" || open[0].root.Name() == query.root {
+			looked, matches = looked+len(open), append(matches, open...)
 		}
-		all := !query.dueOnly || open[0].isFenced() || open[0].suspended
-		for _, p := range open {
-			if query.selects(p) && (all || r.neglected(p, now)) {
-				matches = append(matches, p)
+	}
+	if query.dueOnly {
+		for root := range r.permits.awaited {
+			consider(r.permits.byRoot[root])
+		}
+		for _, p := range r.neglectedPermits(now) {
+			if !r.permits.awaited[p.root] {
+				consider([]*permit{p})
 			}
 		}
-		looked += len(open)
+	} else {
+		for _, open := range r.permits.byRoot {
+			consider(open)
+		}
 	}
+	matches = slices.DeleteFunc(matches, func(p *permit) bool { return !query.selects(p) })
 	slices.SortFunc(matches, byAttempt)
 	page = &pb.PermitPage{}
 	for _, p := range matches[:min(len(matches), pageRows)] {
@@ -148,8 +162,24 @@ func (q *listQuery) selects(p *permit) bool {
 		strings.HasPrefix(codec.View(p.admit.Holder), q.holderPrefix)
 }
 
+// neglectedPermits searches only now and then, since every fence makes the resolvers list.
+func (r *role) neglectedPermits(now moment) []*permit {
+	l := &r.lists
+	if now.own >= l.nextSearch {
+		l.neglected, l.nextSearch = l.neglected[:0], now.own
+		for p := range r.oldPermits(now) {
+			if l.nextSearch += restToSearch; r.neglected(p, now) {
+				l.neglected = append(l.neglected, p)
+			}
+		}
+	}
+	// A permit that has closed may have been used again, for a new one.
+	l.neglected = slices.DeleteFunc(l.neglected, func(p *permit) bool { return p.closed || !r.neglected(p, now) })
+	return l.neglected
+}
+
 // neglected reports that resolvers should take the permit, even if no fence waits for it.
-func (r *role) neglected(p *permit, now time.Time) bool {
+func (r *role) neglected(p *permit, now moment) bool {
 	silence := r.silence(p, now)
 	unanswered := p.stop != nil && len(p.stop.Payload)+len(p.stop.ExternalRef) == 0
 	return silence >= OverdueAfter || (p.contested || unanswered || p.isJob()) && silence >= contestedAfter
@@ -157,7 +187,7 @@ func (r *role) neglected(p *permit, now time.Time) bool {
 
 // describe spells a guard's permit so that Settle refuses it, since that guard may still be sending.
 // Only the lists of a resolver and of a dead holder's successor have it as it was admitted.
-func (r *role) describe(p *permit, now time.Time, query listQuery) *apiv1.Permit {
+func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 	forPeople := !query.voidableOnly && query.holderPrefix == "" && r.leader.Version() >= topology.ThirdVersion
 	id := permitid.ID{
 		Cluster: r.names.Cluster, Service: r.names.Group.Service, Layout: r.names.Group.Layout,
@@ -168,7 +198,7 @@ func (r *role) describe(p *permit, now time.Time, query listQuery) *apiv1.Permit
 		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service,
 		Carrier: id.Carrier.String(), Key: string(id.Key), Root: p.root.Name(), Epoch: p.root.Epoch(),
 		Holder: string(p.admit.Holder), Operation: string(p.admit.Operation), PayloadDigest: p.admit.PayloadDigest,
-		AgeMs: uint64(p.age(now).Milliseconds()), Fenced: r.fenced(p.root), Overdue: r.silence(p, now) >= OverdueAfter,
+		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: r.fenced(p.root), Overdue: r.silence(p, now) >= OverdueAfter,
 		Voidable: p.admit.Voidable, VoidScope: string(p.admit.VoidScope), HolderState: r.holderState(p),
 	}
 	if p.stop != nil {

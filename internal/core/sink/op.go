@@ -69,6 +69,8 @@ type Op struct {
 
 	// fresh is freshKey. Append leaves it out.
 	fresh bool
+	// encoded is what decode has read.
+	encoded []byte
 }
 
 func (o *Op) createsEffect() bool { return o.Kind == Commit || o.Kind == Admit }
@@ -112,6 +114,7 @@ func (o *Op) Append(b []byte) []byte {
 // decode reads one operation, and reports whether it is well formed. Every
 // field, the birth root too, points into the buffer: clone what is kept.
 func (o *Op) decode(r *codec.Reader) bool {
+	from := r.Rest
 	kind := r.Byte()
 	*o = Op{Kind: OpKind(kind &^ (extended | inLayout | freshKey)), fresh: kind&freshKey != 0}
 	o.Carrier.Birth = viewRoot(r.Bytes())
@@ -132,6 +135,7 @@ func (o *Op) decode(r *codec.Reader) bool {
 			return false
 		}
 	}
+	o.encoded = from[:len(from)-len(r.Rest)]
 	if n := ident.RootLen(o.Carrier.Birth); r.Failed || n == 0 || n != len(o.Carrier.Birth) || o.Carrier.Ordinal == 0 {
 		return false
 	}

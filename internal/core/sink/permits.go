@@ -3,7 +3,6 @@ package sink
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -25,8 +24,8 @@ type permit struct {
 	// admit is the operation that opened it. It points into encoded.
 	admit   Op
 	encoded []byte
-	// position is its place in permits.byRoot.
-	position int
+	// position is its place in permits.byRoot, and slot that in permits.order.
+	position, slot int
 	// stop is the operation that said that the holder has stopped sending, or nil. It points into encodedStop.
 	stop        *Op
 	encodedStop []byte
@@ -77,11 +76,13 @@ type effectID struct {
 	key     string
 }
 
-// permits holds a partition's open permits. They are few and short-lived, so a
-// checkpoint stores them all.
+// permits holds a partition's open permits. They are short-lived, so a checkpoint stores them all.
 type permits struct {
+	order    permitOrder
 	byEffect map[effectID]*permit
 	byRoot   map[ident.Root][]*permit
+	// awaited has the roots of byRoot that are fenced or suspended.
+	awaited map[ident.Root]bool
 	// fencedBytes is the part of bytes that fenced roots hold.
 	bytes, fencedBytes int
 	// unanswered has the exclusive permits that their twins wait for.
@@ -109,27 +110,16 @@ func (ps *permits) recycle() {
 
 func loadPermits(records []*pb.PermitRecord) permits {
 	ps := permits{
-		byEffect: map[effectID]*permit{}, byRoot: map[ident.Root][]*permit{},
+		byEffect: map[effectID]*permit{}, byRoot: map[ident.Root][]*permit{}, awaited: map[ident.Root]bool{},
 		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{}, unanswered: map[twinID]*permit{},
 	}
 	for _, r := range records {
-		p := &permit{attempt: r.Attempt, root: ident.Root(r.Root), timeMs: r.TimeMs, encoded: r.Admit}
-		ps.add(p)
+		p := ps.open(r.Admit, ident.Root(r.Root), r.Attempt, r.TimeMs)
 		if len(r.Stop) > 0 {
 			ps.setStop(p, r.Stop)
 		}
 	}
 	return ps
-}
-
-func (ps *permits) records() []*pb.PermitRecord {
-	var records []*pb.PermitRecord
-	for _, p := range ps.oldestFirst() {
-		records = append(records, &pb.PermitRecord{
-			Attempt: p.attempt, Root: []byte(p.root), TimeMs: p.timeMs, Admit: p.encoded, Stop: p.encodedStop,
-		})
-	}
-	return records
 }
 
 func effectOf(carrier ident.Carrier, key []byte) effectID {
@@ -141,22 +131,16 @@ func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
 }
 
 // open copies the operation, so that a permit does not keep its whole entry alive.
-func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64) *permit {
-	size := len(root) + len(admit.Carrier.Birth) + len(admit.Key) + len(admit.Holder) + len(admit.Operation) +
-		len(admit.VoidScope) + 64
-	buf := admit.Append(append(make([]byte, 0, size), root...))
-	var p *permit
+func (ps *permits) open(admit []byte, root ident.Root, attempt uint64, timeMs int64) (p *permit) {
 	if last := len(ps.spare) - 1; last >= 0 {
 		p, ps.spare = ps.spare[last], ps.spare[:last]
+		*p = permit{}
 	} else {
 		p = new(permit)
 	}
-	*p = permit{attempt: attempt, root: viewRoot(buf[:len(root)]), timeMs: timeMs, encoded: buf[len(root):]}
-	ps.add(p)
-	return p
-}
-
-func (ps *permits) add(p *permit) {
+	stored := storePermit(attempt, timeMs, root, admit)
+	p.attempt, p.timeMs, p.root, p.encoded = stored.read()
+	ps.order.add(p, stored)
 	if !p.admit.decode(&codec.Reader{Rest: p.encoded}) {
 		panic("sink: a permit holds a malformed operation")
 	}
@@ -168,6 +152,7 @@ func (ps *permits) add(p *permit) {
 	open := ps.byRoot[p.root]
 	p.position = len(open)
 	ps.byRoot[p.root] = append(open, p)
+	return p
 }
 
 // markStopped records that the holder has stopped sending. The first such report stands.
@@ -211,6 +196,7 @@ func (ps *permits) countStop(p *permit, sign int) {
 // noteFence takes the root's permits out of what live roots share. It may be repeated.
 func (ps *permits) noteFence(root ident.Root) {
 	for _, p := range ps.byRoot[root] {
+		ps.awaited[p.root] = true
 		ps.newlyFenced = ps.newlyFenced || p.admit.Voidable
 		if p.fencedBytes == 0 {
 			p.fencedBytes = len(p.root) + len(p.encoded)
@@ -226,6 +212,7 @@ func (ps *permits) noteFence(root ident.Root) {
 func (ps *permits) close(p *permit) (last bool) {
 	p.closed, ps.closing = true, append(ps.closing, p)
 	delete(ps.byEffect, effectOf(p.admit.Carrier, p.admit.Key))
+	ps.order.remove(p)
 	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)
 	ps.fencedBytes -= p.fencedBytes
@@ -237,6 +224,7 @@ func (ps *permits) close(p *permit) (last bool) {
 	end := len(open) - 1
 	if end == 0 {
 		delete(ps.byRoot, p.root)
+		delete(ps.awaited, p.root)
 		return true
 	}
 	open[end].position = p.position
@@ -246,10 +234,6 @@ func (ps *permits) close(p *permit) (last bool) {
 }
 
 func byAttempt(a, b *permit) int { return cmp.Compare(a.attempt, b.attempt) }
-
-func (ps *permits) oldestFirst() []*permit {
-	return slices.SortedFunc(maps.Values(ps.byEffect), byAttempt)
-}
 
 func (ps *permits) ofRoot(root ident.Root) []*permit {
 	return slices.SortedFunc(slices.Values(ps.byRoot[root]), byAttempt)

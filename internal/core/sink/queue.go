@@ -90,11 +90,10 @@ func (r *role) split(data []byte, request *opsRequest) (work []waitingOp, ok boo
 	var op Op
 	work = r.splitting[:0]
 	for in := (codec.Reader{Rest: data}); len(in.Rest) > 0; {
-		from := in.Rest
 		if !op.decode(&in) || op.fresh || !group.Takes(op.Layout, op.Carrier) || (op.Kind == Commit) == group.External {
 			return nil, false
 		}
-		work = append(work, waitingOp{encoded: from[:len(from)-len(in.Rest)], request: request, position: len(work)})
+		work = append(work, waitingOp{encoded: op.encoded, request: request, position: len(work)})
 		if w := &work[len(work)-1]; op.createsEffect() {
 			w.root = op.Carrier.Birth
 		} else {

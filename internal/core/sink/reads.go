@@ -2,8 +2,10 @@ package sink
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -23,10 +25,31 @@ func (p *permit) age(now time.Time) time.Duration {
 
 // silence goes by the wall clock, which spans leaders. That may have been ahead, so it is at least
 // what this node has itself seen.
-func (r *role) silence(p *permit, now time.Time) time.Duration {
-	p.seenAt = cmp.Or(p.seenAt, r.leader.Now())
-	seen := r.leader.Now() - max(p.heardAt, p.seenAt, r.since)
-	return max(now.Sub(time.UnixMilli(max(p.timeMs, p.checkedMs))), seen)
+func (r *role) silence(p *permit, now moment) time.Duration {
+	p.seenAt = cmp.Or(p.seenAt, now.own)
+	seen := now.own - max(p.heardAt, p.seenAt, r.since)
+	return max(now.wall.Sub(time.UnixMilli(max(p.timeMs, p.checkedMs))), seen)
+}
+
+// moment is one time on both of the leader's clocks.
+type moment struct {
+	wall time.Time
+	own  replica.Instant
+}
+
+func (r *role) moment() moment { return moment{r.leader.WallTime(), r.leader.Now()} }
+
+// oldPermits has every permit that may have been silent for contestedAfter. It ends with the first that is younger.
+func (r *role) oldPermits(now moment) iter.Seq[*permit] {
+	return func(yield func(*permit) bool) {
+		for p := range r.permits.order.all() {
+			age := now.wall.Sub(time.UnixMilli(p.timeMs))
+			young := 0 <= age && age < contestedAfter && now.own-cmp.Or(p.seenAt, now.own) < contestedAfter
+			if !yield(p) || young {
+				return
+			}
+		}
+	}
 }
 
 func (r *role) gauges() *pb.Gauges {
@@ -35,9 +58,9 @@ func (r *role) gauges() *pb.Gauges {
 		ViewCurrent: current, ViewAgeMs: uint64(age.Milliseconds()), OpenPermits: uint64(len(r.permits.byEffect)),
 		LedgerRows: r.ledger.Rows(),
 	}
-	now := r.leader.WallTime()
-	for _, p := range r.permits.byEffect {
-		g.OldestPermitMs = max(g.OldestPermitMs, uint64(p.age(now).Milliseconds()))
+	now := r.moment()
+	for p := range r.oldPermits(now) {
+		g.OldestPermitMs = max(g.OldestPermitMs, uint64(p.age(now.wall).Milliseconds()))
 		if r.silence(p, now) >= OverdueAfter {
 			g.OverduePermits++
 		}
