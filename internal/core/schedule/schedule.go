@@ -12,6 +12,7 @@ package schedule
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
@@ -59,6 +60,9 @@ type Scheduler[T any] struct {
 	// round is set by InRounds. hurried lets the next entry go without one.
 	round   func() bool
 	hurried bool
+
+	// spare has slices for take.
+	spare [][]T
 
 	// inFlight counts the drafts too.
 	inFlight, drafts int
@@ -148,10 +152,22 @@ func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 	return due
 }
 
+// Recycle takes back a slice that Step has handed over. One that is far too long for today's entries is dropped.
+func (s *Scheduler[T]) Recycle(work []T) {
+	if cap(work) <= 8*len(work)+32 {
+		clear(work[:cap(work)])
+		s.spare = append(s.spare, work[:0])
+	}
+}
+
 // take removes the work of one entry.
 func (s *Scheduler[T]) take(now time.Duration) []T {
 	live := s.live.ready(now)
-	work := make([]T, 0, min(s.urgent.len()+s.live.common.len(), entryCost/operationCost)+len(s.live.turns)*8)
+	var work []T
+	if last := len(s.spare) - 1; last >= 0 {
+		work, s.spare = s.spare[last], s.spare[:last]
+	}
+	work = slices.Grow(work, min(s.urgent.len()+s.live.common.len(), entryCost/operationCost)+len(s.live.turns)*8)
 	room := entryCost
 	s.patientCost = 0
 	for s.urgent.len() > 0 && room > min(live, entryCost/4) {

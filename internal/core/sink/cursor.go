@@ -39,7 +39,7 @@ func (c *cursor) next() *Op {
 func (c *cursor) fill() {
 	for c.at, c.end = 0, 0; c.end < len(c.ops) && len(c.in.Rest) > 0; c.end++ {
 		op := &c.ops[c.end]
-		if !op.decode(&c.in) {
+		if !op.Decode(&c.in) {
 			c.in = codec.Reader{Failed: true}
 			break
 		}

@@ -20,8 +20,8 @@ import (
 const (
 	// An entry ends with the effect that takes it past maxEffectsBytes.
 	maxEffectsBytes = 4 << 20
-	// typicalRowBytes has room for a short key and result.
-	typicalRowBytes = 96
+	// maxSpareBytes is the largest entry whose run's memory is used again.
+	maxSpareBytes = 256 << 10
 )
 
 // effectsRun is one entry of atomic effects, from the leader's decision until it is applied.
@@ -35,19 +35,21 @@ type effectsRun struct {
 	timeMs int64
 	// rowsBefore is the number of rows that the ledger will have when the entry is applied.
 	rowsBefore uint64
-	// earlier has the writes of the entries that were under way when the job began, oldest first.
-	earlier []writes
 
 	// The job sets these. The entry may have only the first part of the work.
-	entry  []byte
-	writes writes
-	out    applied
+	entry, rows []byte
+	state       *draftState
+	out         applied
 }
 
 // queueRun takes effects that are new and authorized.
 func (r *role) queueRun(work []waitingOp, done func()) {
-	r.drafts = append(r.drafts, &effectsRun{work: work, done: done, timeMs: r.leader.WallTime().UnixMilli()})
-	if len(r.drafts) == 1 {
+	run := r.spareRun
+	if r.spareRun = nil; run == nil {
+		run = &effectsRun{state: newDraftState(r.state)}
+	}
+	run.work, run.done, run.timeMs = work, done, r.leader.WallTime().UnixMilli()
+	if r.drafts = append(r.drafts, run); len(r.drafts) == 1 {
 		r.startRun()
 	}
 	r.scheduler.Drafting(len(r.drafts))
@@ -57,7 +59,8 @@ func (r *role) startRun() {
 	run := r.drafts[0]
 	run.rowsBefore = r.ledger.Rows()
 	for _, earlier := range r.proposed {
-		run.rowsBefore, run.earlier = run.rowsBefore+uint64(len(earlier.work)), append(run.earlier, earlier.writes)
+		run.rowsBefore += uint64(len(earlier.work))
+		run.state.earlier = append(run.state.earlier, earlier.state.writes)
 	}
 	r.leader.Offload(replica.Urgent, func() { r.execute(run) }, func() {
 		r.drafts = slices.Delete(r.drafts, 0, 1)
@@ -93,21 +96,26 @@ func (r *role) proposeRun(run *effectsRun) {
 		run.done()
 		return
 	}
-	run.work, run.earlier, r.proposed = run.work[:ran], nil, append(r.proposed, run)
+	run.work, run.state.earlier, r.proposed = run.work[:ran], nil, append(r.proposed, run)
 	r.leader.Propose(run.entry, func(any) {
 		run.done()
 		r.proposed = slices.Delete(r.proposed, 0, 1)
 		r.leaveLog(run.work)
 		r.answerOps(run.work, run.out.result)
+		r.scheduler.Recycle(run.work)
+		// A job that began before this entry was applied may still read its writes.
+		if len(r.drafts) == 0 && len(run.entry) <= maxSpareBytes {
+			run.work, run.overtaking, run.entry, r.spareRun = nil, nil, nil, run
+		}
 	})
 }
 
 // execute runs the service, and makes the entry and the results. Of the machine it uses only the service.
 func (m *machine) execute(run *effectsRun) {
-	rows := make([]byte, 0, len(run.work)*typicalRowBytes)
-	state := newDraftState(m.state, len(run.work))
-	state.earlier, state.limited = run.earlier, true
-	run.out.reserve(len(run.work))
+	rows, state := run.rows[:0], run.state
+	state.reset()
+	state.limited = true
+	run.out.reset()
 	var op Op
 	result := Result{Status: Recorded}
 	for i := 0; i < len(run.work) && len(rows)+state.bytes < maxEffectsBytes; i++ {
@@ -122,7 +130,7 @@ func (m *machine) execute(run *effectsRun) {
 	}
 	entry := append(make([]byte, 0, 4*binary.MaxVarintLen64+len(rows)+state.bytes), entryEffects)
 	entry = codec.AppendBytes(codec.AppendNumbers(entry, uint64(run.timeMs), run.rowsBefore), rows)
-	run.entry, run.writes = state.appendWrites(entry), state.writes
+	run.entry, run.rows = state.appendWrites(entry), rows
 }
 
 func appendEffect(b []byte, root ident.Root, row *ledger.Row) []byte {

@@ -27,12 +27,15 @@ type role struct {
 	scheduler, searcher *schedule.Scheduler[waitingOp]
 	reserved            reservations
 	splitting           []waitingOp
+	encodedResult       []byte
 
 	// These describe the entries that are being made, or are proposed and not yet applied.
 	keysUnderWay   map[uint64]int
 	fencesUnderWay map[ident.Root]int
 	// drafts has the runs that the service has not finished, and proposed those that are not yet applied.
 	drafts, proposed []*effectsRun
+	// spareRun has the memory of one that has been applied, or is nil.
+	spareRun *effectsRun
 	// held has the effects that cannot be decided until one of those is applied.
 	held []waitingOp
 

@@ -69,7 +69,7 @@ type Op struct {
 
 	// fresh is freshKey. Append leaves it out.
 	fresh bool
-	// encoded is what decode has read.
+	// encoded is what Decode has read.
 	encoded []byte
 }
 
@@ -111,9 +111,9 @@ func (o *Op) Append(b []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(b, o.SettledBy), o.Note)
 }
 
-// decode reads one operation, and reports whether it is well formed. Every
+// Decode reads one operation, and reports whether it is well formed. Every
 // field, the birth root too, points into the buffer: clone what is kept.
-func (o *Op) decode(r *codec.Reader) bool {
+func (o *Op) Decode(r *codec.Reader) bool {
 	from := r.Rest
 	kind := r.Byte()
 	*o = Op{Kind: OpKind(kind &^ (extended | inLayout | freshKey)), fresh: kind&freshKey != 0}

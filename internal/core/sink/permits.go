@@ -141,7 +141,7 @@ func (ps *permits) open(admit []byte, root ident.Root, attempt uint64, timeMs in
 	stored := storePermit(attempt, timeMs, root, admit)
 	p.attempt, p.timeMs, p.root, p.encoded = stored.read()
 	ps.order.add(p, stored)
-	if !p.admit.decode(&codec.Reader{Rest: p.encoded}) {
+	if !p.admit.Decode(&codec.Reader{Rest: p.encoded}) {
 		panic("sink: a permit holds a malformed operation")
 	}
 	ps.byEffect[effectOf(p.admit.Carrier, p.admit.Key)] = p
@@ -171,7 +171,7 @@ func (ps *permits) markStopped(p *permit, report *Op, version topology.Version) 
 
 func (ps *permits) setStop(p *permit, encoded []byte) {
 	p.stop, p.encodedStop = new(Op), encoded
-	if !p.stop.decode(&codec.Reader{Rest: encoded}) {
+	if !p.stop.Decode(&codec.Reader{Rest: encoded}) {
 		panic("sink: a permit holds a malformed report")
 	}
 	p.status = declared.StatusOf(string(p.stop.Declaration))

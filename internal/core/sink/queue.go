@@ -39,7 +39,7 @@ func (w *waitingOp) cost() int { return schedule.Cost(1, len(w.encoded)) }
 
 // decode returns the operation in op.
 func (w *waitingOp) decode(op *Op) {
-	op.decode(&codec.Reader{Rest: w.encoded})
+	op.Decode(&codec.Reader{Rest: w.encoded})
 	if digests := w.request.digests; len(digests) > 0 {
 		op.PayloadDigest = digests[w.position*sha256.Size:][:sha256.Size]
 	}
@@ -59,7 +59,7 @@ func (r *role) takeOps(ops *pb.Ops, reply replica.Answer[*pb.Results]) {
 			r.names.Group.Name))
 		return
 	}
-	request.results, request.unanswered = make([][]byte, len(work)), len(work)
+	request.size, request.unanswered = len(work), len(work)
 	at := r.conditions()
 	request.arrived = r.leader.Arrived() - time.Duration(ops.WaitedMicros)*time.Microsecond
 	checks := false
@@ -90,7 +90,7 @@ func (r *role) split(data []byte, request *opsRequest) (work []waitingOp, ok boo
 	var op Op
 	work = r.splitting[:0]
 	for in := (codec.Reader{Rest: data}); len(in.Rest) > 0; {
-		if !op.decode(&in) || op.fresh || !group.Takes(op.Layout, op.Carrier) || (op.Kind == Commit) == group.External {
+		if !op.Decode(&in) || op.fresh || !group.Takes(op.Layout, op.Carrier) || (op.Kind == Commit) == group.External {
 			return nil, false
 		}
 		work = append(work, waitingOp{encoded: op.encoded, request: request, position: len(work)})
@@ -243,6 +243,7 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 			}
 			return r.checkAdmitted(out.permits[i], out.result(i), at)
 		})
+		r.scheduler.Recycle(work)
 	})
 }
 
@@ -282,7 +283,8 @@ func (r *role) shedOps(work []waitingOp) {
 // answerNow answers with m.result, and leaves it to the caller to flush the request.
 func (r *role) answerNow(w *waitingOp, status Status) {
 	r.result.Status = status
-	w.request.answerNow(w.position, &r.result)
+	r.encodedResult = r.result.append(r.encodedResult[:0])
+	w.request.answer(w.position, r.encodedResult)
 	r.reserved.release(w)
 }
 

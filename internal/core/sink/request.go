@@ -1,6 +1,9 @@
 package sink
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -16,30 +19,35 @@ type opsRequest struct {
 	arrived replica.Instant
 	// logged counts the operations that are on their way through the log.
 	logged int
-	// results has, by position, those that are known and not yet sent. There are unsent of them, in unsentBytes.
-	results             [][]byte
-	unsent, unsentBytes int
-	unanswered          int
-	finished            bool
+	// data has the results that are not yet sent, as they came, and unsent says whose they are.
+	data             []byte
+	unsent           []resultSpan
+	size, unanswered int
+	finished         bool
 	// parked says that an operation waits for the archive or for a quorum, which no other may wait for.
 	parked bool
-	// early holds the results that needed no entry.
-	early []byte
 }
 
-func (q *opsRequest) answerNow(position int, result *Result) {
-	start := len(q.early)
-	q.early = result.append(q.early)
-	q.answer(position, q.early[start:])
-}
+type resultSpan struct{ position, from, to uint32 }
 
+func byPosition(a, b resultSpan) int { return cmp.Compare(a.position, b.position) }
+
+// answer copies an encoded result.
 func (q *opsRequest) answer(position int, result []byte) {
-	q.results[position] = result
-	q.unsent, q.unsentBytes, q.unanswered = q.unsent+1, q.unsentBytes+len(result), q.unanswered-1
+	if q.unsent == nil {
+		q.unsent = make([]resultSpan, 0, q.unanswered)
+	}
+	if len(q.data)+len(result) > cap(q.data) {
+		const spare = 4
+		q.data = slices.Grow(q.data, len(result)+(q.unanswered-1)*min(len(result)+spare, typicalResultBytes))
+	}
+	from := uint32(len(q.data))
+	q.data, q.unanswered = append(q.data, result...), q.unanswered-1
+	q.unsent = append(q.unsent, resultSpan{uint32(position), from, uint32(len(q.data))})
 }
 
 // answersAtOnce reports that no result waits here for another.
-func (q *opsRequest) answersAtOnce() bool { return q.inParts || len(q.results) == 1 }
+func (q *opsRequest) answersAtOnce() bool { return q.inParts || q.size == 1 }
 
 // flushUnlessLogged lets results share a reply with those that are about to come from the log.
 func (q *opsRequest) flushUnlessLogged() {
@@ -51,19 +59,24 @@ func (q *opsRequest) flushUnlessLogged() {
 // flush sends what may be sent.
 func (q *opsRequest) flush() {
 	more := q.unanswered > 0
-	if q.finished || more && (!q.inParts || q.unsent == 0) {
+	if q.finished || more && (!q.inParts || len(q.unsent) == 0) {
 		return
 	}
-	part := &pb.Results{Data: make([]byte, 0, q.unsentBytes), PartialReply: more}
-	for position, result := range q.results {
-		if result == nil {
-			continue
+	part := &pb.Results{Data: q.data, PartialReply: more}
+	switch {
+	case len(q.unsent) == q.size && slices.IsSortedFunc(q.unsent, byPosition):
+	case q.inParts:
+		part.Positions = make([]uint32, len(q.unsent))
+		for i, span := range q.unsent {
+			part.Positions[i] = span.position
 		}
-		part.Data, q.results[position] = append(part.Data, result...), nil
-		if q.unsent < len(q.results) {
-			part.Positions = append(part.Positions, uint32(position))
+	default:
+		slices.SortFunc(q.unsent, byPosition)
+		part.Data = make([]byte, 0, len(q.data))
+		for _, span := range q.unsent {
+			part.Data = append(part.Data, q.data[span.from:span.to]...)
 		}
 	}
-	q.unsent, q.unsentBytes, q.finished = 0, 0, !more
+	q.data, q.unsent, q.finished = nil, q.unsent[:0], !more
 	q.reply(part, nil)
 }

@@ -35,9 +35,14 @@ type write struct {
 
 func (w write) size() int { return 2*binary.MaxVarintLen32 + len(w.key) + len(w.value) }
 
-// newDraftState has room for about that many keys.
-func newDraftState(applied *store.Values, keys int) *draftState {
-	return &draftState{applied: applied, writes: make(writes, keys), keys: make([]string, 0, keys)}
+func newDraftState(applied *store.Values) *draftState {
+	return &draftState{applied: applied, writes: writes{}}
+}
+
+// reset forgets the writes, and keeps the memory.
+func (s *draftState) reset() {
+	clear(s.writes)
+	s.keys, s.bytes = s.keys[:0], 0
 }
 
 func (s *draftState) Get(key string) []byte {

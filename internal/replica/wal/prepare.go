@@ -46,7 +46,11 @@ func (l *Log) prepareChore() func() error {
 		if err := next.open(l.fs); err != nil || next.size >= wanted {
 			return err
 		}
-		zeros := pad(make([]byte, min(2*l.segmentSize/growthSteps, l.segmentSize-next.size)), l.fs.BlockSize())
+		if l.zeros == nil {
+			l.zeros = pad(make([]byte, 2*l.segmentSize/growthSteps), l.fs.BlockSize())
+		}
+		zeros := l.zeros[:min(int64(len(l.zeros)), l.segmentSize-next.size)]
+		zeros = pad(zeros, l.fs.BlockSize())
 		if err := next.file.Write(zeros, next.size); err != nil {
 			return err
 		}

@@ -80,9 +80,10 @@ type Log struct {
 	offset, size int64
 	buffer       []byte
 
-	// next belongs to the chore while the log is busy with one.
-	next *nextSegment
-	busy bool
+	// next and zeros belong to the chore while the log is busy with one.
+	next  *nextSegment
+	zeros []byte
+	busy  bool
 }
 
 // Open visits every intact batch in order. The visitor may keep the payload.

@@ -2,6 +2,7 @@ package sinkapi
 
 import (
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,9 @@ type excess struct {
 func (e *excess) note(status sink.Status, root ident.Root, partition *topology.Group) {
 	switch status {
 	case sink.RootFull:
-		e.roots.begin(root, rootPause)
+		if !e.roots.has(root) { // It points into a request.
+			e.roots.begin(ident.Root(strings.Clone(string(root))), rootPause)
+		}
 	case sink.PartitionFull:
 		e.partitions.begin(partition, partitionPause)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -49,11 +48,10 @@ type request struct {
 	server    *Server
 	partition *topology.Group
 	class     class
-	// draft is set until the request is sent, and ops from then on.
+	// draft is set until the request is sent, and data and ops from then on.
 	draft *draft
+	data  []byte
 	ops   []sentOp
-	// keys holds those that ops point to.
-	keys []byte
 	// arrived is when the node read the calls, or zero if that was just now.
 	arrived time.Time
 	// whole asks for receipts with the fields that a stream leaves out.
@@ -81,25 +79,25 @@ func (s *Server) newRequest(partition *topology.Group, class class, room *answer
 
 // sentOp is what is needed to make an operation's answer.
 type sentOp struct {
-	id       uint64
-	kind     sink.OpKind
-	carrier  ident.Carrier
-	key      []byte
+	id uint64
+	// at is its place in the request's data.
+	at       uint32
 	answered bool
 }
 
 func (r *request) add(id uint64, op *sink.Op) {
 	d := r.draft
+	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data))})
 	if d.data = op.Append(d.data); op.Kind == sink.Commit {
 		digest := sha256.Sum256(op.Payload)
 		d.digests = append(d.digests, digest[:]...)
 	}
-	sent := sentOp{id: id, kind: op.Kind, carrier: op.Carrier}
-	if r.whole || op.Kind == sink.Admit {
-		r.keys = append(r.keys, op.Key...)
-		sent.key = r.keys[len(r.keys)-len(op.Key):]
-	}
-	d.ops = append(d.ops, sent)
+}
+
+// sent reads an operation again. Few answers need that.
+func (r *request) sent(position int) (op sink.Op) {
+	op.Decode(&codec.Reader{Rest: r.data[r.ops[position].at:]})
+	return op
 }
 
 func (r *request) full() bool {
@@ -114,7 +112,7 @@ func (r *request) finishDraft() *pb.Ops {
 	if !r.arrived.IsZero() {
 		ops.WaitedMicros = uint32(min(time.Since(r.arrived), requestTimeout).Microseconds())
 	}
-	r.ops, r.draft = slices.Clone(d.ops), nil
+	r.data, r.ops, r.draft = ops.Data, slices.Clone(d.ops), nil
 	*d = draft{d.data[:0], d.digests[:0], d.ops[:0]}
 	drafts.Put(d)
 	return ops
@@ -172,13 +170,13 @@ func (r *request) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure err
 }
 
 func (r *request) answer(position int, result *sink.Result, err error) *apiv1.SinkAnswer {
-	answer, op := r.room.slabs().answers.next(len(r.ops)), &r.ops[position]
-	answer.Id, op.answered = op.id, true
+	answer := r.room.slabs().answers.next(len(r.ops))
+	answer.Id, r.ops[position].answered = r.ops[position].id, true
 	if err == nil {
 		err = result.Err()
 	}
 	if result.Status == sink.RootFull || result.Status == sink.PartitionFull {
-		r.server.hosted[r.partition.Service].excess.note(result.Status, op.carrier.Birth, r.partition)
+		r.server.hosted[r.partition.Service].excess.note(result.Status, r.sent(position).Carrier.Birth, r.partition)
 	}
 	switch {
 	case err != nil:
@@ -187,12 +185,16 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		answer.Receipt, answer.Replayed = r.receipt(position, result), result.Status == sink.Replayed
 	case result.Status == sink.Fenced:
 		answer.Fenced = true
-	case result.Status == sink.Permitted && op.kind == sink.Check:
+	case result.Status == sink.Permitted && r.class == classOf(sink.Check):
 		answer.Proceed = true
-	case result.Status == sink.Permitted && op.kind == sink.Admit:
+	case result.Status == sink.Permitted:
+		op := r.sent(position)
+		if op.Kind != sink.Admit {
+			break
+		}
 		permit := permitid.ID{
 			Cluster: r.server.cluster, Service: r.partition.Service, Layout: r.partition.Layout,
-			Carrier: op.carrier, Key: op.key, Attempt: result.Row.Attempt,
+			Carrier: op.Carrier, Key: op.Key, Attempt: result.Row.Attempt,
 		}
 		answer.Permit, answer.AttemptId = permit.String(), r.names().AttemptID(permit.Attempt)
 		answer.Proceed = result.Proceed
@@ -207,7 +209,8 @@ func (r *request) names() sink.Names {
 
 func (r *request) receipt(i int, result *sink.Result) *apiv1.Receipt {
 	if r.whole {
-		result.Row.Carrier, result.Row.Key = r.ops[i].carrier, r.ops[i].key
+		op := r.sent(i)
+		result.Row.Carrier, result.Row.Key = op.Carrier, op.Key
 		return r.names().Receipt(result.Root, &result.Row)
 	}
 	receipt := r.room.slabs().receipts.next(len(r.ops))
