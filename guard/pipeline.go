@@ -81,7 +81,8 @@ func (b *burst) start(j *job)  { b.starting = append(b.starting, j) }
 func (b *burst) report(j *job) { b.finished = append(b.finished, j) }
 
 func (b *burst) flush() {
-	drain(&b.starting, func(a, b *job) bool { return a.batch.pipeline == b.batch.pipeline && a.ctx == b.ctx }, startActs)
+	alike := func(a, b *job) bool { return a.batch.pipeline == b.batch.pipeline && a.ctx == b.ctx }
+	drain(&b.starting, alike, startActs)
 	drain(&b.finished, func(a, b *job) bool { return a.batch == b.batch }, reportJobs)
 }
 

@@ -52,6 +52,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [External effects in batches, and the client's linger](external-effects-in-batches.md)
 - [One road for an external effect](one-road.md)
+- [The roofline of an effect, and which design gets near it](roofline.md)
+- [Services share a sink, on fixed trios](shared-sinks.md)
 - [The proxy's speed, and refusing excess in the client](proxy-speed-and-excess.md)
 - [The scheduler, against its rivals](scheduler.md)
 - [Six machines with default settings](six-machines.md)
@@ -97,5 +99,6 @@ One entry for each design decision: the problem, the options with their figures,
 - [The simulator, and what it found](simulator.md)
 - [How the drill judges a run](drill-checker.md)
 - [Mending the drill](mending-the-drill.md)
+- [A drill of what users run, from a punctual generator](a-punctual-generator.md)
 - [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)

@@ -247,6 +247,8 @@ func TestManyClientsAndProxiesThroughAFault(t *testing.T) {
 		"proxy_services": [0], "slow_services": [0], "slow_effect_ms": [10, 100], "lost_reply_fraction": 0.05,
 		"storms": [{"at_s": 1, "roots": 12, "over_s": 4, "pick": "random", "replace_after_s": 0.1}],
 		"faults": [{"at_s": 3, "for_s": 1, "kind": "kill", "target": "sink"}]`)
-	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Log: logTo(t)})
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Log: logTo(t),
+	})
 	requireClean(t, report, err, map[string]int64{"ledger_rows": 1000, "certificates": 12, "replays": 50})
 }

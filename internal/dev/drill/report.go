@@ -71,7 +71,8 @@ type FaultInfo struct {
 
 func (r *run) report(samples *measure.Samples) *Report {
 	info := RunInfo{
-		Options: r.Options, Seed: r.w.Seed, Prefix: r.rec.Prefix, Nodes: len(r.file.Processes()), Cores: runtime.NumCPU(),
+		Options: r.Options, Seed: r.w.Seed, Prefix: r.rec.Prefix,
+		Nodes: len(r.file.Processes()), Cores: runtime.NumCPU(),
 	}
 	if r.InFlight == 0 {
 		info.Rate = r.w.EffectsPerSecond

@@ -27,12 +27,21 @@ func (r *run) payloads() func(record.EffectID) []byte {
 	payments := slices.IndexFunc(r.services, func(s record.Service) bool {
 		return !s.External && standin.Handler(s.Name) == standin.HandlerPayments
 	})
+	// A payment depends only on its size. Each of the usual sizes is made once.
+	usual := make([][]byte, min(r.w.LargestPayload(), 1<<13)+1)
+	for size := range usual {
+		usual[size] = standin.AppendPayment(make([]byte, 0, max(size, standin.MinPayment)), size)
+	}
 	return func(id record.EffectID) []byte {
 		e := r.rec.Effects.At(id)
-		if e.Service() == payments {
-			return standin.AppendPayment(make([]byte, 0, max(e.Size(), standin.MinPayment)), e.Size())
+		switch size := e.Size(); {
+		case e.Service() != payments:
+			return noise[id%offsets:][:size:size]
+		case size < len(usual):
+			return usual[size]
+		default:
+			return standin.AppendPayment(make([]byte, 0, max(size, standin.MinPayment)), size)
 		}
-		return noise[id%offsets:][:e.Size():e.Size()]
 	}
 }
 

@@ -35,7 +35,8 @@ func (g *Generator) agentOfCarrier(id record.CarrierID) *Agent {
 
 // callProxy makes one attempt over HTTP. Without a node it goes to any, as through a load balancer.
 func (d *delivery) callProxy() (*apiv1.CommitResponse, error) {
-	g, e := d.g, d.g.rec.Effects.At(d.id)
+	// net/http may read the request after it has failed, when the delivery's own key is another effect's.
+	g, e, key := d.g, d.g.rec.Effects.At(d.id), record.Key(d.id)
 	token, err := client.Narrow(d.request.Token, d.service.name)
 	if err != nil {
 		return nil, err
@@ -43,14 +44,14 @@ func (d *delivery) callProxy() (*apiv1.CommitResponse, error) {
 	ctx, cancel := context.WithTimeout(g.ctx, d.timeout(d.service.timeout))
 	defer cancel()
 	url := d.service.proxies[cmp.Or(d.node, g.anySink(e.Service()))] +
-		standin.EffectTarget(g.rec.Address(e.Carrier), d.request.Key)
+		standin.EffectTarget(g.rec.Address(e.Carrier), key)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(d.request.Payload))
 	if err != nil {
 		return nil, err
 	}
 	// With GetBody, net/http would repeat a request that has a key. The workload says how workers retry.
 	request.GetBody = nil
-	request.Header = http.Header{"Rootfence-Token": {token}, "Idempotency-Key": {d.request.Key}}
+	request.Header = http.Header{"Rootfence-Token": {token}, "Idempotency-Key": {key}}
 	response, err := d.agent.Web.RoundTrip(request)
 	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
 		return nil, reason.Unavailable.Errorf("the proxy cannot be reached: %v", err)

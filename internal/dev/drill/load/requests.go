@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -11,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -92,16 +94,26 @@ type delivery struct {
 	service *service
 	agent   *Agent
 	request apiv1.CommitRequest
+	key     [record.KeyBytes]byte
+	// callback is answered, bound once for all the effects that use this memory.
+	callback func(*apiv1.CommitResponse, error)
 }
+
+// deliveries are used again, since the collector's work would make the generator late.
+var deliveries sync.Pool
 
 // deliver sends an effect, and fills in the reply. Then, if not nil, runs when that has ended.
 func (g *Generator) deliver(id record.EffectID, reply *record.Reply, attempts int, node string, then func()) {
 	e := g.rec.Effects.At(id)
-	d := &delivery{
-		retries: retries{limit: attempts}, g: g, id: id, reply: reply, node: node, then: then,
-		service: &g.services[e.Service()], agent: g.agentOfCarrier(e.Carrier),
+	d, reused := deliveries.Get().(*delivery)
+	if !reused {
+		d = new(delivery)
+		d.callback = d.answered
 	}
-	d.request.Token, d.request.Key, d.request.Payload = g.tokens.token(e.Carrier), record.Key(id), g.Payload(id)
+	d.retries, d.g, d.id, d.reply, d.node, d.then = retries{limit: attempts}, g, id, reply, node, then
+	d.service, d.agent = &g.services[e.Service()], g.agentOfCarrier(e.Carrier)
+	d.request.Token, d.request.Payload = g.tokens.token(e.Carrier), g.Payload(id)
+	d.request.Key = codec.View(record.AppendKey(d.key[:0], id))
 	g.busy.Add(1)
 	reply.Sent = g.rec.Now()
 	d.attempt()
@@ -117,7 +129,7 @@ func (d *delivery) attempt() {
 		return
 	}
 	options := client.Options{Once: true, Timeout: d.timeout(d.service.timeout), Node: d.node}
-	d.agent.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.answered)
+	d.agent.Client.CommitFunc(d.g.ctx, d.service.name, &d.request, options, d.callback)
 }
 
 // workerDown reports whether a fault has stopped the worker that began this delivery, and until when.
@@ -202,6 +214,7 @@ func (d *delivery) end(answer record.Answer) {
 		d.then()
 	}
 	d.g.busy.Done()
+	deliveries.Put(d)
 }
 
 // spawnCall is one call that creates carriers with the same parent.

@@ -18,20 +18,24 @@ const (
 	unscramble = 0xf1de83e19937733d // scramble * unscramble = 1 mod 2^64
 )
 
+// KeyBytes is the length of every key.
+const KeyBytes = 16
+
 // Key returns the idempotency key of an effect.
-func Key(id EffectID) string {
-	var raw [8]byte
-	var text [16]byte
+func Key(id EffectID) string { return string(AppendKey(make([]byte, 0, KeyBytes), id)) }
+
+// AppendKey appends what Key returns.
+func AppendKey(b []byte, id EffectID) []byte {
+	var raw [KeyBytes / 2]byte
 	binary.BigEndian.PutUint64(raw[:], (uint64(id)+1)*scramble)
-	hex.Encode(text[:], raw[:])
-	return string(text[:])
+	return hex.AppendEncode(b, raw[:])
 }
 
 // EffectKeyed returns the effect that has the key, if the run made one.
 func (r *Record) EffectKeyed(key string) (EffectID, bool) {
 	raw, err := strconv.ParseUint(key, 16, 64)
 	id := raw*unscramble - 1
-	return EffectID(id), err == nil && len(key) == 16 && id < uint64(r.Effects.Len())
+	return EffectID(id), err == nil && len(key) == KeyBytes && id < uint64(r.Effects.Len())
 }
 
 // ReceiptID is a receipt's id in eight bytes. Equal ids have equal ReceiptIDs, and 0 is none.

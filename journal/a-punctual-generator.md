@@ -1,0 +1,1 @@
+# A drill of what users run, from a punctual generator
