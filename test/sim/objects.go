@@ -80,6 +80,13 @@ func (o *objects) Put(name string, data []byte) error {
 	return nil
 }
 
+func (o *objects) Create(name string, data []byte) error {
+	if old, exists := o.data[name]; exists && !bytes.Equal(old, data) {
+		return archive.ErrExists
+	}
+	return o.Put(name, data)
+}
+
 func (o *objects) Get(name string, offset, length int64) ([]byte, error) {
 	data, exists := o.data[name]
 	if o.meets("down") {

@@ -25,6 +25,9 @@ import (
 type Store interface {
 	// Put creates or replaces an object, which is whole and durable on return. After an error it may exist or not.
 	Put(name string, data []byte) error
+	// Create is Put for a name that must be new. If an object with other bytes has it, that stays, and the error is
+	// ErrExists. So of several callers only one succeeds, and it may repeat its call.
+	Create(name string, data []byte) error
 	// Get reads up to length bytes of an object, or fewer if that ends first. Its error may be ErrMissing.
 	Get(name string, offset, length int64) ([]byte, error)
 	// List returns the names of the objects and folders in a folder, ascending and without its own.
@@ -33,6 +36,9 @@ type Store interface {
 
 // ErrMissing says that the store answered, and has no such object.
 var ErrMissing = errors.New("the object is missing")
+
+// ErrExists says that another object has the name.
+var ErrExists = errors.New("the object exists already")
 
 // ErrDamaged says that an object is not the one that was written.
 var ErrDamaged = errors.New("the object is damaged")

@@ -42,7 +42,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger
 	if c.Archive == nil {
 		return nil, nil
 	}
-	store, err := objectstore.Open(ctx, c.Archive.Location)
+	store, err := objectstore.OpenForNode(ctx, c.Archive.Location)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,20 @@ func (d directory) Put(name string, data []byte) error {
 	return atomicfile.Write(path, data, 0o600)
 }
 
+func (d directory) Create(name string, data []byte) error {
+	path := d.path(name)
+	if err := makeDurable(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := atomicfile.Create(path, data, 0o600); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := holds(d, name, data); err != nil {
+		return err
+	}
+	return d.Put(name, data) // The call that made it may have failed before its sync.
+}
+
 // makeDurable makes a folder that outlives a loss of power. It syncs the parent even if the
 // folder exists, since whoever made it may not have got that far.
 func makeDurable(folder string) error {

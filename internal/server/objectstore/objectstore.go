@@ -2,8 +2,11 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/internal/core/archive"
 )
@@ -21,9 +24,28 @@ func Check(location string) error {
 }
 
 // Open returns the store at a directory or an s3:// URL, without touching it. Its calls fail once ctx has ended.
+// Each call waits up to two minutes for a store that throttles, which suits a command.
 func Open(ctx context.Context, location string) (archive.Store, error) {
+	return open(ctx, location, 2*time.Minute)
+}
+
+// OpenForNode is Open for a node, which tries again by itself, and has to report a failure soon.
+func OpenForNode(ctx context.Context, location string) (archive.Store, error) {
+	return open(ctx, location, 2*time.Second)
+}
+
+func open(ctx context.Context, location string, patience time.Duration) (archive.Store, error) {
 	if IsDirectory(location) {
 		return directory(location), nil
 	}
-	return openS3(ctx, location)
+	return openS3(ctx, location, patience)
+}
+
+// holds returns nil if the object has just those bytes. Otherwise its error may be ErrMissing or ErrExists.
+func holds(store archive.Store, name string, data []byte) error {
+	there, err := store.Get(name, 0, int64(len(data))+1)
+	if err == nil && !bytes.Equal(there, data) {
+		return fmt.Errorf("%s: %w", name, archive.ErrExists)
+	}
+	return err
 }

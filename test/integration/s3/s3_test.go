@@ -46,6 +46,10 @@ func (store *server) behavesLikeADirectory(t *testing.T) {
 		if want := `234 89 "" [a] [b d] []`; got != want {
 			t.Errorf("%s: got %s, want %s", location, got, want)
 		}
+		must.Do(t, errors.Join(objects.Create("a/f", []byte("x")), objects.Create("a/f", []byte("x"))))
+		if err := objects.Create("a/f", []byte("y")); !errors.Is(err, archive.ErrExists) {
+			t.Errorf("%s: a second creator gets %v", location, err)
+		}
 		if _, err := objects.Get("a/e", 0, 1); !errors.Is(err, archive.ErrMissing) {
 			t.Errorf("%s: a missing object gives %v", location, err)
 		}
