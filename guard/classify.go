@@ -19,7 +19,7 @@ const (
 	Done Kind = "done"
 	// Refusal is another 3xx, a 4xx or a tool's error.
 	Refusal Kind = "refusal"
-	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 425, 429,
+	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 421, 425, 429,
 	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.
 	SendAgain Kind = "send_again"
 	// FinalFailure is surely the handler's own last word: 501, 505, or the error that a worker returned.
@@ -51,7 +51,8 @@ func KindOfStatus(status int) Kind {
 		return Started
 	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther:
 		return Done
-	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusTooEarly, http.StatusTooManyRequests:
+	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusMisdirectedRequest, http.StatusTooEarly,
+		http.StatusTooManyRequests:
 		return SendAgain
 	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
 		return FinalFailure

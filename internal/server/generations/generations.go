@@ -15,7 +15,6 @@ package generations
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +25,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -194,12 +194,12 @@ func errTaken(r *Record) error {
 		"or use --restore-from to take that cluster's place", r.Cluster)
 }
 
-// withoutSecrets leaves out each address that has a user or a query.
+// withoutSecrets leaves out each address that may hold a secret.
 func withoutSecrets(services []config.ServiceDescription) []config.ServiceDescription {
 	services = slices.Clone(services)
 	for i := range services {
 		for _, address := range []*string{&services[i].Upstream, &services[i].Resolver} {
-			if u, err := url.Parse(*address); err != nil || u.User != nil || u.RawQuery != "" {
+			if secreturl.Hide(*address) != *address {
 				*address = ""
 			}
 		}
