@@ -44,7 +44,7 @@ type Log struct {
 // Open returns the log that state holds, under the prefixes 'y' and 'z'.
 func Open(state store.Reader) *Log {
 	l := &Log{
-		events: store.NewTable[apiv1.AuditEvent](state, eventPrefix, 0).Immutable(),
+		events: store.NewTable[apiv1.AuditEvent](state, eventPrefix, 0),
 		counts: store.NewBytesTable(state, countPrefix, 2),
 	}
 	if stored := l.counts.Get(countKey); stored != nil {

@@ -66,7 +66,7 @@ func BlockSlot(labels map[string]string) ident.Slot { return ident.SlotOf(blockK
 
 func openBlocks(state store.Reader, prefix byte) *blocks {
 	b := &blocks{
-		Table: store.NewTable[pb.BlockRecord](state, prefix, 0).Immutable(), standing: map[label][]*pb.BlockRecord{},
+		Table: store.NewTable[pb.BlockRecord](state, prefix, 0), standing: map[label][]*pb.BlockRecord{},
 	}
 	b.Scan("", func(_ string, block *pb.BlockRecord) bool {
 		b.index(block)

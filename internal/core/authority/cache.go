@@ -19,14 +19,14 @@ const (
 	cachedSmallBytes = 4 << 20
 )
 
-// openRecords returns a table of values that never change once they are stored, and may be large.
+// openRecords returns a table of values that may be large.
 func openRecords[M any, V interface {
 	*M
 	proto.Message
 }](state store.Reader, prefix byte, capacity int) *store.Table[V] {
 	// Decoded, a message takes about twice its encoded size.
 	weigh := func(value V) int { return 2 * proto.Size(value) }
-	return store.NewTable[M, V](state, prefix, capacity).Immutable().Weighed(weigh)
+	return store.NewTable[M, V](state, prefix, capacity).Weighed(weigh)
 }
 
 // weighRoot runs at each change of a record, so it takes a typical size for each shared carrier.

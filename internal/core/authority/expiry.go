@@ -50,7 +50,7 @@ type deadline struct {
 func openExpiries(state store.Reader, prefix byte) *expiries {
 	const degree = 32
 	e := &expiries{
-		Table: store.NewTable[pb.Counter](state, prefix, 0).Immutable(), byRoot: map[ident.Root]int64{},
+		Table: store.NewTable[pb.Counter](state, prefix, 0), byRoot: map[ident.Root]int64{},
 		sorted: btree.NewG(degree, func(a, b deadline) bool { return a.ms < b.ms || a.ms == b.ms && a.root < b.root }),
 	}
 	e.Scan("", func(key string, ms *pb.Counter) bool {

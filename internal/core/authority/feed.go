@@ -49,7 +49,7 @@ func runKey(partition uint32, offset uint64) string {
 }
 
 func openFeeds(state store.Reader, prefix byte) *feeds {
-	fs := &feeds{Table: store.NewTable[pb.Feed](state, prefix, 0).Immutable(), byPartition: map[uint32]*feed{}}
+	fs := &feeds{Table: store.NewTable[pb.Feed](state, prefix, 0), byPartition: map[uint32]*feed{}}
 	fs.Scan("", func(key string, run *pb.Feed) bool {
 		partition := binary.BigEndian.Uint32([]byte(key))
 		f := fs.of(partition)

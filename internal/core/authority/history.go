@@ -34,7 +34,7 @@ type historyIndex struct {
 }
 
 func openHistoryIndex(state store.Reader) historyIndex {
-	return historyIndex{store.NewBytesTable(state, 'l', 0), store.NewTable[pb.Filing](state, 'k', 1).Immutable()}
+	return historyIndex{store.NewBytesTable(state, 'l', 0), store.NewTable[pb.Filing](state, 'k', 1)}
 }
 
 // termsOf returns the hashes of the labels, and of the issuers that are not empty.

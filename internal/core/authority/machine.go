@@ -23,8 +23,6 @@ package authority
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
@@ -110,7 +108,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
 		routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
 		feeds:          openFeeds(state, 'f'),
-		reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
+		reserves:       store.NewTable[pb.Reserve](state, 'q', 1),
 		expiries:       openExpiries(state, 'x'),
 		blocks:         openBlocks(state, blocksPrefix),
 		audit:          audit.Open(state),
@@ -146,7 +144,7 @@ func (m *machine) trim() {
 }
 
 func (m *machine) Checkpoint() store.Checkpoint {
-	m.reserves.Put(reserveKey, proto.CloneOf(m.reserve))
+	m.reserves.Put(reserveKey, m.reserve)
 	all := store.Checkpoints{
 		m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint(),
 	}

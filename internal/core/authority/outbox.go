@@ -42,6 +42,10 @@ func openOutbox(state store.Reader) outbox {
 	if o.Outbox = o.states.Get(outboxKey); o.Outbox == nil {
 		o.Outbox = &pb.Outbox{}
 	}
+	for _, s := range o.Subscriptions {
+		o.queue(s, false).mend()
+		o.queue(s, true).mend()
+	}
 	return o
 }
 
@@ -157,9 +161,13 @@ func (o outbox) takeSent(sent *pb.EventsSent) {
 	}
 	q := o.queue(s, sent.Retries)
 	for next := min(sent.Next, q.Next); q.First < next; q.pop() {
-		if slices.Contains(sent.Failed, q.First) {
+		if slices.Contains(sent.Failed, q.First) && len(q.front()) > 0 {
 			o.queue(s, true).push(q.front())
 		}
+	}
+	// Only a replica whose positions release 0.3.0 damaged can be behind its leader's. It would drop unsent events.
+	if q.Next < sent.Next && q.len() == 0 {
+		q.First, q.Next = sent.Next, sent.Next
 	}
 }
 

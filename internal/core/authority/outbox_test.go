@@ -64,6 +64,50 @@ func TestAnEventStaysUntilItsOwnReceiverHasAcceptedIt(t *testing.T) {
 	}
 }
 
+// restartAround takes a checkpoint, lets the first shard go on, and only then writes it and restarts from it.
+func (g *rig) restartAround(meanwhile func()) {
+	s := g.shards[g.layout.Shards[0].ID]
+	checkpoint := s.machine.Checkpoint()
+	meanwhile()
+	g.want(s.Commit(checkpoint.Write), "")
+	s.open()
+}
+
+func TestACheckpointHasTheBacklogAndTheMarksAsTheyStood(t *testing.T) {
+	g := newRig(t)
+	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+	g.tell(&pb.MarkObserved{Service: "mail", Period: 1})
+	g.restartAround(func() {
+		g.ended("later")
+		g.tell(&pb.MarkObserved{Service: "mail", Period: 1, Ended: true})
+	})
+	g.wantEvents(1, false, eventFinal)
+	if marks := g.shards[g.layout.Shards[0].ID].machine.observed; marks.Endings != 0 {
+		t.Errorf("the marks are %v", marks.ObservedMarks)
+	}
+}
+
+func TestASpanThatWasStoredAheadOfItsEventsIsMended(t *testing.T) {
+	for _, stored := range []*pb.Span{{Next: 5}, {First: 1, Next: 2}, {First: 2, Next: 2}, {First: 7, Next: 9}} {
+		g := newRig(t)
+		g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+		a, b := g.ended("a"), g.ended("b")
+		g.shardOf(a).machine.outbox.find(1).Fresh = stored
+		g.shardOf(a).machine.outbox.save()
+		g.restart()
+		g.wantEvents(1, false, eventFinal, a, b)
+	}
+}
+
+func TestAReplicaTakesTheLaterPositionsOfItsLeader(t *testing.T) {
+	g := newRig(t)
+	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+	g.tell(&pb.EventsSent{Webhook: 1, Next: 10})
+	_, unsent := g.ended("sent"), g.ended("unsent")
+	g.tell(&pb.EventsSent{Webhook: 1, Next: 11})
+	g.wantEvents(1, false, eventFinal, unsent)
+}
+
 func TestARemovedWebhooksEventsAreDeletedAFewAtATime(t *testing.T) {
 	g := newRig(t)
 	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})

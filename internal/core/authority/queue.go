@@ -2,6 +2,7 @@ package authority
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -29,6 +30,18 @@ func (q queue) firstKeys(limit uint64) []string {
 		keys[i] = q.key(q.First + uint64(i))
 	}
 	return keys
+}
+
+// mend makes the span fit the stored items. Release 0.3.0 could store a webhook's span as it was some entries
+// after the checkpoint. Positions that have no item may be left.
+func (q queue) mend() {
+	has := func(position uint64) bool { return q.items.Has(q.key(position)) }
+	if !has(q.First-1) && (q.len() == 0 || has(q.First) && has(q.Next-1)) {
+		return
+	}
+	if keys := q.items.Keys(q.name, "", math.MaxInt)(); len(keys) > 0 {
+		q.First, q.Next = binary.BigEndian.Uint64([]byte(keys[0])), binary.BigEndian.Uint64([]byte(keys[len(keys)-1]))+1
+	}
 }
 
 func (q queue) front() []byte { return q.items.Get(q.key(q.First)) }

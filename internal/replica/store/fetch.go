@@ -14,7 +14,7 @@ type Fetch struct{ Read, Keep func() }
 func (t *Table[V]) Fetch(fetches []Fetch, keys ...string) []Fetch {
 	var cells []*cell[V]
 	for _, key := range keys {
-		if t.cached(key) == nil {
+		if !t.inMemory(key) {
 			cells = append(cells, &cell[V]{key: strings.Clone(key)})
 		}
 	}
@@ -32,13 +32,21 @@ func (t *Table[V]) Fetch(fetches []Fetch, keys ...string) []Fetch {
 		Keep: func() {
 			// A key that was written meanwhile is still in memory.
 			for _, c := range cells {
-				if t.cached(c.key) == nil {
+				if !t.inMemory(c.key) {
 					c.weight = t.weightOf(c)
 					t.remember(c)
 				}
 			}
 		},
 	})
+}
+
+func (t *Table[V]) inMemory(key string) bool {
+	if t.cached(key) != nil {
+		return true
+	}
+	_, found := t.unwritten(key)
+	return found
 }
 
 // GetOr is Get for a caller that may have a stored value at hand. Known returns it, or false to have it read.
@@ -59,13 +67,9 @@ func (t *Table[V]) GetOr(key string, known func() (V, bool)) V {
 // Keys returns a function for any goroutine, under the rule of a Fetch. That returns, without the prefix
 // and in order, the first keys that have the prefix and then follow after. Some may have been deleted.
 func (t *Table[V]) Keys(prefix, after string, limit int) func() []string {
-	var keys []string
-	for _, cells := range []map[string]*cell[V]{t.dirty, t.frozen} {
-		for key := range cells {
-			if rest, has := strings.CutPrefix(key, prefix); has && rest > after {
-				keys = append(keys, rest)
-			}
-		}
+	keys := t.unwrittenKeys(prefix, prefix+after)
+	for i, key := range keys {
+		keys[i] = key[len(prefix):]
 	}
 	return func() []string {
 		unwritten := len(keys)

@@ -1,5 +1,7 @@
 package store
 
+import "slices"
+
 // Prefix returns the first byte of the table's keys in the store.
 func (t *Table[V]) Prefix() byte { return t.prefix[0] }
 
@@ -10,20 +12,12 @@ func (t *Table[V]) Observe(observer func(key string, value []byte, present bool)
 
 // Repeat tells the observer of a key's present value. It caches nothing.
 func (t *Table[V]) Repeat(key string) {
-	if c := t.unwritten(key); c != nil {
-		t.report(c)
+	if c := t.recent[key]; c != nil && c.changed {
+		t.observer(key, t.encodeCell(c), c.present)
 		return
 	}
-	value, found := t.state.Get([]byte(t.prefix + key))
-	t.observer(key, value, found)
-}
-
-func (t *Table[V]) report(c *cell[V]) {
-	var value []byte
-	if c.present {
-		value = t.encode(c.value)
-	}
-	t.observer(c.key, value, c.present)
+	value, present := t.encoded(key)
+	t.observer(key, slices.Clone(value), present)
 }
 
 // Prefix returns the first byte of the values' keys in the store.

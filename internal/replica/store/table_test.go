@@ -16,17 +16,23 @@ import (
 
 // A table must act like a map whatever is cached, frozen or stored.
 func TestTableActsLikeAMap(t *testing.T) {
+	t.Run("small cache", func(t *testing.T) { compareWithMap(t, 20, 2, 1) })
+	t.Run("many changes between checkpoints", func(t *testing.T) { compareWithMap(t, 200, 150, 60) })
+}
+
+func compareWithMap(t *testing.T, keys, capacity, stageEvery int) {
 	db, err := store.NewMemory().Open("state")
 	if err != nil {
 		t.Fatal(err)
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	table, neighbour, want := store.NewBytesTable(db, 't', 2), store.NewBytesTable(db, 'u', 2), map[string]string{}
+	table, neighbour := store.NewBytesTable(db, 't', capacity), store.NewBytesTable(db, 'u', 2)
+	want := map[string]string{}
 	neighbour.Put("5", []byte("not ours"))
 	// A checkpoint advances one stage at a time, between other operations.
 	checkpoint, stage := store.Checkpoint(nil), 0
 	for step := range 20_000 {
-		key := fmt.Sprint(random.IntN(20))
+		key := fmt.Sprint(random.IntN(keys))
 		switch random.IntN(6) {
 		case 0:
 			want[key] = fmt.Sprint(step)
@@ -35,6 +41,9 @@ func TestTableActsLikeAMap(t *testing.T) {
 			delete(want, key)
 			table.Delete(key)
 		case 2:
+			if step%stageEvery != 0 {
+				break
+			}
 			stage = (stage + 1) % 3
 			switch stage {
 			case 1:
@@ -107,6 +116,25 @@ func TestACheckpointIgnoresLaterChangesInPlace(t *testing.T) {
 				t.Fatalf("round %d: key %d is stored as %d, and is now %d", round, i, was, is)
 			}
 		}
+	}
+}
+
+// Neither a message nor bytes that their owner keeps can reach a checkpoint that has begun.
+func TestACheckpointIgnoresChangesToAKeptValue(t *testing.T) {
+	db := opened(t, store.NewMemory(), "state")
+	messages, raw := store.NewTable[wrapperspb.Int64Value](db, 'm', 8), store.NewBytesTable(db, 'r', 8)
+	message, data := wrapperspb.Int64(1), []byte{1}
+	messages.Put("kept", message)
+	messages.Put("empty", &wrapperspb.Int64Value{})
+	raw.Put("kept", data)
+	checkpoint := store.Checkpoints{messages.Checkpoint(), raw.Checkpoint()}
+	message.Value, data[0] = 2, 2
+	if err := db.Commit(checkpoint.Write); err != nil {
+		t.Fatal(err)
+	}
+	messages, raw = store.NewTable[wrapperspb.Int64Value](db, 'm', 8), store.NewBytesTable(db, 'r', 8)
+	if m, b := messages.Get("kept"), raw.Get("kept"); m.Value != 1 || b[0] != 1 || !messages.Has("empty") {
+		t.Errorf("the checkpoint has %v and %v, and the empty message: %v", m, b, messages.Has("empty"))
 	}
 }
 

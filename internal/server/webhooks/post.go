@@ -82,6 +82,9 @@ func render(cluster string, encoded []byte) (id string, body []byte, err error) 
 
 // post makes one attempt, with a signature by each secret.
 func (s *Sender) post(ctx context.Context, to string, secrets []*standard.Webhook, cluster string, event []byte) error {
+	if len(event) == 0 {
+		return nil // Release 0.3.0 could leave a gap in a queue.
+	}
 	id, body, err := render(cluster, event)
 	request, requestErr := http.NewRequestWithContext(ctx, http.MethodPost, to, bytes.NewReader(body))
 	if err := cmp.Or(err, requestErr); err != nil {
