@@ -1,19 +1,22 @@
 import base64
 import unittest
+from http import HTTPStatus
 from typing import Any
 
 from support import TOKEN, vectors
 
-from rootfence import Guard, Result, is_read_method, kind_of_status
+from rootfence import Error, Guard, Result, is_read_method, kind_of_status
 from rootfence._classify import classify
 from rootfence._messages import upstream_key
 
 VECTORS = vectors("classify.json")
 
 
-def settlement_of(result: Result, read: bool, declarations: object) -> dict[str, Any]:
+def settlement_of(
+    result: Result, read: bool, declarations: object, into: dict[str, Any] | None = None
+) -> dict[str, Any]:
     """Return the Settle request that a guard sends for an act's result."""
-    settled: dict[str, Any] = {}
+    settled = {} if into is None else into
 
     def sink(method: str, request: dict[str, Any]) -> dict[str, Any]:
         if method != "Settle":
@@ -49,9 +52,17 @@ class ClassifyTest(unittest.TestCase):
                 )
 
     def test_a_status_alone_gives_the_kind(self) -> None:
-        statuses: list[Any] = [0, 201, 404, 429, 500, "500"]
+        statuses = [0, 201, 404, 429, 500]
         outcomes = [settlement_of(Result(status=status), False, None)["outcome"] for status in statuses]
-        self.assertEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open", "open"])
+        self.assertEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open"])
+
+    def test_a_status_out_of_its_place_leaves_the_permit_open(self) -> None:
+        slips: list[Any] = [("{}", 202), ("{}", HTTPStatus.ACCEPTED), ("{}", "", "202"), ("{}", "", None)]
+        for fields in slips:
+            settled: dict[str, Any] = {}
+            with self.subTest(fields), self.assertRaisesRegex(Error, r"OUTCOME_UNKNOWN.*status=\.\.\."):
+                settlement_of(Result(*fields), False, None, settled)
+            self.assertEqual(settled["outcome"], "open")
 
     def test_upstream_keys(self) -> None:
         for v in VECTORS["upstreamKeys"]:

@@ -180,7 +180,7 @@ export class Guard {
     let thrown: { error: unknown } | undefined;
     const stopPulse = this.#pulse(permit);
     try {
-      result = (await act(attempt)) ?? undefined;
+      result = (await act(attempt)) as Result | undefined;
     } catch (error) {
       thrown = { error };
     }
@@ -193,6 +193,8 @@ export class Guard {
         "wait for the whole answer, and return { body, status } with the body as bytes or text";
       throw failure("OUTCOME_UNKNOWN", staysOpen, new TypeError(advice));
     }
+    const slip = result && slipIn(result);
+    if (slip) [result, thrown] = [undefined, { error: slip }];
 
     const seen = thrown ? observeError(thrown.error) : observeResult(result);
     const verdict = classify({ ...seen, read }, declarations);
@@ -265,8 +267,19 @@ function observeError(error: unknown): Observation {
   return { kind: error instanceof ResultLost ? "final_failure" : "no_answer" };
 }
 
+/** Finds a Result that may be an answer's own JSON, such as a 202's `{}`, or whose status was read wrongly. */
+function slipIn(result: Result): TypeError | undefined {
+  const saysNothing = Object.values(result).every((value) => value === undefined || value === null);
+  const hasBadStatus = "status" in result && !Number.isInteger(result.status);
+  const hasBadReference = typeof (result.externalRef ?? "") !== "string";
+  if (!saysNothing && !hasBadStatus && !hasBadReference) return undefined;
+  return new TypeError(
+    "act returned an object that does not say how the upstream answered; " +
+      "return { body, status }, with the status as a number and any externalRef as text",
+  );
+}
+
 function observeResult({ kind, status = 0 }: Result = {}): Observation {
-  if (!Number.isInteger(status)) return { kind: "no_answer" };
   return { kind: kind ?? (status ? kindOfStatus(status) : "done"), status };
 }
 

@@ -116,7 +116,8 @@ function isData(value: unknown): value is Uint8Array | string {
 }
 
 /** Refuses what only looks like a Result, such as a Response, whose other fields may say that the work goes on. */
-export function isResult(value: object): boolean {
+export function isResult(value: object | null): boolean {
+  if (value === null) return false;
   const { body, externalRef: _ref, status: _status, kind: _kind, ...others } = value as Result;
   const plain = [Object.prototype, null].includes(Object.getPrototypeOf(value));
   return plain && Object.keys(others).length === 0 && isData(body ?? "");

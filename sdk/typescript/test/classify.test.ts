@@ -9,11 +9,10 @@ import { token, vectors } from "./support.js";
 const { statuses, readMethods, otherMethods, cases, upstreamKeys } = vectors("classify.json");
 
 /** Returns the Settle request that a guard sends for an act's result. */
-async function settlementOf(result: Result, read: boolean, declarations: unknown): Promise<Json> {
-  let settled: Json = {};
+async function settlementOf(result: Result, read: boolean, declarations: unknown, settled: Json = {}): Promise<Json> {
   const sink: Sink = async (method, request) => {
     if (method !== "Settle") return { permit: "p1", attemptId: "a1", declarations, proceed: true };
-    settled = request;
+    Object.assign(settled, request);
     return { receipt: { id: "mail.0-1", outcome: "committed" } };
   };
   await new Guard("mail", sink).run({ token, key: "k", read }, () => result);
@@ -40,9 +39,19 @@ for (const { name, seen, declarations, want } of cases) {
 }
 
 test("a status alone gives the kind", async () => {
-  const results = [0, 201, 404, 429, 500, "500" as never].map((status) => settlementOf({ status }, false, null));
+  const results = [0, 201, 404, 429, 500].map((status) => settlementOf({ status }, false, null));
   const outcomes = (await Promise.all(results)).map(({ outcome }) => outcome);
-  assert.deepEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open", "open"]);
+  assert.deepEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open"]);
+});
+
+test("an answer's own JSON, or a status that was read wrongly, leaves the permit open", async () => {
+  const slips = [{}, { body: null }, { status: "queued" }, { body: "{}", status: undefined }, { externalRef: 202 }];
+  for (const slip of slips) {
+    const settled: Json = {};
+    await assert.rejects(settlementOf(slip as Result, false, null, settled), /return \{ body, status \}/);
+    assert.equal(settled.outcome, "open");
+  }
+  await assert.rejects(settlementOf(null as never, false, null), { reason: "OUTCOME_UNKNOWN" });
 });
 
 test("upstream keys", () => {

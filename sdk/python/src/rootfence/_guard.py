@@ -202,6 +202,8 @@ class Guard:
                 "wait for the whole answer, and return Result(body, status=...) with the body as bytes or text"
             )
             raise _failure("OUTCOME_UNKNOWN", stays_open, foreign) from foreign
+        if result is not None and (slip := _slip_in(result)):
+            result, raised = None, slip
 
         verdict = classify(*_observe(result, raised), read, admitted.get("declarations") or {})
         if result and verdict.same_key != "first_answer":
@@ -245,6 +247,17 @@ def _is_understood(result: object) -> bool:
     return result is None or (isinstance(result, Result) and isinstance(result.body, bytes | bytearray | str))
 
 
+def _slip_in(result: Result) -> TypeError | None:
+    """Find a status that is out of its place, and so would be taken for none: Result(body, 202) sets external_ref."""
+    ref: object = result.external_ref
+    if isinstance(result.status, int) and isinstance(ref, str | None):
+        return None
+    return TypeError(
+        f"act returned a Result with external_ref={ref!r:.60} and status={result.status!r:.60}; "
+        "write Result(body, status=...), with the status as an int and any external_ref as text"
+    )
+
+
 def _observe(result: Result | None, raised: Exception | None) -> tuple[str, int]:
     """Return the kind and the status of what an act returned or raised."""
     if isinstance(raised, NotDone):
@@ -255,8 +268,6 @@ def _observe(result: Result | None, raised: Exception | None) -> tuple[str, int]
         return "no_answer", 0
     if result is None:
         return "done", 0
-    if not isinstance(result.status, int):
-        return "no_answer", 0
     status = int(result.status)
     return result.kind or (kind_of_status(status) if status else "done"), status
 
