@@ -2,22 +2,51 @@ package temporalguard
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
+	"go.temporal.io/sdk/activity"
 	"go.temporal.io/sdk/interceptor"
 	"go.temporal.io/sdk/temporal"
 
 	"github.com/rootfence/rootfence/reason"
 )
 
-type tokenKey struct{}
+// noToken is refused by every service, also by one that lets calls without a token pass.
+const noToken = "this root's manifest is full"
+
+// carrier is what a running activity knows of its own.
+type carrier struct {
+	token, name string
+	// asked is set once the activity has taken its token.
+	asked atomic.Bool
+}
+
+type carrierKey struct{}
 
 // Token returns the token of the running activity, whose attempts all have the same carrier.
-// It is empty, and so refused by every service, if the workflow was started without WithParent.
+// It is empty if the activity is exempt, or its workflow was started without WithParent.
 func Token(ctx context.Context) string {
-	text, _ := ctx.Value(tokenKey{}).(string)
-	return text
+	c, ok := ctx.Value(carrierKey{}).(*carrier)
+	if !ok {
+		return ""
+	}
+	c.asked.Store(true)
+	return c.token
+}
+
+// Key returns the key for one of the running activity's effects. All its attempts get the same, and no other activity
+// does. With a constant key, an upstream would take two activities that send the same request for one.
+func Key(ctx context.Context, name string) string {
+	c, ok := ctx.Value(carrierKey{}).(*carrier)
+	if !ok {
+		return name
+	}
+	digest := sha256.Sum256([]byte(c.name))
+	return fmt.Sprintf("%s-%x", name, digest[:16])
 }
 
 // InterceptActivity implements Temporal's interface.
@@ -37,7 +66,7 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 	if err != nil {
 		return nil, err
 	}
-	if l == nil {
+	if l == nil || l.Wait == 0 && slices.Contains(a.fence.Exempt, activity.GetInfo(ctx).ActivityType.Name) {
 		return a.Next.ExecuteActivity(ctx, in)
 	}
 	text, err := a.fence.workflowToken(ctx, *l)
@@ -59,15 +88,27 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 		}
 		return nil, err
 	}
-	var result any
-	if err == nil {
-		result, err = a.Next.ExecuteActivity(context.WithValue(ctx, tokenKey{}, text), in)
+	c := &carrier{token: text, name: l.Activity}
+	full := errors.Is(err, reason.TooLarge)
+	if full {
+		// The root is live, and an activity that takes no token needs no place in its manifest.
+		c.token = noToken
+	} else if err != nil {
+		return nil, endRetries(err)
 	}
-	// SUSPENDED ends Temporal's retries too, since the workflow waits it out without spending attempts.
-	for _, stop := range []reason.Reason{reason.Revoked, reason.Suspended} {
+	result, runErr := a.Next.ExecuteActivity(context.WithValue(ctx, carrierKey{}, c), in)
+	if full && c.asked.Load() {
+		return nil, temporal.NewNonRetryableApplicationError(err.Error(), string(reason.TooLarge), nil)
+	}
+	return result, endRetries(runErr)
+}
+
+// endRetries marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts.
+func endRetries(err error) error {
+	for _, stop := range []reason.Reason{reason.Revoked, reason.Suspended, reason.TooLarge} {
 		if errors.Is(err, stop) {
-			return nil, temporal.NewNonRetryableApplicationError(err.Error(), string(stop), nil)
+			return temporal.NewNonRetryableApplicationError(err.Error(), string(stop), nil)
 		}
 	}
-	return result, err
+	return err
 }

@@ -92,7 +92,7 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 	return err
 }
 
-// tokenOf reads the header that the run was started with. That also spawns a child that has had no activity yet.
+// tokenOf reads the header that the run was started with.
 func (s *sweeper) tokenOf(ctx context.Context, r run) (string, error) {
 	events := s.temporal.GetWorkflowHistory(ctx, r.workflowID, r.runID, false,
 		enumspb.HISTORY_EVENT_FILTER_TYPE_ALL_EVENT)

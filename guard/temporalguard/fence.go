@@ -1,8 +1,8 @@
 // Package temporalguard makes Temporal's workflows and activities carriers.
 //
-// A workflow's header holds one sealed token and the names of the carriers below it. Workflow code only copies and
-// extends that header, so it calls nothing, holds no secret and replays as it ran. Carriers are spawned by name where a
-// token is needed, and spawning a name again gives the same carrier.
+// A workflow's header holds its own token, sealed, so it outlives its parent's root once it is rebound. Workflow code
+// only passes headers on, so it holds no secret and replays as it ran. An activity's carrier is spawned by name when it
+// runs, and spawning a name again gives the same carrier.
 //
 // The package admits no effect by itself: an activity passes its Token to the services that it calls.
 package temporalguard
@@ -28,6 +28,10 @@ const minSecret = 32
 // Fence is an interceptor for a Temporal client, and so for the workers that are made from that client.
 type Fence struct {
 	interceptor.InterceptorBase
+	// Exempt lists the types of activity that get no token, and run after a revoke too, such as a compensation.
+	// Set it before a worker starts.
+	Exempt []string
+
 	client *client.Client
 	// ciphers has one cipher for each secret. The first seals.
 	ciphers []cipher.AEAD

@@ -34,7 +34,8 @@ const (
 type lineage struct {
 	// Sealed is the token of the first workflow: a nonce, then AES-256-GCM's output.
 	Sealed []byte `json:"sealed"`
-	// Workflows has the ids from that workflow down to this one.
+	// Workflows has the ids from that workflow down to this one. There are several only for a child that was refused
+	// a carrier, or that a release before 0.4.0 started.
 	Workflows []string `json:"workflows"`
 	// Activity names an activity's carrier under the last workflow's.
 	Activity string `json:"activity,omitempty"`
@@ -65,7 +66,7 @@ func (l lineage) write(h header) {
 	}
 }
 
-// at returns the lineage of the workflow that was started with l. A child is given its parent's, and adds itself.
+// at returns the lineage of the workflow that was started with l. A child that is given its parent's adds itself.
 // A run that continues or retries another has the same id, and so the same carrier.
 func (l lineage) at(workflowID string) lineage {
 	if l.Workflows[len(l.Workflows)-1] != workflowID {

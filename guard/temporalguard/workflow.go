@@ -13,10 +13,10 @@ import (
 )
 
 // InterceptWorkflow implements Temporal's interface.
-func (*Fence) InterceptWorkflow(
+func (f *Fence) InterceptWorkflow(
 	_ workflow.Context, next interceptor.WorkflowInboundInterceptor,
 ) interceptor.WorkflowInboundInterceptor {
-	return &workflowRunner{WorkflowInboundInterceptorBase: interceptor.WorkflowInboundInterceptorBase{Next: next}}
+	return &workflowRunner{interceptor.WorkflowInboundInterceptorBase{Next: next}, workflowCalls{fence: f}}
 }
 
 type workflowRunner struct {
@@ -44,19 +44,11 @@ func (w *workflowRunner) ExecuteWorkflow(ctx workflow.Context, in *interceptor.E
 // replay of running workflows.
 type workflowCalls struct {
 	interceptor.WorkflowOutboundInterceptorBase
+	fence *Fence
 	// lineage is nil in a workflow that was started without a parent.
 	lineage *lineage
-	// activities counts those of this run. Temporal's own ids can be chosen, and used again.
-	activities int
-}
-
-func (c *workflowCalls) ExecuteChildWorkflow(
-	ctx workflow.Context, name string, args ...any,
-) workflow.ChildWorkflowFuture {
-	if c.lineage != nil {
-		c.lineage.write(interceptor.WorkflowHeader(ctx))
-	}
-	return c.Next.ExecuteChildWorkflow(ctx, name, args...)
+	// These count those of this run. Temporal's own ids can be chosen, and used again.
+	activities, children int
 }
 
 func (c *workflowCalls) NewContinueAsNewError(ctx workflow.Context, fn any, args ...any) error {
@@ -101,7 +93,7 @@ func (c *workflowCalls) ExecuteActivity(ctx workflow.Context, name string, args 
 
 // ExecuteLocalActivity waits out a suspension with timers, since the server does not retry local activities.
 func (c *workflowCalls) ExecuteLocalActivity(ctx workflow.Context, name string, args ...any) workflow.Future {
-	if c.lineage == nil {
+	if c.lineage == nil || ctx.Value(ownActivityKey{}) != nil {
 		return c.Next.ExecuteLocalActivity(ctx, name, args...)
 	}
 	l := c.nextActivity(ctx, name)
@@ -115,9 +107,13 @@ func (c *workflowCalls) ExecuteLocalActivity(ctx workflow.Context, name string, 
 func (c *workflowCalls) nextActivity(ctx workflow.Context, name string) lineage {
 	c.activities++
 	l := *c.lineage
-	l.Activity = fmt.Sprintf("%s %s/%d", name, workflow.GetInfo(ctx).OriginalRunID, c.activities)
+	l.Activity = fmt.Sprintf("%s %s/%d", name, runID(ctx), c.activities)
 	return l
 }
+
+// runID changes at a reset, so what a workflow does again after one has new carriers, and is no replay.
+// It must therefore reach a command only through a header, which no replay compares, or through a recorded result.
+func runID(ctx workflow.Context) string { return workflow.GetInfo(ctx).WorkflowExecution.RunID }
 
 // untilResumed runs an activity at once, and again for as long as it fails with SUSPENDED. In between come a pause and
 // then wait, unless that is nil. Without the pause, another root's SUSPENDED would fill the history within minutes.

@@ -1,41 +1,79 @@
 // Gives an activity its token, and tells Temporal what a refusal means.
 import { AsyncLocalStorage } from "node:async_hooks";
+import { createHash } from "node:crypto";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
 import { type Carriers, reasonAmong } from "./carriers.js";
-import { readLineage } from "./lineage.js";
+import { type Lineage, readLineage } from "./lineage.js";
 
-const running = new AsyncLocalStorage<string>();
+/** The running activity's carrier. Its token is an error if the manifest had no room for it. */
+const running = new AsyncLocalStorage<{ token: string | Error; name: string } | undefined>();
 
 /**
- * Returns the token of the running activity, whose attempts all have the same carrier.
- * It is empty, and so refused by every service, if the workflow was started outside withParent.
+ * Returns the token of the running activity, whose attempts all have the same carrier. It is empty if the activity is
+ * exempt, or its workflow was started outside withParent. It throws TOO_LARGE if the root's manifest is full.
  */
 export function activityToken(): string {
-  return running.getStore() ?? "";
+  const token = running.getStore()?.token ?? "";
+  if (token instanceof Error) throw token;
+  return token;
 }
 
-export function activityInterceptor(carriers: Carriers): ActivityInboundCallsInterceptor {
+/**
+ * Returns the key for one of the running activity's effects. All its attempts get the same, and no other activity
+ * does. With a constant key, an upstream would take two activities that send the same request for one.
+ */
+export function activityKey(name: string): string {
+  const carrier = running.getStore();
+  return carrier ? `${name}-${createHash("sha256").update(carrier.name).digest("hex").slice(0, 32)}` : name;
+}
+
+export function activityInterceptor(carriers: Carriers, exempt: boolean): ActivityInboundCallsInterceptor {
   return {
     async execute(input, next) {
       const lineage = readLineage(input.headers);
-      if (!lineage) return running.run("", next, input);
+      if (!lineage || (exempt && !lineage.wait)) return running.run(undefined, next, input);
+      const name = lineage.activity ?? "";
+      const spawned = carriers.workflowToken(lineage).then((parent) => carriers.spawn(parent, name, "job"));
+      if (lineage.wait) return awaitResume(carriers, spawned, lineage.wait);
       try {
-        const token = await carriers.spawn(await carriers.workflowToken(lineage), lineage.activity ?? "", "job");
-        if (!lineage.wait) return await running.run(token, next, input);
-        // Only a new name is refused under a suspension.
-        await carriers.spawn(token, `resumed ${lineage.wait}`, "call");
-        return undefined;
+        const token = await spawned.catch((error) => {
+          // The root is live, and an activity that takes no token needs no place in its manifest.
+          if (reasonAmong(error, "TOO_LARGE")) return error as Error;
+          throw error;
+        });
+        return await running.run({ token, name }, next, input);
       } catch (error) {
-        // After a revoke too the activity runs again, and learns what became of its earlier effects.
-        if (lineage.wait && reasonAmong(error, "REVOKED", "TOO_LARGE")) return undefined;
-        const type = reasonAmong(error, "REVOKED", "SUSPENDED");
-        if (!type) throw error;
-        const { message } = error as Error;
-        if (lineage.wait) throw ApplicationFailure.create({ message, type, category: "BENIGN" });
-        // SUSPENDED ends Temporal's retries too, since the workflow waits it out without spending attempts.
-        throw ApplicationFailure.nonRetryable(message, type);
+        throw endingRetries(error);
       }
     },
   };
+}
+
+/** Fails for as long as the root is suspended. */
+async function awaitResume(carriers: Carriers, token: Promise<string>, waits: number): Promise<undefined> {
+  try {
+    // Only a new name is refused under a suspension.
+    await carriers.spawn(await token, `resumed ${waits}`, "call");
+  } catch (error) {
+    // After a revoke too the activity runs again, and learns what became of its earlier effects.
+    if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return;
+    if (!reasonAmong(error, "SUSPENDED")) throw error;
+    throw ApplicationFailure.create({ message: (error as Error).message, type: "SUSPENDED", category: "BENIGN" });
+  }
+}
+
+/** The local activity that returns a child's own lineage. */
+export function spawnChild(carriers: Carriers, child: Lineage): Promise<Lineage> {
+  return carriers.startChild(child).catch((error) => {
+    // The child starts with no carrier, and its activities meet the same refusal.
+    if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return child;
+    throw endingRetries(error);
+  });
+}
+
+/** Marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts. */
+function endingRetries(error: unknown): unknown {
+  const type = reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
+  return type ? ApplicationFailure.nonRetryable((error as Error).message, type) : error;
 }

@@ -51,7 +51,7 @@ export class Sweeper {
     }
   }
 
-  /** Reads the header that the run was started with. That also spawns a child that has had no activity yet. */
+  /** Reads the header that the run was started with. */
   async #tokenOf({ workflowId, runId }: Run): Promise<string> {
     const { history } = await this.#temporal.workflowService.getWorkflowExecutionHistory({
       namespace: this.#temporal.options.namespace,

@@ -20,7 +20,15 @@ export class Carriers {
 
   /** Spawns a workflow's carrier, so that the parent's own token never reaches Temporal. */
   async start(parent: string, workflowId: string, services?: readonly string[]): Promise<Lineage> {
-    const token = await this.spawn(parent, workflowId, "task", services);
+    return this.#seal(await this.spawn(parent, workflowId, "task", services), workflowId);
+  }
+
+  /** Spawns the carrier of the last workflow, and returns a lineage with its own token. */
+  async startChild(child: Lineage): Promise<Lineage> {
+    return this.#seal(await this.workflowToken(child), child.workflows.at(-1) ?? "");
+  }
+
+  #seal(token: string, workflowId: string): Lineage {
     const nonce = randomBytes(nonceBytes);
     const cipher = createCipheriv("aes-256-gcm", this.#keys[0], nonce);
     const sealed = Buffer.concat([nonce, cipher.update(token), cipher.final(), cipher.getAuthTag()]);

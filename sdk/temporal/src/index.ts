@@ -1,13 +1,14 @@
 /**
  * Makes Temporal's workflows and activities carriers.
  *
- * A workflow's header holds one sealed token and the names of the carriers below it. Workflow code only copies and
- * extends that header, so it calls nothing, holds no secret and replays as it ran. The package admits no effect by
- * itself: an activity passes its activityToken to the services that it calls.
+ * A workflow's header holds its own token, sealed, so it outlives its parent's root once it is rebound. Workflow code
+ * only passes headers on, so it holds no secret and replays as it ran. The package admits no effect by itself: an
+ * activity passes its activityToken to the services that it calls.
  */
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import type { Context as ActivityContext } from "@temporalio/activity";
 import type {
   ClientOptions,
   ClientPlugin,
@@ -18,12 +19,12 @@ import type {
 } from "@temporalio/client";
 import type { BundleOptions, BundlerPlugin, WorkerOptions, WorkerPlugin } from "@temporalio/worker";
 import { type Client, RootfenceError } from "rootfence";
-import { activityInterceptor } from "./activity.js";
+import { activityInterceptor, spawnChild } from "./activity.js";
 import { Sweeper } from "./cancel.js";
 import { Carriers } from "./carriers.js";
-import { withLineage } from "./lineage.js";
+import { type Lineage, spawnChildType, withLineage } from "./lineage.js";
 
-export { activityToken } from "./activity.js";
+export { activityKey, activityToken } from "./activity.js";
 
 /** If you bundle workflows ahead of time, put this first in `workflowInterceptorModules`. */
 export const workflowInterceptorModule: string = fileURLToPath(new URL("workflow.js", import.meta.url));
@@ -46,6 +47,8 @@ export function withParent<T>(parent: Parent, start: () => T): T {
 /** A plugin for Temporal's clients and workers. */
 export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
   readonly name = "rootfence";
+  /** The types of activity that get no token, and run after a revoke too, such as a compensation. */
+  exempt: readonly string[] = [];
   readonly #carriers: Carriers;
 
   /**
@@ -77,10 +80,19 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
   }
 
   configureWorker(options: WorkerOptions): WorkerOptions {
-    const inbound = activityInterceptor(this.#carriers);
-    const activity = [...(options.interceptors?.activity ?? []), () => ({ inbound })];
+    const intercept = ({ info }: ActivityContext) => ({
+      inbound: activityInterceptor(this.#carriers, this.exempt.includes(info.activityType)),
+    });
+    const activity = [...(options.interceptors?.activity ?? []), intercept];
     const client = this.#clientInterceptors(options.interceptors?.client);
-    return { ...options, interceptors: { ...options.interceptors, activity, client } };
+    const given = options.activities ?? {};
+    return {
+      ...options,
+      activities: { ...given, [spawnChildType]: (child: Lineage) => spawnChild(this.#carriers, child) },
+      // A worker with no activities of its own must not begin to take its task queue's.
+      enableNonLocalActivities: Object.keys(given).length > 0 && options.enableNonLocalActivities !== false,
+      interceptors: { ...options.interceptors, activity, client },
+    };
   }
 
   configureBundler(options: BundleOptions): BundleOptions {

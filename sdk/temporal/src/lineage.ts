@@ -4,10 +4,16 @@ import { ApplicationFailure, defaultPayloadConverter, type Headers } from "@temp
 
 const headerName = "rootfence";
 
+/** The type of the local activity that gives a child its carrier. It is in histories, and a replay compares it. */
+export const spawnChildType = "rootfenceSpawnChild";
+
 export interface Lineage {
   /** The token of the first workflow, in base64: a nonce, then AES-256-GCM's output. */
   sealed: string;
-  /** The ids from that workflow down to this one. */
+  /**
+   * The ids from that workflow down to this one. There are several only for a child that was refused a carrier, or
+   * that a release before 0.4.0 started.
+   */
   workflows: string[];
   /** The name of an activity's carrier under the last workflow's. */
   activity?: string;
@@ -33,7 +39,7 @@ export function withLineage(headers: Headers, lineage: Lineage | undefined): Hea
 }
 
 /**
- * Returns the lineage of the workflow that was started with this one. A child is given its parent's, and adds itself.
+ * Returns the lineage of the workflow that was started with this one. A child that is given its parent's adds itself.
  * A run that continues or retries another has the same id, and so the same carrier.
  */
 export function lineageAt(lineage: Lineage, workflowId: string): Lineage {

@@ -6,6 +6,7 @@ import {
   ApplicationFailure,
   type Headers,
   LocalActivityDoBackoff,
+  patched,
   scheduleActivity,
   scheduleLocalActivity,
   sleep,
@@ -13,7 +14,7 @@ import {
   type WorkflowOutboundCallsInterceptor,
   workflowInfo,
 } from "@temporalio/workflow";
-import { type Lineage, lineageAt, readLineage, withLineage } from "./lineage.js";
+import { type Lineage, lineageAt, readLineage, spawnChildType, withLineage } from "./lineage.js";
 
 /** Temporal calls this once for each run. */
 export function interceptors(): WorkflowInterceptors {
@@ -30,7 +31,8 @@ export function interceptors(): WorkflowInterceptors {
 
   function nextActivity(type: string): Lineage | undefined {
     const own = ownLineage();
-    return own && { ...own, activity: `${type} ${workflowInfo().originalExecutionRunId}/${++activities}` };
+    // The run's id changes at a reset, so what a workflow does again after one has new carriers, and is no replay.
+    return own && { ...own, activity: `${type} ${workflowInfo().runId}/${++activities}` };
   }
 
   function marked(args: unknown[], lineage: Lineage): unknown[] {
@@ -40,7 +42,17 @@ export function interceptors(): WorkflowInterceptors {
   }
 
   const outbound: WorkflowOutboundCallsInterceptor = {
-    startChildWorkflowExecution: (input, next) => next({ ...input, headers: withLineage(input.headers, ownLineage()) }),
+    // The child's carrier is spawned first, so that each of its runs finds its own token in its header.
+    startChildWorkflowExecution(input, next) {
+      const start = (lineage?: Lineage) => next({ ...input, headers: withLineage(input.headers, lineage) });
+      const own = ownLineage();
+      // Earlier histories lack the spawn.
+      if (!own || !patched("rootfence-child-token")) return start(own);
+      const child = lineageAt(own, input.options.workflowId ?? "");
+      const options = { startToCloseTimeout: "1m", retry: { maximumInterval: "1m" } } as const;
+      const spawn = () => scheduleLocalActivity(spawnChildType, [child], options);
+      return untilResumed(spawn(), spawn).then((lineage) => start(lineage as Lineage));
+    },
     continueAsNew: (input, next) => next({ ...input, headers: withLineage(input.headers, ownLineage()) }),
 
     // A suspension is waited out with a second activity of the same type, which the worker does not run.
@@ -67,6 +79,7 @@ export function interceptors(): WorkflowInterceptors {
     // The server does not retry local activities, so these wait with timers.
     scheduleLocalActivity(input, next) {
       const { activityType, args, options, typeInfo } = input;
+      if (activityType === spawnChildType) return next(input);
       const lineage = known.get(args) ?? known.get(input.originalScheduleTime ?? args) ?? nextActivity(activityType);
       const first = next({ ...input, headers: withLineage(input.headers, lineage) });
       if (!lineage || known.has(args)) return first;

@@ -9,7 +9,7 @@ interface Step {
   shielded?: boolean;
 }
 
-type Activities = { act(how: string): Promise<string[]> };
+type Activities = { act(how: string): Promise<string[]>; undo(): Promise<string[]> };
 
 /** Follows a script, and returns what its activities and children returned. */
 export async function agent(steps: Step[]): Promise<string[]> {
@@ -18,6 +18,7 @@ export async function agent(steps: Step[]): Promise<string[]> {
   for (const [index, step] of steps.entries()) {
     if (step.do === "signal") await signalled;
     else if (step.do === "sleep") await workflow.sleep("1 day");
+    else if (step.do === "fail once") failFirstAttempt();
     else if (step.do === "continue") await workflow.continueAsNew(steps.slice(index + 1));
     else if (step.shielded) results.push(...(await workflow.CancellationScope.nonCancellable(() => take(step))));
     else results.push(...(await take(step)));
@@ -25,8 +26,12 @@ export async function agent(steps: Step[]): Promise<string[]> {
   return results;
 }
 
+function failFirstAttempt(): void {
+  if (workflow.workflowInfo().attempt === 1) throw workflow.ApplicationFailure.retryable("a passing failure");
+}
+
 async function take(step: Step): Promise<string[]> {
-  const child = { workflowId: step.id, args: [step.steps] };
+  const child = { workflowId: step.id, args: [step.steps], retry: { maximumAttempts: step.attempts ?? 1 } };
   const options = { startToCloseTimeout: "1 hour", retry: { maximumAttempts: step.attempts } } as const;
   switch (step.do) {
     case "child":
@@ -34,6 +39,8 @@ async function take(step: Step): Promise<string[]> {
     case "abandon":
       await workflow.startChild("agent", { ...child, parentClosePolicy: "ABANDON", cancellationType: "ABANDON" });
       return [];
+    case "undo":
+      return workflow.proxyActivities<Activities>(options).undo();
     case "local":
     case "flaky":
       // With this threshold a retry goes through a timer, and so through the interceptors again.

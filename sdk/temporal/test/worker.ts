@@ -7,21 +7,24 @@ import { heartbeat } from "@temporalio/activity";
 import { Connection, Client as TemporalClient, WithStartWorkflowOperation } from "@temporalio/client";
 import { bundleWorkflowCode, NativeConnection, Worker } from "@temporalio/worker";
 import { Client } from "rootfence";
-import { activityToken, Fence, withParent, workflowInterceptorModule } from "rootfence-temporal";
+import { activityKey, activityToken, Fence, withParent, workflowInterceptorModule } from "rootfence-temporal";
 
 const [command, ...args] = process.argv.slice(2);
 const { URL: url = "", AUDITOR_KEY: key, TEMPORAL: address, SECRET = "", OLD_SECRET = "" } = process.env;
 const client = new Client(url, { key });
 const fence = new Fence(client, SECRET, OLD_SECRET);
+fence.exempt = ["undo"];
 const plugins = [fence];
 const workflowsPath = fileURLToPath(new URL("agent.js", import.meta.url));
 const temporal = new TemporalClient({ connection: await Connection.connect({ address }), plugins });
 
 async function act(how: string): Promise<string[]> {
+  if (how === "idle") return ["idle"];
+  if (how === "key") return [activityKey("file")];
   for (let n = 0; ; n++, await sleep(50)) {
     heartbeat();
     if (how === "hang" && n > 0) continue;
-    const effect = { token: activityToken(), key: `ticket-${n}`, payload: "" };
+    const effect = { token: activityToken(), key: activityKey(`ticket-${n}`), payload: "" };
     const { replayed } = await client.commit("tickets", effect).catch((cause) => {
       throw new Error(`filing a ticket: ${cause}`, { cause });
     });
@@ -29,6 +32,8 @@ async function act(how: string): Promise<string[]> {
     if (how !== "stream" && (how !== "hang" || replayed)) return [`replayed=${replayed}`];
   }
 }
+
+const undo = async () => [`undone with the token "${activityToken()}"`];
 
 async function testClient(taskQueue = "", token = ""): Promise<void> {
   const invalid = { reason: "INVALID" };
@@ -57,7 +62,7 @@ async function testClient(taskQueue = "", token = ""): Promise<void> {
 
 if (command === "work") {
   const connection = await NativeConnection.connect({ address });
-  const options = { connection, taskQueue: args[0] ?? "", workflowsPath, activities: { act }, plugins };
+  const options = { connection, taskQueue: args[0] ?? "", workflowsPath, activities: { act, undo }, plugins };
   const worker = await Worker.create(options);
   void fence.cancelRevoked(temporal);
   await worker.run();

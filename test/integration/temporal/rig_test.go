@@ -43,12 +43,13 @@ var secret, oldSecret = strings.Repeat("n", 32), strings.Repeat("o", 32)
 type step struct {
 	// Do is "signal" (wait for one), "sleep" (for a day), "continue" (as new), "child", "abandon" (a child), or an
 	// activity: "once" and "local" file a ticket, "stream" files them until it fails, and "hang" and the
-	// local "flaky" file one, and hang or fail unless that was a replay.
+	// local "flaky" file one, and hang or fail unless that was a replay. "idle" takes no token, "key" returns its
+	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt.
 	Do string `json:"do"`
 	// ID and Steps are a child's.
 	ID    string `json:"id,omitempty"`
 	Steps []step `json:"steps,omitempty"`
-	// Attempts limits an activity's. 0 is no limit.
+	// Attempts limits an activity's, for which 0 is no limit, or a child's.
 	Attempts int `json:"attempts,omitempty"`
 	// Shielded keeps a cancellation from the step.
 	Shielded bool `json:"shielded,omitempty"`

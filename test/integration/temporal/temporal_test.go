@@ -41,7 +41,8 @@ func (r *rig) runScenarios(client func(*rig)) {
 	for name, scenario := range map[string]func(*rig){
 		"lineage": lineage, "revoked": revoked, "suspended": suspended, "suspended midway": suspendedMidway,
 		"sleepers": sleepers, "killed worker": killedWorker, "no parent": noParent, "wrong secret": wrongSecret,
-		"client": client,
+		"client": client, "rebound child": reboundChild, "reset": reset, "keys": keys, "full manifest": fullManifest,
+		"compensation": compensation, "child of a stopped root": childOfAStoppedRoot,
 	} {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}
@@ -79,10 +80,15 @@ func lineage(r *rig) {
 
 func (r *rig) wantRevoked(run temporalclient.WorkflowRun) {
 	r.Helper()
+	r.wantFailure(run, "REVOKED")
+}
+
+func (r *rig) wantFailure(run temporalclient.WorkflowRun, want string) {
+	r.Helper()
 	err := run.Get(r.Ctx, nil)
 	failure, ok := errors.AsType[*temporal.ApplicationError](err)
-	if !ok || failure.Type() != "REVOKED" || !failure.NonRetryable() {
-		r.Fatalf("%s ended with %v, want a non-retryable REVOKED", run.GetID(), err)
+	if !ok || failure.Type() != want || !failure.NonRetryable() {
+		r.Fatalf("%s ended with %v, want a non-retryable %s", run.GetID(), err, want)
 	}
 }
 
@@ -129,6 +135,14 @@ func (r *rig) untilWaiting(id string, retries int32) (events int64) {
 	return events
 }
 
+func (r *rig) untilTimerFires(id string) {
+	r.Until(id+" has paused", func() bool {
+		return slices.ContainsFunc(r.history(id, "").Events, func(e *historypb.HistoryEvent) bool {
+			return e.EventType == enumspb.EVENT_TYPE_TIMER_FIRED
+		})
+	})
+}
+
 func suspended(r *rig) {
 	remote := r.run("suspended", "remote", signal, step{Do: "once", Attempts: 1})
 	local := r.run("suspended", "local", signal, step{Do: "local", Attempts: 1})
@@ -140,11 +154,7 @@ func suspended(r *rig) {
 	if first, later := r.untilWaiting("remote", 1), r.untilWaiting("remote", 2); first != later {
 		r.Errorf("the history grew from %d to %d events while the workflow waited", first, later)
 	}
-	r.Until("the local activity waits", func() bool {
-		return slices.ContainsFunc(r.history("local", "").Events, func(e *historypb.HistoryEvent) bool {
-			return e.EventType == enumspb.EVENT_TYPE_TIMER_FIRED
-		})
-	})
+	r.untilTimerFires("local")
 	r.untilWaiting("dropped", 1)
 	r.Must(r.temporal.CancelWorkflow(r.Ctx, "dropped", ""))
 	r.wantCancelled("dropped")

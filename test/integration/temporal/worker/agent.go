@@ -33,19 +33,26 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 			ctx, _ = workflow.NewDisconnectedContext(ctx)
 		}
 		retry := &temporal.RetryPolicy{MaximumAttempts: s.Attempts}
+		childRetry := &temporal.RetryPolicy{MaximumAttempts: max(s.Attempts, 1)}
 		switch s.Do {
 		case "signal":
 			workflow.GetSignalChannel(ctx, "go").Receive(ctx, nil)
 		case "sleep":
 			err = workflow.Sleep(ctx, 24*time.Hour)
+		case "fail once":
+			if workflow.GetInfo(ctx).Attempt == 1 {
+				err = errors.New("a passing failure")
+			}
+		case "undo":
+			err = workflow.ExecuteActivity(workflow.WithStartToCloseTimeout(ctx, time.Hour), "undo").Get(ctx, &more)
 		case "continue":
 			return nil, workflow.NewContinueAsNewError(ctx, agent, steps[i+1:])
 		case "child":
-			ctx = workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{WorkflowID: s.ID})
+			ctx = workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{WorkflowID: s.ID, RetryPolicy: childRetry})
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).Get(ctx, &more)
 		case "abandon":
 			ctx, _ = workflow.NewDisconnectedContext(workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{
-				WorkflowID: s.ID, ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON,
+				WorkflowID: s.ID, RetryPolicy: childRetry, ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON,
 			}))
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)
 		case "local", "flaky":
@@ -70,9 +77,19 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 	return results, nil
 }
 
+func undo(ctx context.Context) ([]string, error) {
+	return []string{fmt.Sprintf("undone with the token %q", temporalguard.Token(ctx))}, nil
+}
+
 type tickets struct{ client *client.Client }
 
 func (t tickets) act(ctx context.Context, how string) ([]string, error) {
+	switch how {
+	case "idle":
+		return []string{"idle"}, nil
+	case "key":
+		return []string{temporalguard.Key(ctx, "file")}, nil
+	}
 	for n := 0; ; n++ {
 		activity.RecordHeartbeat(ctx)
 		if how == "hang" && n > 0 {
@@ -80,7 +97,7 @@ func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 			continue
 		}
 		done, err := t.client.Commit(ctx, "tickets", &apiv1.CommitRequest{
-			Token: temporalguard.Token(ctx), Key: fmt.Sprint("ticket-", n),
+			Token: temporalguard.Token(ctx), Key: temporalguard.Key(ctx, fmt.Sprint("ticket-", n)),
 		})
 		if err != nil {
 			return nil, fmt.Errorf("filing a ticket: %w", err)

@@ -20,6 +20,7 @@ func main() {
 	ctx := context.Background()
 	c := must.Get(client.New(ctx, client.Config{URLs: []string{os.Getenv("URL")}, Key: os.Getenv("AUDITOR_KEY")}))
 	fence := must.Get(temporalguard.New(c, os.Getenv("SECRET"), os.Getenv("OLD_SECRET")))
+	fence.Exempt = []string{"undo"}
 	if os.Args[1] == "replay" {
 		replay(fence, os.Args[2:])
 		return
@@ -31,6 +32,7 @@ func main() {
 	w := worker.New(temporal, os.Args[2], worker.Options{})
 	w.RegisterWorkflow(agent)
 	w.RegisterActivityWithOptions(tickets{c}.act, activity.RegisterOptions{Name: "act"})
+	w.RegisterActivity(undo)
 	log.Fatal(w.Run(nil))
 }
 

@@ -1,0 +1,161 @@
+//go:build integration
+
+package temporal
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	commonpb "go.temporal.io/api/common/v1"
+	enumspb "go.temporal.io/api/enums/v1"
+	historypb "go.temporal.io/api/history/v1"
+	"go.temporal.io/api/workflowservice/v1"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// untilCarrier returns the root's carrier of that name, once it has one.
+func (r *rig) untilCarrier(root, name string) (found *apiv1.SpawnedCarrier) {
+	r.Until(root+" has the carrier "+name, func() bool {
+		for _, c := range must.Get(r.Client.ListCarriers(r.Ctx, fleet.First(root))).Carriers {
+			if c.Name == name {
+				found = &apiv1.SpawnedCarrier{Id: c.Id}
+			}
+		}
+		return found != nil
+	})
+	return found
+}
+
+// untilAttempt returns once that attempt of the workflow has begun.
+func (r *rig) untilAttempt(id string, attempt int32) {
+	r.Until(id+" has begun", func() bool {
+		events := r.temporal.GetWorkflowHistory(r.Ctx, id, "", false, enumspb.HISTORY_EVENT_FILTER_TYPE_ALL_EVENT)
+		if !events.HasNext() {
+			return false
+		}
+		first, err := events.Next()
+		return err == nil && first.GetWorkflowExecutionStartedEventAttributes().GetAttempt() == attempt
+	})
+}
+
+// reboundChild outlives its first root in every kind of run, and at a worker that has never seen it.
+func reboundChild(r *rig) {
+	r.queue = "rebound"
+	kill := r.startWorker()
+	grandchild := step{Do: "child", Steps: []step{once}}
+	steps := []step{signal, {Do: "fail once"}, once, {Do: "local"}, asNew, grandchild, sleep}
+	r.run("first", "founder", step{Do: "abandon", ID: "heir", Attempts: 2, Steps: steps}, sleep)
+	r.createRoot("second")
+	r.Must(r.Rebind(r.untilCarrier("first", "heir"), "second"))
+	r.untilAttempt("heir", 1)
+	kill()
+	r.Acknowledge("first")
+	r.startWorker()
+	r.wantCancelled("founder")
+	r.untilCarrier("second", "outlived first/1")
+	r.signal("heir")
+	r.untilAttempt("heir", 2)
+	r.signal("heir")
+	r.Until("the child and its own have acted", func() bool { return r.effects("second") == 3 })
+	r.wantNoCancelRequest("heir")
+	r.Acknowledge("second")
+	r.Until("the child is cancelled", func() bool {
+		return r.describe("heir").WorkflowExecutionInfo.Status == enumspb.WORKFLOW_EXECUTION_STATUS_CANCELED
+	})
+}
+
+func (r *rig) untilResults(id string, want ...string) {
+	r.Helper()
+	r.wantResults(r.temporal.GetWorkflow(r.Ctx, id, ""), want...)
+}
+
+// reset repeats the activity and the child that follow its point, and nothing before that.
+func reset(r *rig) {
+	child := step{Do: "child", Steps: []step{once}}
+	run := r.run("reset", "reset", child, signal, once, child)
+	isDone := func(e *historypb.HistoryEvent) bool {
+		return e.EventType == enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED
+	}
+	r.Until("the first child has ended", func() bool { return slices.ContainsFunc(r.history("reset", "").Events, isDone) })
+	r.signal("reset")
+	r.wantResults(run, fresh, fresh, fresh)
+	events := r.history("reset", "").Events
+	events = events[slices.IndexFunc(events, isDone):]
+	point := events[slices.IndexFunc(events, func(e *historypb.HistoryEvent) bool {
+		return e.EventType == enumspb.EVENT_TYPE_WORKFLOW_TASK_COMPLETED
+	})]
+	must.Get(r.temporal.ResetWorkflowExecution(r.Ctx, &workflowservice.ResetWorkflowExecutionRequest{
+		Namespace: "default", WorkflowExecution: &commonpb.WorkflowExecution{WorkflowId: "reset", RunId: run.GetRunID()},
+		WorkflowTaskFinishEventId: point.EventId, RequestId: "reset", Reason: "a test",
+	}))
+	r.untilResults("reset", fresh, fresh, fresh)
+	if n := r.effects("reset"); n != 5 {
+		r.Errorf("the root has %d effects, want 5", n)
+	}
+}
+
+func keys(r *rig) {
+	var got []string
+	key := step{Do: "key"}
+	r.Must(r.run("keys", "keys", key, key, step{Do: "child", ID: "keys of a child", Steps: []step{key}}).Get(r.Ctx, &got))
+	if slices.Sort(got); len(slices.Compact(got)) != 3 || !strings.HasPrefix(got[0], "file-") {
+		r.Errorf("three activities have the keys %q", got)
+	}
+}
+
+// These activities have no limit on their attempts.
+func fullManifest(r *rig) {
+	idle := step{Do: "idle"}
+	rootToken := r.createRoot("full")
+	tokenless := r.run("full", "tokenless", signal, idle, step{Do: "child", ID: "unentered", Steps: []step{idle}})
+	needy := r.run("full", "needy", signal, once)
+	r.fill(rootToken)
+	r.signal("tokenless")
+	r.signal("needy")
+	r.wantResults(tokenless, "idle", "idle")
+	r.wantFailure(needy, "TOO_LARGE")
+}
+
+// fill spawns carriers until the manifest takes no more.
+func (r *rig) fill(rootToken string) {
+	for size, n := 1000, 0; size > 0; {
+		request := &apiv1.SpawnRequest{Token: rootToken}
+		for range size {
+			n++
+			request.Carriers = append(request.Carriers,
+				&apiv1.CarrierSpec{Name: strconv.Itoa(n), Kind: "call", Services: []string{"tickets"}})
+		}
+		if _, err := r.Client.Spawn(r.Ctx, request); err != nil {
+			r.Want(err, reason.TooLarge)
+			size /= 2
+		}
+	}
+}
+
+func compensation(r *rig) {
+	run := r.run("undone", "undone", signal, step{Do: "undo", Shielded: true})
+	r.Acknowledge("undone")
+	r.signal("undone")
+	r.wantResults(run, `undone with the token ""`)
+}
+
+func childOfAStoppedRoot(r *rig) {
+	child := func(id string) step {
+		return step{Do: "child", ID: id, Shielded: true, Steps: []step{{Do: "once", Shielded: true}}}
+	}
+	waiting, late := r.run("stopped", "waiting", signal, child("held")), r.run("stopped", "late", signal, child("refused"))
+	r.suspend("stopped")
+	r.signal("waiting")
+	r.untilTimerFires("waiting")
+	r.resume("stopped")
+	r.wantResults(waiting, fresh)
+	r.Acknowledge("stopped")
+	r.signal("late")
+	r.wantRevoked(late)
+	r.wantTree("stopped", "/waiting 0", "/waiting/held 0", "/waiting/held/act 1", "/late 0")
+}
