@@ -17,7 +17,7 @@ const (
 	NotSent Kind = "not_sent"
 	// Done means that the upstream did the request. A 301, 302 or 303 is how many APIs answer once they have.
 	Done Kind = "done"
-	// Refusal is another 3xx, a 4xx or a tool's error.
+	// Refusal is another 3xx, a 4xx, or an error by which MCP refuses a request.
 	Refusal Kind = "refusal"
 	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 421, 425, 429,
 	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.

@@ -15,7 +15,7 @@ const (
 	Unknown Outcome = 4
 	// Abandoned means that an operator gave up on the attempt, which may still land.
 	Abandoned Outcome = 5
-	// Refused means that the upstream gave a whole answer that says no: a 3xx, a 4xx or a tool's error.
+	// Refused means that the upstream gave a whole answer that says no: a 3xx, a 4xx or MCP's refusal.
 	Refused Outcome = 6
 	// Read means that the request was a read, at a service whose owner declared that reads have no effects.
 	Read Outcome = 7

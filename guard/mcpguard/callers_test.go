@@ -40,7 +40,9 @@ func noToken(t *testing.T, r *rig) {
 		a := r.agent(t, version)
 		for _, a.Token = range []string{"", "rft1_x"} {
 			a.ask("tools/list", "{}").says(t, `"name":"do"`)
-			a.ask("tools/list", `{"cursor":"second"}`).says(t, `"name":"long"`)
+			if a.ask("tools/list", `{"cursor":"second"}`).says(t, `"name":"long"`).result().Has("nextCursor") {
+				t.Error("the last page has the server's empty cursor")
+			}
 			a.ask("tools/list", `{"cursor":"'; DROP TABLE tools"}`).says(t, "-32602")
 			for _, method := range []string{"tools/call", "prompts/list", "resources/read", "tasks/get"} {
 				a.ask(method, `{"name":"do"}`).expect(t, reason.Unauthenticated)
@@ -157,6 +159,7 @@ func foreignPages(t *testing.T, r *rig) {
 		{http.Header{"Origin": {"http://127.0.0.1:1"}}, http.StatusForbidden},
 		{http.Header{"Origin": {"null"}}, http.StatusForbidden},
 		{http.Header{"Origin": {"http://evil.example"}, "Host": {"evil.example"}}, http.StatusForbidden},
+		{http.Header{"Host": {"Tools.example:443"}}, http.StatusOK},
 	} {
 		if got := send(t.Context(), http.MethodPost, r.url, c.header, []byte(ping)).status; got != c.want {
 			t.Errorf("%v got status %d, want %d", c.header, got, c.want)

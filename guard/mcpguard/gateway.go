@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	SharedProcess bool
 	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
 	Inherit *os.File
+	// Hosts has further names by which agents reach the gateway, through a sidecar that connects to it on loopback.
+	Hosts []string
 	// Timeout is DefaultTimeout if it is zero.
 	Timeout time.Duration
 	// Log is slog.Default if it is nil.
@@ -65,6 +68,7 @@ type Gateway struct {
 	server  *toolserver.Server
 	tasks   *taskResolver
 	timeout time.Duration
+	hosts   []string
 
 	listeners *listeners
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
@@ -82,7 +86,7 @@ type Gateway struct {
 func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	timeout := cmp.Or(config.Timeout, DefaultTimeout)
 	gateway := &Gateway{
-		guard: g, effects: gate.New(g, timeout), timeout: timeout,
+		guard: g, effects: gate.New(g, timeout), timeout: timeout, hosts: config.Hosts,
 		knownSenders: inflight.New(maxKnownSenders), otherSenders: make(chan struct{}, maxOtherSenders),
 	}
 	gateway.listeners = newListeners(&gateway.known)
@@ -93,7 +97,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
 		Audience: gateway.listeners, Sink: &sinkView{guard: g}, Log: cmp.Or(config.Log, slog.Default()),
-		Processes: processes,
+		Processes: processes, Timeout: timeout,
 	})
 	if err != nil {
 		return nil, err
@@ -118,8 +122,9 @@ func (g *Gateway) Close() {
 }
 
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
-	if fromForeignPage(r) {
-		http.Error(w, "the Origin or the Host is not this gateway's; call it from a program, by its own address",
+	if g.fromForeignPage(r) {
+		http.Error(w, "the Origin or the Host is not this gateway's; call it from a program, "+
+			"by its own address or by a name that it was given with --host",
 			http.StatusForbidden)
 		return
 	}
@@ -145,7 +150,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 
 // fromForeignPage reports whether a web page of another origin may have made the request. After DNS
 // rebinding the Origin matches the Host, which then is not a name for the loopback address that it reached.
-func fromForeignPage(r *http.Request) bool {
+func (g *Gateway) fromForeignPage(r *http.Request) bool {
 	for _, origin := range r.Header.Values("Origin") {
 		if page, err := url.Parse(origin); err != nil || !strings.EqualFold(page.Host, r.Host) {
 			return true
@@ -157,7 +162,8 @@ func fromForeignPage(r *http.Request) bool {
 	}
 	host := (&url.URL{Host: r.Host}).Hostname()
 	address, _ := netip.ParseAddr(host)
-	return !strings.EqualFold(host, "localhost") && !address.IsLoopback()
+	isHost := func(name string) bool { return strings.EqualFold(host, (&url.URL{Host: name}).Hostname()) }
+	return !isHost("localhost") && !address.IsLoopback() && !slices.ContainsFunc(g.hosts, isHost)
 }
 
 func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver.Client) {

@@ -14,6 +14,9 @@ const (
 	codeURLElicitation   = -32042
 )
 
+// toolErrorNote is the reference in the ledger of a call whose result has isError.
+const toolErrorNote = "the tool reported an error"
+
 // refusalCodes are the errors by which MCP says no to a request, as HTTP does with a 4xx.
 // Any other counts as an internal error: SDKs and relays report a timeout under many codes,
 // and a stdio server may be a relay too.
@@ -48,7 +51,16 @@ func observe(reply toolserver.Reply) guard.Result {
 	case byStatus.Kind == guard.Started && kindOfResult(reply.Result()) != guard.Started:
 		return byStatus
 	}
-	return guard.Result{Kind: kindOfResult(reply.Result())}
+	return observeResult(reply.Result())
+}
+
+// observeResult counts a tool's error as done: SDKs send one for any exception, whatever the tool did before it.
+func observeResult(result mcpwire.Object) guard.Result {
+	seen := guard.Result{Kind: kindOfResult(result)}
+	if seen.Kind == guard.Done && result.True("isError") {
+		seen.ExternalRef = toolErrorNote
+	}
+	return seen
 }
 
 func kindOfResult(result mcpwire.Object) guard.Kind {
@@ -60,8 +72,6 @@ func kindOfResult(result mcpwire.Object) guard.Kind {
 	case result.Has("resultType") && resultType != "complete", result.Object("task") != nil:
 		// A type that a later version adds may also mean that the work goes on.
 		return guard.Started
-	case result.True("isError"):
-		return guard.Refusal
 	}
 	return guard.Done
 }

@@ -49,11 +49,12 @@ func (a *agent) twice(arguments string, want reason.Reason) reply {
 func wholeAnswers(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	first := a.twice(`{"id":9007199254740993,"a":1.10}`, "")
-	a.twice(`{"result":{"isError":true}}`, "").says(t, `"rootfence/outcome":"refused"`)
+	a.twice(`{"result":{"isError":true}}`, "").says(t, `"rootfence/outcome":"committed"`, `"isError":true`)
 	a.twice(`{"error":`+rpcError(-32602)+`}`, "").says(t, rpcError(-32602))
 	a.call("", `{"result":{"secret":"no replay needs it"}}`, "")
-	a.expectOutcomes("committed", "refused", "refused", "committed")
-	a.CheckCertified(2)
+	a.expectOutcomes("committed", "committed", "refused", "committed")
+	a.CheckCertified(3)
+	a.expectReference("the tool reported an error")
 
 	key := first.meta().Text("rootfence/key")
 	if again := a.call(key, `{"a": 1.10, "id": 9007199254740993}`, ""); again.answer() != first.answer() {
@@ -66,6 +67,15 @@ func wholeAnswers(t *testing.T, r *rig) {
 	b := r.agent(t, r.version)
 	made := b.call("", "{}", "").meta().Text("rootfence/key")
 	b.call(made, "{}", reason.AnswerUnavailable).says(t, "not kept", `"rootfence/receipt"`, `"committed"`)
+}
+
+// expectReference requires exactly one row with that reference.
+func (a *agent) expectReference(want string) {
+	a.t.Helper()
+	rows := a.rows()
+	if len(slices.DeleteFunc(slices.Clone(rows), func(row *apiv1.Receipt) bool { return row.ExternalRef != want })) != 1 {
+		a.t.Errorf("the ledger has %v, want one row with the reference %q", rows, want)
+	}
 }
 
 func statusesAfterActing(t *testing.T, r *rig) {

@@ -104,14 +104,15 @@ func largeResults(t *testing.T, r *rig) {
 	a.call("17", `{"size":17825793}`, reason.AnswerUnavailable).
 		says(t, `"rootfence/omitted":true`, `"rootfence/receipt"`, `"committed"`)
 	long := `{"isError":true,"content":["` + strings.Repeat("x", 200_000) + `$SECRET"]}`
-	if got := a.call("", `{"result":`+long+`}`, "").says(t, `"refused"`); strings.Contains(got.String(), secret) {
+	if got := a.call("", `{"result":`+long+`}`, "").says(t, `"committed"`); strings.Contains(got.String(), secret) {
 		t.Error("a large result shows the credential")
 	}
 	a.twice(`{"size":60000}`, "")
 	a.release("held")
 	got, _ = held.finish()
 	got.expect(t, "").says(t, `"wait":"held"`)
-	a.expectOutcomes("committed", "refused", "committed", "committed")
+	a.expectOutcomes("committed", "committed", "committed", "committed")
+	a.expectReference("the tool reported an error")
 }
 
 func logMessage(text string) string {

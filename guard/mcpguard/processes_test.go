@@ -2,6 +2,7 @@ package mcpguard_test
 
 import (
 	"errors"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -16,6 +17,8 @@ func TestProcesses(t *testing.T) {
 	forEach(t, cluster, "a root is told that it has lost its own", stdioSetups, processMakesRoom)
 	forEach(t, cluster, "one that ends takes only its root's state", stdioSetups, processEnds)
 	forEach(t, cluster, "the owner may share one", stdioSetups, sharedProcess)
+	forEach(t, cluster, "its helpers end with it", stdioSetups, helpersEnd)
+	forEach(t, cluster, "an open permit does not hold one", stdioSetups, openPermitsMakeRoom)
 }
 
 func (a *agent) pid() int { return int(a.call("", `{"pid":true}`, "").result().Int("pid")) }
@@ -70,12 +73,62 @@ func processMakesRoom(t *testing.T, r *rig) {
 	c.call("", "{}", reason.Unavailable).says(t, "busy for another root")
 	r.setTask(t, `"status":"completed","result":{}`)
 	b.Revoke()
-	localtest.Eventually(t, func() error {
-		if got := c.ask("tools/call", toolCall("", "{}")); got.reason() != "" {
+	c.awaitRoom()
+}
+
+func (a *agent) awaitRoom() {
+	localtest.Eventually(a.t, func() error {
+		if got := a.ask("tools/call", toolCall("", "{}")); got.reason() != "" {
 			return errors.New(got.String())
 		}
 		return nil
 	})
+}
+
+func helpersEnd(t *testing.T, r *rig) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt a daemon")
+	}
+	helperOf := func(a *agent) int { return int(a.call("", `{"helper":true}`, "").result().Int("pid")) }
+	revoked, crashed, live := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
+	ofRevoked, ofCrashed, ofLive := helperOf(revoked), helperOf(crashed), helperOf(live)
+	// This permit stays open, and must not keep the helper at work.
+	revoked.call("", `{"error":`+rpcError(-32603)+`}`, "")
+	revoked.RevokeAndBeHeldUp()
+	awaitEnd(t, ofRevoked)
+	crashed.call("", `{"exit":true}`, reason.OutcomeUnknown)
+	awaitEnd(t, ofCrashed)
+	if syscall.Kill(ofLive, 0) != nil {
+		t.Error("a live root has lost its helper")
+	}
+	r.stopGateway()
+	awaitEnd(t, ofLive)
+	revoked.Force()
+	crashed.Force()
+}
+
+func openPermitsMakeRoom(t *testing.T, r *rig) {
+	r.config.MaxProcesses = 1
+	r.restart(t)
+	fail := func(a *agent) { a.call("", `{"error":`+rpcError(-32603)+`}`, "") }
+	task := func(status string) func(*agent) {
+		return func(a *agent) {
+			r.setTask(t, `"status":"`+status+`"`)
+			a.startTask("")
+		}
+	}
+	for _, c := range []struct {
+		leaveOpen func(*agent)
+		revoked   bool
+	}{{fail, true}, {fail, false}, {task("working"), true}, {task("cancelled"), false}} {
+		a := r.agent(t, r.version)
+		c.leaveOpen(a)
+		if c.revoked {
+			a.RevokeAndBeHeldUp()
+		}
+		r.agent(t, r.version).awaitRoom()
+		a.Force()
+	}
 }
 
 func processEnds(t *testing.T, r *rig) {

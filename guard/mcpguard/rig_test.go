@@ -84,6 +84,7 @@ func newRig(t testing.TB, cluster *local.Cluster, s setup) *rig {
 	r := &rig{setup: s, cluster: cluster, server: &scripted{version: s.version, dir: t.TempDir()}}
 	r.server.withoutIDs = s.withoutIDs
 	r.config.Log = slog.New(slog.DiscardHandler)
+	r.config.Hosts = []string{"tools.example"}
 	if s.stdio {
 		r.config.Command = []string{must.Get(os.Executable()), stdioArgument, s.version, r.server.dir}
 	} else {

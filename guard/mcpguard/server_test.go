@@ -10,10 +10,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
@@ -69,6 +71,8 @@ type orders struct {
 	Exit, Break bool
 	// PID returns the id of the process.
 	PID bool
+	// Helper starts a daemon, and returns its id.
+	Helper bool
 	// Resume ends the stream before the response, which a client gets when it resumes that.
 	Resume bool
 }
@@ -123,7 +127,7 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case method == "tools/list" && !params.Has("cursor"):
 		return raw(`{"tools":[` + toolDo + `],"nextCursor":"second"}`)
 	case method == "tools/list":
-		return raw(`{"tools":[{"name":"long","inputSchema":{},"description":"` + strings.Repeat("x", 1<<20) + `"}]}`)
+		return raw(`{"nextCursor":"","tools":[{"name":"long","inputSchema":{},"description":"` + strings.Repeat("x", 1<<20) + `"}]}`)
 	case method == "tasks/get" && task != nil:
 		state := mcpwire.AsObject(task)
 		if state.True("once") {
@@ -157,6 +161,11 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	switch {
 	case o.Exit:
 		os.Exit(1)
+	case o.Helper:
+		helper := exec.Command("sleep", "600")
+		helper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		_ = helper.Start()
+		return mcpwire.Success(mcpwire.Fields{"pid": helper.Process.Pid})
 	case o.PID:
 		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid()})
 	case o.Ask != "":

@@ -72,8 +72,8 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Ro
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
 type taskResolver struct {
 	server *toolserver.Server
-	// ended has the kind of the final answer of each task that watch saw end, by its attempt.
-	ended   recent.Map[guard.Kind]
+	// ended has the final answer of each task that watch saw end, by its attempt.
+	ended   recent.Map[guard.Result]
 	life    context.Context
 	end     context.CancelFunc
 	workers errgroup.Group
@@ -103,10 +103,10 @@ func (r *taskResolver) watch(attempt string, t toolserver.Task, lifetime time.Du
 		ctx, cancel := context.WithDeadline(r.life, expiry.Add(shortLifetime))
 		defer cancel()
 		for left := lifetime; pause.For(ctx, max(left/2, minWatchInterval)); {
-			kind, err := r.kindOfTask(ctx, t, false)
+			seen, err := r.observeTask(ctx, t, false)
 			switch left = time.Until(expiry); {
-			case err == nil && kind != guard.Started:
-				r.ended.Put(attempt, kind)
+			case err == nil && seen.Kind != guard.Started:
+				r.ended.Put(attempt, seen)
 				return nil
 			case left < 0 && err != nil:
 				return nil
@@ -127,15 +127,20 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	var err error
-	kind, seen := r.ended.Get(attempt.ID)
-	if !seen {
-		kind, err = r.kindOfTask(ctx, ref, attempt.Awaited)
+	seen, ended := r.ended.Get(attempt.ID)
+	if !ended {
+		seen, err = r.observeTask(ctx, ref, attempt.Awaited)
 	}
-	return guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: kind}, nil).Outcome}, err
+	resolution := guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: seen.Kind}, nil).Outcome}
+	if seen.ExternalRef != "" {
+		resolution.Result.ExternalRef = externalref.Public(attempt.ExternalRef) + ": " + seen.ExternalRef
+	}
+	return resolution, err
 }
 
-// kindOfTask returns the kind of the task's final answer, or Started. It declines a fenced agent's questions.
-func (r *taskResolver) kindOfTask(ctx context.Context, t toolserver.Task, fenced bool) (guard.Kind, error) {
+// observeTask returns what the task's final answer shows, or the kind Started. It declines a fenced agent's questions.
+func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fenced bool) (guard.Result, error) {
+	working := guard.Result{Kind: guard.Started}
 	ask := func(method string, params mcpwire.Fields) (mcpwire.Object, error) {
 		reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, params))
 		if err == nil && reply.Response == nil {
@@ -147,34 +152,39 @@ func (r *taskResolver) kindOfTask(ctx context.Context, t toolserver.Task, fenced
 	state := response.Object("result")
 	switch {
 	case err != nil:
-		return guard.NoAnswer, err
+		return working, err
 	case state == nil:
-		return guard.NoAnswer, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
+		return working, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
 	case fenced && state.Text("status") == "input_required" && t.Version == mcpwire.Stateless:
 		responses := mcpwire.Fields{}
 		for name := range state.Object("inputRequests") {
 			responses[name] = mcpwire.Fields{"action": "cancel"}
 		}
 		_, err = ask("tasks/update", mcpwire.Fields{"inputResponses": responses})
-		return guard.Started, err
+		return working, err
 	case fenced && state.Text("status") == "input_required":
 		// The server puts its questions to whoever asks for the result, and the gateway answers them with errors.
 		_, err = ask("tasks/result", nil)
-		return guard.Started, err
-	case state.Text("status") != "completed":
-		// A server may call a task cancelled or failed while its work goes on.
-		return guard.Started, nil
+		return working, err
+	}
+	// A server may call a task cancelled or failed while its work goes on. Only the tool's own error ends a failed one.
+	failed := state.Text("status") == "failed"
+	if !failed && state.Text("status") != "completed" {
+		return working, nil
 	}
 	// The stateless protocol has the final answer in the task, and the older one has a method for it.
 	if t.Version != mcpwire.Stateless && !state.Has("result") {
 		if state, err = ask("tasks/result", nil); err != nil {
-			return guard.NoAnswer, err
+			return working, err
 		}
 	}
-	kind := kindOfResult(state.Object("result"))
-	if kind != guard.Done && kind != guard.Refusal {
+	seen := observeResult(state.Object("result"))
+	switch {
+	case failed && seen.ExternalRef != toolErrorNote:
+		return working, nil
+	case seen.Kind != guard.Done:
 		// It is over, and the server does not say how it ended.
-		kind = guard.FinalFailure
+		seen.Kind = guard.FinalFailure
 	}
-	return kind, nil
+	return seen, nil
 }

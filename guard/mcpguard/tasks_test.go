@@ -18,7 +18,7 @@ import (
 func TestTasks(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	forEach(t, cluster, "only completed ends one", allSetups, tasksEnd)
+	forEach(t, cluster, "only a tool's result ends one", allSetups, tasksEnd)
 	forEach(t, cluster, "one is soon forgotten", []setup{httpStateless}, shortLivedTask)
 	forEach(t, cluster, "one outlasts its gateway", allSetups, taskOutlastsGateway)
 	forEach(t, cluster, "one is its root's at every gateway", allSetups, taskAtOtherGateways)
@@ -73,9 +73,10 @@ func (r *rig) restart(t *testing.T, agents ...*agent) {
 }
 
 func tasksEnd(t *testing.T, r *rig) {
-	for end, outcome := range map[string]string{
-		`"status":"completed","result":{"content":[]}`:   "committed",
-		`"status":"completed","result":{"isError":true}`: "refused",
+	for end, reference := range map[string]string{
+		`"status":"completed","result":{"content":[]}`:   "t1",
+		`"status":"completed","result":{"isError":true}`: "t1: the tool reported an error",
+		`"status":"failed","result":{"isError":true}`:    "t1: the tool reported an error",
 	} {
 		a := r.agent(t, r.version)
 		r.setTask(t, `"status":"working"`)
@@ -87,7 +88,7 @@ func tasksEnd(t *testing.T, r *rig) {
 		// A server may report each of these while the work goes on, as when the task's time to live ends.
 		for _, unproved := range []string{
 			`"status":"cancelled"`, `"status":"failed","error":` + rpcError(-32603),
-			`"status":"failed","result":{"isError":true}`,
+			`"status":"failed","result":{}`,
 		} {
 			r.setTask(t, unproved)
 			r.awaitPolls(t)
@@ -95,12 +96,13 @@ func tasksEnd(t *testing.T, r *rig) {
 		a.RevokeAndBeHeldUp()
 		a.ask("tasks/get", task).expect(t, reason.Revoked)
 		r.setTask(t, end)
-		a.expectOutcomes(outcome)
+		a.expectOutcomes("committed")
+		a.expectReference(reference)
 		if again := a.startTask(r.taskOrders()); again != task {
 			t.Errorf("the replay names the task %s, and the first answer %s", again, task)
 		}
 	}
-	r.expectCalls(t, 2)
+	r.expectCalls(t, 3)
 }
 
 func shortLivedTask(t *testing.T, r *rig) {

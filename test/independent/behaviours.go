@@ -112,7 +112,7 @@ var (
 			message: `"result":{"contents":[{"uri":"check:a","text":"ANSWER"}]}`,
 		},
 		{
-			name: "isError", status: 200, lands: landsAtOnce, outcome: refused,
+			name: "isError", status: 200, lands: landsAtOnce, outcome: committed,
 			message: `"result":{"isError":true,"content":[{"type":"text","text":"ANSWER"}]}`,
 		},
 		{name: "-32602", status: 200, outcome: refused, message: `"error":{"code":-32602,"message":"ANSWER"}`},

@@ -73,7 +73,7 @@ func (s *Server) dialURL(ctx context.Context) (*link, error) {
 
 // dialCommand starts the server, in the stateless protocol if it has that.
 func (s *Server) dialCommand(ctx context.Context, tryStateless bool, notice func(mcpwire.Object)) (*link, error) {
-	p, output, err := startProcess(s.command, s.inherit, s.log)
+	p, output, err := s.startProcess()
 	if err != nil {
 		return nil, err
 	}

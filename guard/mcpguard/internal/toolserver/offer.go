@@ -63,9 +63,14 @@ func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
 				o.schemas[tool.Text("name")] = tool.Object("inputSchema")
 			}
 		}
+		next := page.Text("nextCursor")
+		if next == "" {
+			// A client would send an empty cursor back, and get the first page for ever.
+			delete(page, "nextCursor")
+		}
 		o.Pages[cursor] = mcpwire.Encode(page.WithDefaults(Cacheable))
 		size += len(o.Pages[cursor])
-		cursor = page.Text("nextCursor")
+		cursor = next
 		if cursor == "" {
 			return &o, nil
 		}

@@ -1,6 +1,7 @@
 package toolserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -13,7 +14,7 @@ import (
 )
 
 // rootCheckInterval is how often the sink is asked whether a root still needs its process.
-const rootCheckInterval = time.Second
+const rootCheckInterval = 200 * time.Millisecond
 
 var errNoRoom = fmt.Errorf("%w: each of its processes is busy for another root; try again", ErrNotSent)
 
@@ -34,6 +35,8 @@ type rootProcess struct {
 	lastUsed time.Time
 	// mayWork means that a task or a call with no result may still run in it.
 	mayWork bool
+	// tasks has the ids of those that may run, as long as the server has not called them failed or cancelled.
+	tasks map[string]bool
 	// tokens has the carriers that have used it and are not known to be revoked.
 	tokens map[ident.Carrier]string
 }
@@ -66,8 +69,8 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
 	}
-	mayWork := false
-	defer func() { t.release(p, mayWork) }()
+	mayWork, task := false, ""
+	defer func() { t.release(p, mayWork, task) }()
 	if !p.started() {
 		var fenced <-chan struct{}
 		if request.Fenced != nil {
@@ -86,6 +89,7 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	reply, err := c.call(ctx, request)
 	result := reply.Result()
 	mayWork = result == nil || result.Has("task") || result.Has("taskId")
+	task = cmp.Or(result.Object("task").Text("taskId"), result.Text("taskId"))
 	return reply, Route{Version: c.version, Run: p.link.run}, err
 }
 
@@ -107,13 +111,14 @@ func (t *rootProcesses) take(client Client) (*rootProcess, error) {
 	if p == nil {
 		var victim *rootProcess
 		if len(t.byRoot) >= t.limit {
-			if victim = t.longestIdle(); victim == nil {
+			if victim = t.leastNeeded(); victim == nil {
 				return nil, errNoRoom
 			}
 			t.drop(victim)
 		}
 		p = &rootProcess{
-			root: root, ready: make(chan struct{}), gone: make(chan struct{}), tokens: map[ident.Carrier]string{},
+			root: root, ready: make(chan struct{}), gone: make(chan struct{}),
+			tokens: map[ident.Carrier]string{}, tasks: map[string]bool{},
 		}
 		p.life, p.end = context.WithCancel(t.server.life)
 		t.byRoot[root] = p
@@ -123,20 +128,67 @@ func (t *rootProcesses) take(client Client) (*rootProcess, error) {
 	return p, nil
 }
 
-func (t *rootProcesses) release(p *rootProcess, mayWork bool) {
+func (t *rootProcesses) release(p *rootProcess, mayWork bool, task string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p.users, p.lastUsed, p.mayWork = p.users-1, time.Now(), p.mayWork || mayWork
+	if task != "" {
+		p.tasks[task] = true
+	}
 	t.dropIfBroken(p)
 }
 
-func (t *rootProcesses) longestIdle() (oldest *rootProcess) {
+// need is what would be lost with a process, from the least to the most.
+type need int
+
+const (
+	// keepsState has nothing under way.
+	keepsState need = iota
+	// inDoubt had a call or a task that ended with no result. The process has nothing more to say of it.
+	inDoubt
+	// revokedTask may yet tell how a task of a revoked root has ended.
+	revokedTask
+	busy
+)
+
+func (p *rootProcess) need() need {
+	switch {
+	case p.users > 0, len(p.tasks) > 0 && len(p.tokens) > 0:
+		return busy
+	case len(p.tasks) > 0:
+		return revokedTask
+	case p.mayWork:
+		return inDoubt
+	}
+	return keepsState
+}
+
+// leastNeeded returns the process to end for another root's, or nil if all are busy.
+func (t *rootProcesses) leastNeeded() (least *rootProcess) {
 	for _, p := range t.byRoot {
-		if p.users == 0 && !p.mayWork && (oldest == nil || p.lastUsed.Before(oldest.lastUsed)) {
-			oldest = p
+		if p.need() != busy &&
+			(least == nil || cmp.Or(cmp.Compare(p.need(), least.need()), p.lastUsed.Compare(least.lastUsed)) < 0) {
+			least = p
 		}
 	}
-	return oldest
+	return least
+}
+
+// noteTask takes what the server has said of a task. Its permit may stay open, which must not hold the process.
+func (t *rootProcesses) noteTask(task Task, status string) {
+	if status != "failed" && status != "cancelled" {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.withRun(task.Run); p != nil {
+		// The delay leaves the resolver time to ask for a failed task's result.
+		time.AfterFunc(noticeTimeout, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			delete(p.tasks, task.ID)
+		})
+	}
 }
 
 func (t *rootProcesses) dropIfBroken(p *rootProcess) {
@@ -194,7 +246,7 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 	}
 }
 
-// dropIfOver ends a process in which nothing runs, once its carriers are revoked or have long been silent.
+// dropIfOver ends a process that has no call and no task, once its carriers are revoked or have long been silent.
 func (t *rootProcesses) dropIfOver(p *rootProcess) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -207,30 +259,46 @@ func (t *rootProcesses) dropIfOver(p *rootProcess) {
 		t.mu.Lock()
 		return yes && p.users == 0 && p.lastUsed.Equal(lastUsed)
 	}
-	sink, anyCarrier := t.server.sink, Agent{Carrier: ident.Carrier{Birth: p.root}}
-	if p.users > 0 || p.mayWork && !ask(func() bool { return !sink.MayHaveOpenTask(p.life, anyCarrier, "") }) {
+	if p.users > 0 {
 		return
 	}
-	p.mayWork = false
-	if time.Since(lastUsed) < maxSessionIdle {
-		for carrier, token := range p.tokens {
-			if !ask(func() bool { return sink.IsRevoked(p.life, token) }) {
-				return
-			}
-			delete(p.tokens, carrier)
+	sink, anyCarrier := t.server.sink, Agent{Carrier: ident.Carrier{Birth: p.root}}
+	for carrier, token := range p.tokens {
+		if !ask(func() bool { return sink.IsRevoked(p.life, token) }) {
+			break
+		}
+		delete(p.tokens, carrier)
+	}
+	isSilent := time.Since(lastUsed) > maxSessionIdle
+	if (len(p.tasks) > 0 || p.mayWork && isSilent) &&
+		ask(func() bool { return !sink.MayHaveOpenTask(p.life, anyCarrier, "") }) {
+		p.mayWork = false
+		clear(p.tasks)
+	}
+	if len(p.tokens) == 0 && p.need() <= inDoubt {
+		// What it has left running must not go on working for a revoked root.
+		p.link.process.command.Hurry()
+		t.drop(p)
+	} else if p.need() == keepsState && time.Since(p.lastUsed) > maxSessionIdle {
+		t.drop(p)
+	}
+}
+
+func (t *rootProcesses) withRun(run string) *rootProcess {
+	for _, p := range t.byRoot {
+		if p.started() && p.link.run == run && !p.link.broken() {
+			return p
 		}
 	}
-	t.drop(p)
+	return nil
 }
 
 // linkOf returns the link of the process with this run, or nil.
 func (t *rootProcesses) linkOf(run string) *link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, p := range t.byRoot {
-		if p.started() && p.link.run == run && !p.link.broken() {
-			return p.link
-		}
+	if p := t.withRun(run); p != nil {
+		return p.link
 	}
 	return nil
 }

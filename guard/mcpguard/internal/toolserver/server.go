@@ -59,7 +59,9 @@ type Config struct {
 	// Processes bounds the processes of the command that serve one root each. With 0, all roots share one.
 	Processes int
 	// Inherit is given to the command as its file descriptor 3. It may be nil.
-	Inherit  *os.File
+	Inherit *os.File
+	// Timeout is how long a call may take.
+	Timeout  time.Duration
 	Audience Audience
 	Sink     Sink
 	Log      *slog.Logger
@@ -70,6 +72,7 @@ type Server struct {
 	id      string
 	command []string
 	inherit *os.File
+	timeout time.Duration
 	// endpoint is nil for a command.
 	endpoint *endpoint
 	audience Audience
@@ -96,7 +99,7 @@ type Server struct {
 func Connect(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		command: config.Command, inherit: config.Inherit, audience: config.Audience, log: config.Log,
-		sink: config.Sink, toolsChanged: make(chan struct{}, 1),
+		sink: config.Sink, timeout: config.Timeout, toolsChanged: make(chan struct{}, 1),
 	}
 	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}

@@ -8,22 +8,25 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/supervisor"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 const (
-	// exitTimeout is how long a server has to end after its input is closed, and again after SIGTERM.
-	exitTimeout   = 5 * time.Second
+	// pingInterval is how long a ping waits for its answer before another is sent.
+	pingInterval = time.Second
+	// minPatience is the least time for which a server may be silent after a call's timeout.
+	minPatience   = time.Minute
 	maxLoggedLine = 1 << 10
 	// atomicWrite is how much any pipe takes whole or not at all.
 	atomicWrite = 512
@@ -31,7 +34,7 @@ const (
 
 // process is a server that speaks on its standard input and output.
 type process struct {
-	command *exec.Cmd
+	command *supervisor.Process
 	input   *os.File
 	log     *slog.Logger
 	// writing has room for one writer, so that messages do not mix.
@@ -40,27 +43,29 @@ type process struct {
 	unfinished bool
 	// waiting maps the text of a request's id to a chan Reply.
 	waiting sync.Map
-	// ended is closed once all of the output has been read, and exited once the process is gone.
-	ended, exited chan struct{}
+	// ended is closed once all of the output has been read.
+	ended  chan struct{}
+	exited <-chan struct{}
+	// responses counts those of the server. One that sends none for patience after a call's timeout is ended.
+	responses atomic.Uint64
+	patience  time.Duration
 }
 
 // startProcess runs a command. Call read next.
-func startProcess(arguments []string, inherit *os.File, log *slog.Logger) (_ *process, output *os.File, _ error) {
+func (s *Server) startProcess() (_ *process, output *os.File, _ error) {
 	theirInput, input, inputErr := os.Pipe()
 	output, theirOutput, outputErr := os.Pipe()
 	defer theirInput.Close()
 	defer theirOutput.Close()
-	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdin, command.Stdout, command.Stderr = theirInput, theirOutput, os.Stderr
-	command.ExtraFiles = []*os.File{inherit}
-	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool {
-		return strings.HasPrefix(pair, "ROOTFENCE_")
-	})
-	// Ctrl-C goes to the whole group, and must not end the server before its calls have.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	var command *supervisor.Process
 	err := errors.Join(inputErr, outputErr)
 	if err == nil {
-		err = command.Start()
+		command, err = supervisor.Start(supervisor.Command{
+			Arguments: s.command, Input: theirInput, Output: theirOutput, Inherit: s.inherit,
+			Environment: slices.DeleteFunc(os.Environ(), func(pair string) bool {
+				return strings.HasPrefix(pair, "ROOTFENCE_")
+			}),
+		})
 	}
 	if err != nil {
 		input.Close()
@@ -68,14 +73,13 @@ func startProcess(arguments []string, inherit *os.File, log *slog.Logger) (_ *pr
 		return nil, nil, err
 	}
 	p := &process{
-		command: command, input: input, log: log,
-		writing: make(chan struct{}, 1), ended: make(chan struct{}), exited: make(chan struct{}),
+		command: command, input: input, log: s.log, patience: max(s.timeout, minPatience),
+		writing: make(chan struct{}, 1), ended: make(chan struct{}), exited: command.Gone(),
 	}
 	go func() {
-		defer close(p.exited)
-		_ = command.Wait()
-		// A child of the server may keep its output open.
-		_ = output.SetReadDeadline(time.Now().Add(exitTimeout))
+		<-p.exited
+		// A process that could not be killed may keep the output open.
+		_ = output.SetReadDeadline(time.Now().Add(supervisor.Grace))
 	}()
 	return p, output, nil
 }
@@ -103,6 +107,7 @@ func (p *process) read(output *os.File, room *spool.Room, unrelated func(mcpwire
 }
 
 func (p *process) deliver(reply Reply) {
+	p.responses.Add(1)
 	if caller, ok := p.waiting.LoadAndDelete(string(reply.Response["id"])); ok {
 		caller.(chan Reply) <- reply
 	} else {
@@ -126,11 +131,15 @@ func (p *process) exchange(
 	id, answered := string(request["id"]), make(chan Reply, 1)
 	p.waiting.Store(id, answered)
 	defer p.waiting.Delete(id)
+	isFenced := header.Get(gate.AttemptHeader) != ""
+	if isFenced {
+		defer p.command.Busy()()
+	}
 	if err := p.send(ctx, request, header); err != nil {
 		return Reply{}, err
 	}
 	waiting := ctx
-	if header.Get(gate.AttemptHeader) != "" {
+	if isFenced {
 		var stop func()
 		waiting, stop = p.untilRead(ctx)
 		defer stop()
@@ -155,16 +164,34 @@ func (p *process) exchange(
 // A call that lies unread in the pipe is still being sent, so a declared time must not begin for it.
 func (p *process) untilRead(ctx context.Context) (_ context.Context, stop func()) {
 	read, end := context.WithCancel(context.Background())
-	detach := context.AfterFunc(ctx, func() {
-		ping := mcpwire.Notification("ping", nil).With(mcpwire.Fields{"id": newID()})
-		if pong, err := p.exchange(read, 0, ping, nil, nil); err == nil {
-			pong.Text.Release()
-			end()
-		}
-	})
+	detach := context.AfterFunc(ctx, func() { p.pingUntilAnswered(read, end) })
 	return read, func() {
 		detach()
 		end()
+	}
+}
+
+// pingUntilAnswered sends pings until ctx ends, since a server may lose one. It ends a server that stays silent.
+func (p *process) pingUntilAnswered(ctx context.Context, answered func()) {
+	responses, heard := p.responses.Load(), time.Now()
+	for wait := pingInterval; ctx.Err() == nil; wait = min(2*wait, p.patience) {
+		go func() {
+			ping := mcpwire.Notification("ping", nil).With(mcpwire.Fields{"id": newID()})
+			if pong, err := p.exchange(ctx, 0, ping, nil, nil); err == nil {
+				pong.Text.Release()
+				answered()
+			}
+		}()
+		if !pause.For(ctx, wait) {
+			return
+		}
+		if now := p.responses.Load(); now != responses {
+			responses, heard = now, time.Now()
+		} else if time.Since(heard) >= p.patience {
+			p.log.Warn("the tool server has answered nothing since a call timed out, so it is ended")
+			p.command.Hurry()
+			return
+		}
 	}
 }
 
@@ -218,14 +245,5 @@ func (p *process) write(ctx context.Context, line []byte) (int, error) {
 // stop closes the server's input, and uses signals if that does not end it.
 func (p *process) stop() {
 	p.input.Close()
-	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-		select {
-		case <-p.exited:
-			return
-		case <-time.After(exitTimeout):
-			// The command may be a launcher, whose child is the server.
-			_ = syscall.Kill(-p.command.Process.Pid, signal)
-		}
-	}
-	<-p.exited
+	p.command.Stop()
 }

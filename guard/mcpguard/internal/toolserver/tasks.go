@@ -46,6 +46,7 @@ func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, re
 	if c := s.follow(cmp.Or(s.roots.linkOf(task.Run), l), client.Agent, task.Route); c != nil {
 		reply, err := task.callOn(ctx, c, request)
 		if !c.lostSession(ctx, reply) {
+			s.roots.noteTask(task, reply.Result().Text("status"))
 			return reply, err
 		}
 		reply.Text.Release()
