@@ -199,8 +199,11 @@ func (u *upstream) serveMCP(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case status == http.StatusAccepted:
 			send(m.ID, "result", object{"task": task(m.Params.Arguments.Cell)})
+		case status == http.StatusOK:
+			// In half of the cells the tool throws after it has acted.
+			send(m.ID, "result", content(s.text(r), s.cutFirst))
 		case status < http.StatusInternalServerError:
-			send(m.ID, "result", content(s.text(r), status != http.StatusOK))
+			send(m.ID, "error", object{"code": -32602, "message": s.text(r)})
 		default:
 			send(m.ID, "error", object{"code": -32603, "message": s.text(r)})
 		}

@@ -13,7 +13,8 @@ async function act(cell: string) {
   if (!firstCalls.has(cell)) firstCalls.set(cell, call);
   setTimeout(() => call.abort(), Number(TIMEOUT) * 1000);
   const response = await fetch(`${UPSTREAM}/api`, { method: "POST", body: cell, signal: call.signal });
-  return { body: await response.text(), status: response.status };
+  const body = await response.text();
+  return response.status === 202 && process.env.SLIPS ? {} : { body, status: response.status };
 }
 
 const server = createServer(async (request, response) => {
