@@ -50,11 +50,6 @@ The price is that a certificate which nobody fetches holds the time back by up t
 
 The control group has no stream, so its webhooks, providers and observe mode are lost, and the restore says so.
 
-## A start waits 2 s for the archive, and no longer
-
-Refusing to serve until the store answers would catch every rollback. It would also let a store's outage stop revokes after any restart.
-So a node serves after 2 s, and stops as soon as the store shows a rollback. Disks that are rolled back while the store is down serve old state until it is back.
-
 ## Figures
 
 From the drill, which kills every node after its audit and restores from a directory. Single runs, on 18 cores.

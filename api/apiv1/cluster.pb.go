@@ -1365,7 +1365,9 @@ type ArchiveHealth struct {
 	Failure   string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	FailingMs uint64 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs,proto3" json:"failing_ms,omitempty"`
 	// The archive has, or is about to have, all that a restore needs.
-	Restorable    bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
+	Restorable bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
+	// Every member has restarted, and the store has not yet shown that their disks are current. Only cuts go on.
+	Suspect       bool `protobuf:"varint,15,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1433,13 @@ func (x *ArchiveHealth) GetFailingMs() uint64 {
 func (x *ArchiveHealth) GetRestorable() bool {
 	if x != nil {
 		return x.Restorable
+	}
+	return false
+}
+
+func (x *ArchiveHealth) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
 	}
 	return false
 }
@@ -2996,7 +3005,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xa4\x01\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xbe\x01\n" +
 	"\rArchiveHealth\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12#\n" +
 	"\rwaiting_roots\x18\x02 \x01(\x04R\fwaitingRoots\x12\x18\n" +
@@ -3005,7 +3014,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x12\x1e\n" +
 	"\n" +
 	"restorable\x18\x05 \x01(\bR\n" +
-	"restorable\"\xfd\x05\n" +
+	"restorable\x12\x18\n" +
+	"\asuspect\x18\x0f \x01(\bR\asuspect\"\xfd\x05\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

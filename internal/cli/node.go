@@ -123,11 +123,12 @@ func newVouchCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command 
 	var note string
 	command := &cobra.Command{
 		Use:   "vouch NODE --note TEXT",
-		Short: "Vouch that a node's disk is current, so that it stops waiting for silent members",
-		Long: `Vouch that a node's disk is current, so that it stops waiting for silent members.
+		Short: "Vouch that a node's disk is current, so that it stops waiting for members or the archive",
+		Long: `Vouch that a node's disk is current, so that it stops waiting for members or the archive.
 
 A node cannot tell its own disk from an old copy, so after a start it waits to hear from
-every other member. Vouch only if you know that its disk was not restored, replaced or
+every other member. If they all restarted, the group also waits to hear from the archive.
+Vouch only if you know that its disk was not restored, replaced or
 wiped: otherwise the cluster may lose effects that it confirmed, or forget a revoke.
 It holds for this start only, and goes into the audit log.`,
 		Example: `  rootfence node vouch mail-1 --note "clean reboot; mail-2 is lost with its rack"`,

@@ -45,6 +45,8 @@ const (
 	healthLowOnDisk health = 1 << iota
 	// healthUnfit means that it would make a poor leader just now.
 	healthUnfit
+	// healthSuspect is Leader.Suspect.
+	healthSuspect
 )
 
 func (e envelope) appendTo(b []byte) []byte {

@@ -231,6 +231,9 @@ func (l *leadership) LowOnDisk() bool {
 	})
 }
 
+func (l *leadership) Suspect() bool   { return !l.r.restart.cleared }
+func (l *leadership) ClearSuspicion() { l.r.restart.cleared = true }
+
 func (l *leadership) Propose(data []byte, applied func(result any)) {
 	if len(data) == 0 || len(data) > MaxFrame-maxMessageBytes {
 		panic("replica: a proposal is empty or does not fit in a frame")

@@ -81,6 +81,11 @@ type Leader interface {
 	// LowOnDisk reports that a member is short of space, so new work should be
 	// refused to keep room for fences and evidence.
 	LowOnDisk() bool
+	// Suspect reports that every member has restarted, so that all their disks may be old copies. It ends for the
+	// whole group with ClearSuspicion or an operator's vouch, and stays ended for as long as one member stays up.
+	Suspect() bool
+	// ClearSuspicion says that something outside the group has shown its history to be current.
+	ClearSuspicion()
 
 	// Propose appends data, which is not empty, and takes ownership of it.
 	// Proposals are applied in order. The callback, which may be nil, gets Apply's

@@ -116,6 +116,9 @@ func (r *replica) health() (h health) {
 	if r.node.writer.delay(r.now) > slowDisk || r.node.resigned.Load() || r.applied.index < r.earlierCommit {
 		h |= healthUnfit
 	}
+	if !r.restart.cleared {
+		h |= healthSuspect
+	}
 	return h
 }
 

@@ -128,7 +128,7 @@ func (n *Node) Status() (all []Status) {
 }
 
 // Vouch is an operator's word that this node's disk is not an old copy. The
-// group's replica stops waiting for the members that have not answered its poll.
+// group's replica stops waiting for the members that have not answered its poll, and is no longer suspect.
 func (n *Node) Vouch(group topology.GroupID) error {
 	var status *Status
 	r := n.replica(group)

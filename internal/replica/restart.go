@@ -22,6 +22,8 @@ type restartRule struct {
 	// polling is set while a round of polls is open, and polled once one has ended.
 	polling, polled bool
 	floor           position
+	// cleared ends Leader.Suspect. It is never stored, and spreads with each frame.
+	cleared bool
 }
 
 func newRestartRule(r *replica, run uint64) restartRule {
@@ -134,7 +136,10 @@ func (rule *restartRule) tick() {
 
 func (rule *restartRule) vouch() {
 	r := rule.replica
-	if r.log != nil && rule.polling && !r.incomplete() {
+	if r.log == nil || r.incomplete() {
+		return
+	}
+	if rule.cleared = true; rule.polling {
 		r.logger.Warn("an operator vouched for this disk", "unanswered", rule.awaited())
 		rule.endRound()
 	}

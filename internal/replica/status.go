@@ -37,6 +37,8 @@ type Status struct {
 	// Incomplete reports that it is empty, or knows that it has lost committed entries.
 	Incomplete bool
 	LowOnDisk  bool
+	// Suspect is Leader.Suspect.
+	Suspect bool
 	// WaitingFor has the members whose answers the restart rule still needs.
 	WaitingFor       []topology.NodeID
 	Voters, Learners []topology.NodeID
@@ -62,7 +64,7 @@ func (r *replica) publish() {
 	}
 	s := &Status{
 		Group: r.id, Role: r.role(), Leader: r.liveLeader(), Term: r.term, Applied: r.applied.index, Commit: r.commit,
-		Version:    r.version,
+		Version: r.version, Suspect: !r.restart.cleared,
 		Checkpoint: r.saved.index, LowOnDisk: r.node.writer.lowOnDisk.Load(), Voters: r.members.voters,
 		Learners: r.members.learners,
 	}

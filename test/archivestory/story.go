@@ -78,6 +78,15 @@ func (s *Story) Restart() {
 	s.Fleet = fleet.Start(s.T, s.Spec)
 }
 
+// Vouch says that every node's disk is current.
+func (s *Story) Vouch() {
+	for _, node := range s.Cluster.File.Nodes {
+		request := &apiv1.VouchRequest{Node: node.Name, Note: "the store is down"}
+		_, err := s.Client.Cluster(client.Options{Node: node.Name}).Vouch(s.Ctx, request)
+		s.Must(err)
+	}
+}
+
 // Tell runs the whole story, and returns the restored cluster.
 func Tell(t *testing.T, location string) *Story {
 	s := Begin(t, location)

@@ -2,6 +2,7 @@ package field
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -91,7 +92,8 @@ func TestADamagedArchiveIsNeverGuessedAtAndDelaysNoRevoke(t *testing.T) {
 
 func TestNodesThatWereAllRolledBackRefuseToServe(t *testing.T) {
 	t.Parallel()
-	s := archivestory.Begin(t, t.TempDir())
+	dir := t.TempDir()
+	s := archivestory.Begin(t, dir)
 	data, backup := filepath.Join(s.Spec.Dir, "data"), filepath.Join(t.TempDir(), "data")
 	s.Must(s.Cluster.Stop())
 	s.Must(os.CopyFS(backup, os.DirFS(data)))
@@ -103,7 +105,51 @@ func TestNodesThatWereAllRolledBackRefuseToServe(t *testing.T) {
 
 	s.Must(os.RemoveAll(data))
 	s.Must(os.Rename(backup, data))
+	s.Must(os.Rename(dir, dir+".away")) // As when it is not mounted.
+	s.Fleet = fleet.Start(t, s.Spec)
+	cutsAndWaits(s, "small")
+	s.Must(s.Cluster.Stop())
+
+	s.Must(os.Rename(dir+".away", dir))
 	refusesToStart(t, s.Spec, "their disks were rolled back")
+}
+
+// cutsAndWaits requires that a cluster does nothing but cut the root, and says why.
+func cutsAndWaits(s *archivestory.Story, root string) {
+	s.Helper()
+	(&site{Fleet: s.Fleet}).awaitProblem(s.Nodes("authority")[0], "waits for the archive to show")
+	for _, node := range s.Nodes("payments") {
+		_, err := s.CommitAt(node, "payments", archivestory.Deposit(s.Live, "two"))
+		s.Want(err, reason.Unavailable)
+	}
+	revoke := fleet.Revocation(root)
+	revoke.WaitMs = new(uint32(200))
+	_, err := s.Client.Revoke(s.Ctx, revoke)
+	s.Want(err, reason.Pending)
+	if got := must.Get(s.Client.GetRevocation(s.Ctx, fleet.First(root))); got.State != "cut" {
+		s.Fatalf("the revoke is %v", got)
+	}
+}
+
+func TestAfterAFullRestartTheStoreOrAVouchEndsTheWait(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := archivestory.Begin(t, dir)
+	restartWithoutTheStore := func() {
+		s.Must(errors.Join(s.Cluster.Stop(), os.Rename(dir, dir+".away")))
+		s.Fleet = fleet.Start(t, s.Spec)
+	}
+	restartWithoutTheStore()
+	cutsAndWaits(s, "small")
+	s.Must(os.Rename(dir+".away", dir))
+	s.Acknowledge("small")
+	s.Commit("payments", archivestory.Deposit(s.Live, "two"))
+
+	restartWithoutTheStore()
+	cutsAndWaits(s, "live")
+	s.Vouch()
+	s.Acknowledge("live")
+	s.RefusedEverywhere("payments", archivestory.Deposit(s.Live, "three"))
 }
 
 func TestARestoreStopsTheClusterBeforeItUnlessItIsFromACopy(t *testing.T) {

@@ -62,7 +62,7 @@ func (w *world) archiveFor(p *process) *archive.Config {
 	}
 	c := &archive.Config{
 		Store: w.objects, After: w.plan.archive.after, SweepBytes: w.plan.archive.sweepBytes,
-		Signers: w.signers, Trust: w.trust, Newest: map[topology.GroupID]*pb.BatchInfo{},
+		Signers: w.signers, Trust: w.trust,
 	}
 	c.Go = func(job func()) {
 		if w.atOnce {
@@ -79,9 +79,6 @@ func (w *world) archiveFor(p *process) *archive.Config {
 		if !p.dead {
 			p.node.crash(false)
 		}
-	}
-	for _, g := range w.layout.Groups {
-		c.Newest[g.ID], _ = w.folderOf(g).Newest(w.trust, archive.SignerOf(g)) // A node starts without the store.
 	}
 	return c
 }

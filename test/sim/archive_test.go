@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -28,8 +26,6 @@ func TestSeedsWithAnArchive(t *testing.T) {
 func TestArchiveScripts(t *testing.T) {
 	t.Parallel()
 	for _, s := range []script{
-		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
-		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
 		{"a revoke meets an archived root while the store is down", three, revokeMeetsAnArchivedRoot},
 		{"a carrier outlives the root that has its rows", three, carrierOutlivesARoot},
 		{"a deposed shard asks for an archived root's leaf", three, leafOfAnArchivedRoot},
@@ -83,58 +79,6 @@ func (w *world) storeIsDown(down bool) {
 func (w *world) archive(root *history.Root) {
 	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() && w.certify(root) })
 	w.sleep(time.Second)
-}
-
-// The nodes must stop, and a client that still reaches them must get nothing. The newest disks then come back,
-// with the archive as it was, so that the audit has one history to judge.
-func everyDiskIsRolledBack(storeIsDown bool) func(*world) {
-	return func(w *world) {
-		root, carrier := w.agent()
-		w.sleep(time.Second)
-		swap := func(disks []media) (before []media) {
-			for i, n := range w.nodes {
-				n.crash(false)
-				if before = append(before, n.clone()); disks != nil {
-					n.media = disks[i]
-				}
-			}
-			for _, n := range w.nodes {
-				n.start()
-			}
-			return before
-		}
-		old := swap(nil)
-		w.archive(root)
-
-		// The simulator's own record of the logs goes back too.
-		facts, objects := w.groups, maps.Clone(w.objects.data)
-		w.groups, w.expectsRefusal = map[topology.GroupID]*groupFacts{}, true
-		for id, f := range facts {
-			w.groups[id] = &groupFacts{renewedAt: maps.Clone(f.renewedAt)}
-		}
-		w.storeIsDown(storeIsDown)
-		newest := swap(old)
-		if storeIsDown {
-			w.sleep(3 * time.Second)
-			w.storeIsDown(false)
-			w.sleep(6 * time.Second)
-			swap(nil)
-		}
-		for range 40 {
-			w.attempt(w.history.Effect(carrier, payments, w.name("key")), "pay", habits{})
-			w.sleep(100 * ms)
-		}
-		if !w.refusals[6] {
-			history.Violate(history.P1, "the shard of %s serves from a disk that lacks its revoke", root)
-		}
-		for _, n := range w.nodes {
-			n.crash(false)
-		}
-		w.sleep(time.Second)
-		w.groups, w.objects.data = facts, objects
-		swap(newest)
-		w.expectsRefusal = false
-	}
 }
 
 // The second root has only listed the carrier, and must still release it.

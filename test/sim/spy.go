@@ -132,6 +132,8 @@ func (reader) Offload(_ replica.Priority, job, done func()) {
 }
 func (r reader) Arrived() replica.Instant                                               { return r.Now() }
 func (reader) Hurry()                                                                   {}
+func (reader) Suspect() bool                                                            { return false }
+func (reader) ClearSuspicion()                                                          {}
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}
 func (reader) Read(ready func())                                                        { ready() }

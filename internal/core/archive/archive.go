@@ -4,7 +4,8 @@
 // changed, from which a lost cluster is restored. Packs hold ended roots, which then leave the nodes.
 //
 // Invariants:
-//   - Apply never touches the object store, and neither an effect of a live carrier nor a revoke waits for it.
+//   - Apply never touches the object store, and a cut never waits for it. Effects and acknowledgements wait for it
+//     only after a start in which no member stayed up (rollback.go).
 //   - Nothing leaves the nodes before its object has been read back, and its location committed.
 //   - Every read is checked against a digest that the group holds. It gives those bytes, or UNAVAILABLE.
 //   - A batch is sealed in the group's log before it is uploaded, so one number has one content. A leader that
@@ -17,7 +18,6 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -55,8 +55,6 @@ type Config struct {
 	Signers map[string]certificate.Signer
 	// Trust has the cluster's public keys. Only a batch that one of them has signed can stop a node.
 	Trust *certificate.Trust
-	// Newest has each group's last batch, as far as the store said before any replica started.
-	Newest map[topology.GroupID]*pb.BatchInfo
 	// SweepBytes is the least that changes between two sweeps. Zero is the default, which only a simulator shrinks.
 	SweepBytes uint64
 	// Go runs a job that may wait for the store, beside the groups.

@@ -114,21 +114,6 @@ func (f Folder) NewestBatch() (uint64, error) {
 	return 0, nil
 }
 
-// Newest describes the last batch that the signer has signed. It is nil if there is none, or the last few are damaged.
-func (f Folder) Newest(trust *certificate.Trust, signer string) (*pb.BatchInfo, error) {
-	const tries = 4
-	newest, err := f.NewestBatch()
-	for number := newest; err == nil && number > 0 && number+tries > newest; number-- {
-		var batch *Batch
-		if batch, err = f.OpenSigned(number, trust, signer); err == nil {
-			return batch.Info, nil
-		} else if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
-			err = nil
-		}
-	}
-	return nil, err
-}
-
 // OpenSigned is OpenBatch and Verify.
 func (f Folder) OpenSigned(number uint64, trust *certificate.Trust, signer string) (*Batch, error) {
 	batch, err := f.OpenBatch(number)

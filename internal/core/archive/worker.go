@@ -1,11 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -13,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -53,7 +51,7 @@ type Worker struct {
 	uploaded          uint64
 	sealedAt          replica.Instant
 	seal, ship, sweep task
-	move              task
+	move, check       task
 	// moveFrom is the queue that goes first next time.
 	moveFrom Queue
 	sweeper  sweeper
@@ -75,34 +73,16 @@ type job struct {
 	done     func()
 }
 
-// NewWorker returns a new leader's worker. Its error says that the group has lost history, and must not serve.
-func NewWorker(config *Config, host Host) (*Worker, error) {
+// NewWorker returns a new leader's worker.
+func NewWorker(config *Config, host Host) *Worker {
 	w := &Worker{config: config, host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
 	if config == nil {
-		return w, nil
+		host.Leader.ClearSuspicion() // Nothing could show a rollback.
+	} else {
+		w.folder = Folder{Store: config.Store, Generation: host.Leader.Map().Proto.Generation, Group: host.Group.Name}
 	}
-	w.folder = Folder{Store: config.Store, Generation: host.Leader.Map().Proto.Generation, Group: host.Group.Name}
-	// The batch was sealed before this node started, so every later leader has applied that.
-	newest, s := config.Newest[host.Group.ID], host.Stream
-	number := newest.GetNumber()
-	if number > s.state.Sealed || number > s.state.Shipped && newest.TimeMs != s.info(number).TimeMs {
-		err := &RolledBackError{Group: host.Group.Name, Batch: number}
-		config.Stop(err)
-		return nil, err
-	}
-	return w, nil
+	return w
 }
-
-// Refusal is the replica.Role of a group that must not serve.
-type Refusal struct{ Cause error }
-
-// Request refuses.
-func (r Refusal) Request(_ proto.Message, reply replica.Reply) {
-	reply(nil, reason.Unavailable.Errorf("%v", r.Cause))
-}
-
-// Step does nothing.
-func (Refusal) Step() replica.Instant { return replica.Never }
 
 func (w *Worker) start(poll time.Duration, work, done func()) {
 	j := &job{finished: make(chan struct{}), poll: poll, done: done}
@@ -131,19 +111,29 @@ func (w *Worker) finishJobs() {
 
 // Step does what is due, and returns when it wants to run again. It goes before the rest of its leader's step.
 func (w *Worker) Step(now replica.Instant) replica.Instant {
-	if w.config == nil || w.host.Leader.Version() < topology.ThirdVersion {
+	if w.config == nil {
 		return replica.Never
 	}
 	w.finishJobs()
-	wake := min(w.run(&w.seal, now, (*Worker).sealBatch), w.expireReads(now))
-	if w.host.Stream.Started() {
-		wake = min(wake, w.run(&w.ship, now, (*Worker).shipBatch), w.run(&w.move, now, (*Worker).moveRoots),
-			w.run(&w.sweep, now, (*Worker).sweepKeys))
+	wake := w.expireReads(now)
+	if w.host.Leader.Suspect() {
+		wake = min(wake, w.run(&w.check, now, (*Worker).ruleOutRollback))
+	} else if w.host.Leader.Version() >= topology.ThirdVersion {
+		wake = min(wake, w.runTasks(now))
 	}
 	for _, j := range w.jobs {
 		wake = min(wake, now+j.poll)
 	}
 	return wake
+}
+
+func (w *Worker) runTasks(now replica.Instant) replica.Instant {
+	wake := w.run(&w.seal, now, (*Worker).sealBatch)
+	if !w.host.Stream.Started() {
+		return wake
+	}
+	return min(wake, w.run(&w.ship, now, (*Worker).shipBatch), w.run(&w.move, now, (*Worker).moveRoots),
+		w.run(&w.sweep, now, (*Worker).sweepKeys))
 }
 
 // run starts a task if it is due. The task calls end, at once or later.
@@ -266,6 +256,13 @@ func (w *Worker) Upload(pack *Pack, fill func(), done func(error)) {
 
 // Measure adds the archive's gauges.
 func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
+	if w.Suspicion() != nil {
+		g.Archive = &apiv1.ArchiveHealth{
+			Suspect: true, Failure: failureText(cmp.Or(w.check.failure, errSlow)),
+			FailingMs: uint64((w.host.Leader.Now() - w.sealedAt).Milliseconds()), // It has sealed nothing since it began.
+		}
+		return g
+	}
 	s := w.host.Stream
 	if !s.Started() {
 		return g

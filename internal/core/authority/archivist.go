@@ -32,16 +32,16 @@ type archivist struct {
 	recalls map[ident.Root][]func()
 }
 
-func newArchivist(l *leadership, r reporter) (a *archivist, err error) {
-	a = &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
-	a.Worker, err = archive.NewWorker(l.config.Archive, archive.Host{
+func newArchivist(l *leadership, r reporter) *archivist {
+	a := &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
+	a.Worker = archive.NewWorker(l.config.Archive, archive.Host{
 		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, RootsPrefix: rootsPrefix, Move: a.move,
 		Propose: func(e *pb.ArchiveEntry, applied func()) {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Archive{Archive: e}}
 			l.submit(entry, len(e.Roots)+len(e.Sweep), archiveDelay, func(result) { applied() })
 		},
 	})
-	return a, err
+	return a
 }
 
 func (a *archivist) step(now replica.Instant) replica.Instant {

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -69,10 +68,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.releaser, r.reporter = releaser{l, r.revoker.revokes}, reporter{r.revoker}
 	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
 	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
-	var err error
-	if l.archivist, err = newArchivist(l, r.reporter); err != nil {
-		return archive.Refusal{Cause: err}
-	}
+	l.archivist = newArchivist(l, r.reporter)
 	r.revoker.resume()
 	r.announcer = &announcer{reporter: r.reporter}
 	r.announcer.keepTicking()
@@ -89,6 +85,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	}
 	if needsThirdVersion(request) && r.leader.Version() < topology.ThirdVersion {
 		reply(nil, r.errNotRisen())
+		return
+	}
+	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
+		reply(nil, err)
 		return
 	}
 	if !r.archivist.recallFor(request, reply, r) {
@@ -156,6 +156,17 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 	default:
 		r.leader.Read(func() { r.reporter.read(request, reply) })
 	}
+}
+
+// servedWhileSuspect has what it takes to find roots and cut them, and renewals, without which healthy roots would expire.
+func servedWhileSuspect(request proto.Message) bool {
+	switch request.(type) {
+	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,
+		*pb.SetBlock, *pb.BlockRecord, *pb.ListBlocks, *pb.Await, *pb.AwaitFinal, *pb.ListRoots, *pb.Inspect,
+		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot:
+		return true
+	}
+	return false
 }
 
 // owns checks the keys in a request that changes state, since a malformed one
@@ -230,8 +241,13 @@ func (r *role) Step() replica.Instant {
 	r.trim()
 	now := r.leader.Now()
 	r.timers.fire(now)
-	wake := r.archivist.step(now)
-	wake = min(wake, r.expirer.step(now), r.revoker.step(now))
+	wake := min(r.archivist.step(now), r.expirer.step(now))
+	// On old disks, manifests may be short, and a new item could take the place of a lost one in a partition's feed.
+	// So it acknowledges and delivers nothing. Its roots cannot act meanwhile, since it renews no view.
+	if r.leader.Suspect() {
+		return min(wake, r.scheduler.Step(now), r.timers.next())
+	}
+	wake = min(wake, r.revoker.step(now))
 	r.sendQuestions()
 	wake = min(wake, r.rebinder.step(now))
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())

@@ -102,6 +102,8 @@ func (s *shard) WallTime() time.Time       { return time.Unix(1_800_000_000, 0).
 func (s *shard) Map() *topology.Map        { return s.rig.layout }
 func (s *shard) Version() topology.Version { return s.rig.version }
 func (s *shard) Hurry()                    {}
+func (s *shard) Suspect() bool             { return false }
+func (s *shard) ClearSuspicion()           {}
 func (s *shard) LowOnDisk() bool           { return false }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }
 

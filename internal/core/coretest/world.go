@@ -260,6 +260,12 @@ func (g *Group) Hurry() {}
 // LowOnDisk implements replica.Leader.
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
 
+// Suspect implements replica.Leader.
+func (g *Group) Suspect() bool { return false }
+
+// ClearSuspicion implements replica.Leader.
+func (g *Group) ClearSuspicion() {}
+
 // Read implements replica.Leader.
 func (g *Group) Read(ready func()) { g.later(ready) }
 

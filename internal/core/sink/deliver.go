@@ -69,6 +69,11 @@ func (r *role) proposeFeed(d *pb.Deliver, reply replica.Answer[*pb.Delivered]) {
 // queueDelivery has the wanted leaves made, after those without which a root cannot be acknowledged.
 // It skips roots that are not fenced: an unfenced log is no evidence.
 func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replica.Answer[*pb.Delivered]) {
+	// On old disks it has forgotten permits and rows. The shard must also keep the items, for the newest disks.
+	if err := r.archivist.Suspicion(); err != nil {
+		reply(nil, err)
+		return
+	}
 	out := &pb.Delivered{Applied: r.record.Applied[request.Shard], Confirmed: fences.confirmed}
 	var roots []ident.Root
 	for _, wanted := range slices.Concat(fences.unconfirmed, request.Wanted) {

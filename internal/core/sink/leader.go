@@ -4,7 +4,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -59,14 +58,24 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		unconfirmed: map[ident.Root]replica.Instant{},
 	}
 	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
-	var err error
-	if r.archivist, err = newArchivist(r); err != nil {
-		return archive.Refusal{Cause: err}
-	}
+	r.archivist = newArchivist(r)
 	return r
 }
 
+// servedWhileSuspect has what cannot be false on old disks. A delivery is applied, and not answered.
+func servedWhileSuspect(request proto.Message) bool {
+	switch request.(type) {
+	case *pb.Deliver, *pb.GetGauges:
+		return true
+	}
+	return false
+}
+
 func (r *role) Request(request proto.Message, reply replica.Reply) {
+	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
+		reply(nil, err)
+		return
+	}
 	switch request := request.(type) {
 	case *pb.Ops:
 		r.takeOps(request, replica.AnswerTo(request, reply))
@@ -101,6 +110,9 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
+	if r.leader.Suspect() {
+		return min(r.archivist.Worker.Step(now), r.proposeLateFeeds(now), r.scheduler.Step(now))
+	}
 	r.reportDrained()
 	defer r.answerSuspended()
 	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),

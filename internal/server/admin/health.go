@@ -203,6 +203,10 @@ func gaugeProblems(g *apiv1.GroupHealth) (problems []string) {
 	if !g.Measured && g.Leader != "" && g.Kind != topology.KindControl {
 		problems = append(problems, fmt.Sprintf("%s is led by %s, which does not serve it yet", g.Name, g.Leader))
 	}
+	if g.Archive.GetSuspect() {
+		return append(problems, fmt.Sprintf("%s waits for the archive to show that its disks were not rolled back: %s; "+
+			"bring the store back, or see `rootfence node vouch --help`", g.Name, g.Archive.Failure))
+	}
 	if g.Measured && g.Kind == topology.KindSink && !g.ViewCurrent {
 		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects",
 			g.Name))

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"maps"
-	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
@@ -14,13 +11,11 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
-	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
-	// startPatience is how long a node's start waits for the store. After that it serves, since a revoke
-	// must not depend on the store, and its groups compare their history once the store is back.
+	// startPatience is how long a node's start waits for the store, since a cut must not depend on it.
 	startPatience = 2 * time.Second
 	watchInterval = time.Second
 )
@@ -36,9 +31,9 @@ type Keeper struct {
 	trustSaved bool
 }
 
-// Keep opens a node's archive, and asks it what the node's groups must have. It fails if the archive is
-// another cluster's, or has a newer generation. The store's calls end with ctx.
-func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger) (*Keeper, error) {
+// Keep opens a node's archive, and fails if that is another cluster's, or has a newer generation.
+// The store's calls end with ctx.
+func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error) {
 	if c.Archive == nil {
 		return nil, nil
 	}
@@ -56,9 +51,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger
 		signers, active := c.Keys.Signers(owner)
 		k.groups.Signers[owner] = signers[active]
 	}
-	if k.groups.Newest, err = k.survey(m); err != nil {
-		log.Warn("starting without the archive's word that the disks are current", "error", err)
-	}
+	k.survey(m)
 	select {
 	case err := <-k.stopped:
 		return nil, err
@@ -67,41 +60,20 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger
 	}
 }
 
-// survey returns what it has found in time.
-func (k *Keeper) survey(m *topology.Map) (map[topology.GroupID]*pb.BatchInfo, error) {
-	var asking sync.WaitGroup
-	var mu sync.Mutex
-	var failure error
-	newest := map[topology.GroupID]*pb.BatchInfo{}
-	asking.Go(k.checkSuccessor)
-	asking.Go(func() {
+// survey stops the node if the store says in time that the archive is not its own.
+func (k *Keeper) survey(m *topology.Map) {
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		k.checkSuccessor()
 		if r, err := k.folder.record(); err == nil && r.Cluster != m.Proto.ClusterId {
 			k.stop(errTaken(r))
 		}
-	})
-	for _, g := range k.node.Groups(m) {
-		asking.Go(func() {
-			info, err := k.folder.group(g.Name).Newest(k.node.Keys.Trust, archive.SignerOf(g))
-			mu.Lock()
-			defer mu.Unlock()
-			if newest[g.ID] = info; err != nil {
-				failure = err
-			}
-		})
-	}
-	answered, late := make(chan struct{}), error(nil)
-	go func() {
-		asking.Wait()
-		close(answered)
 	}()
 	select {
 	case <-answered:
 	case <-time.After(startPatience):
-		late = errors.New("the store has not answered in time")
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	return maps.Clone(newest), errors.Join(failure, late)
 }
 
 func (k *Keeper) checkSuccessor() {
@@ -170,6 +142,15 @@ func (c claimed) Put(name string, data []byte) error {
 		return err
 	}
 	return c.checkClaim()
+}
+
+// List lets no directory that is not mounted pass for one without batches.
+func (c claimed) List(folder string) ([]string, error) {
+	names, err := c.Store.List(folder)
+	if err != nil {
+		return nil, err
+	}
+	return names, c.checkClaim()
 }
 
 func (c claimed) checkClaim() error {

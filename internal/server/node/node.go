@@ -91,7 +91,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	// The store's calls outlast the drain of the clients', which may need them.
 	storeLife, closeStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeStore()
-	if n.keeper, err = generations.Keep(storeLife, c, n.cache.Map(), log); err != nil {
+	if n.keeper, err = generations.Keep(storeLife, c, n.cache.Map()); err != nil {
 		return err
 	}
 	growFileTable()

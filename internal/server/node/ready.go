@@ -18,6 +18,9 @@ import (
 // gaugeTimeout is how long a leader has to describe its group.
 const gaugeTimeout = time.Second
 
+// storePatience is how long a group that waits for the archive is not ready. After that, operators must get to it.
+const storePatience = 3 * time.Second
+
 // serveReadiness answers 200, or 503 with a line for each thing that the node waits for.
 // With ?leaders, the leader of each of its groups must also answer, and have a current view.
 func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
@@ -80,6 +83,10 @@ func (n *node) awaitedLeaders(ctx context.Context, groups []*topology.Group) (wa
 	for _, r := range n.readGauges(ctx, groups) {
 		if r.err != nil {
 			waits = append(waits, fmt.Sprintf("%s: no answer from a leader: %v", r.group.Name, r.err))
+		} else if r.Archive.GetSuspect() {
+			if r.Archive.FailingMs < uint64(storePatience.Milliseconds()) {
+				waits = append(waits, r.group.Name+": the archive has not yet shown that the disks are current")
+			}
 		} else if r.group.Kind == topology.KindSink && !r.ViewCurrent {
 			waits = append(waits, r.group.Name+": the leader's view of the authority is not current")
 		}

@@ -32,7 +32,7 @@ func TestWithSeaweedFS(t *testing.T) {
 	t.Run("reads of many archived roots", store.readsManyRoots)
 	t.Run("a private bucket behind the proxy", store.isBehindTheProxy)
 	t.Run("the guide to credentials", store.runsTheCredentialsGuide)
-	t.Run("a store that hangs delays no revoke and no restart", store.hangs)
+	t.Run("a store that hangs delays no revoke, and a restart only until a vouch", store.hangs)
 }
 
 func (store *server) behavesLikeADirectory(t *testing.T) {
@@ -76,6 +76,7 @@ func (store *server) hangs(t *testing.T) {
 	s.Must(store.Process.Signal(syscall.SIGSTOP))
 	s.Must(local.AwaitStopped(store.Process.Pid))
 	s.Restart()
+	s.Vouch()
 	_, err := s.CommitAt(s.Nodes("payments")[0], "payments", replay)
 	s.Want(err, reason.Unavailable)
 	s.Commit("payments", archivestory.Deposit(s.Live, "two"))

@@ -30,7 +30,26 @@ var archiveMutants = []mutant{
 	{"ANSWERS_ARE_ARCHIVED", []edit{
 		{"internal/core/ledger/archived.go", "public.Result = row.ExportedResult()", ""},
 	}},
-	{"NO_START_CHECK", []edit{{archive + "worker.go", "number := newest.GetNumber()", "number := uint64(0)"}}},
+	{"NO_START_CHECK", []edit{{archive + "rollback.go", "err = cmp.Or(err, w.compare(found))", "err = cmp.Or(err)"}}},
+	{"SILENCE_CLEARS", []edit{
+		{archive + "rollback.go", "err = cmp.Or(err, w.compare(found))", "err = cmp.Or(w.compare(found))"},
+	}},
+	{"SUSPECT_SEALS", []edit{
+		{archive + "worker.go", "wake = min(wake, w.run(&w.check,", "wake = min(wake, w.runTasks(now), w.run(&w.check,"},
+	}},
+	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
+	{"SUSPECT_RENEWS", []edit{
+		{shard + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
+		{sink + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
+		{sink + "leader.go", "if r.leader.Suspect() {", "if false {"},
+	}},
+	{"SUSPECT_DELIVERS", []edit{
+		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),", "return min(wake, r.links.step(now), r.scheduler.Step(now),"},
+	}},
+	{"SUSPECT_ACKNOWLEDGES", []edit{
+		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),", "return min(wake, r.revoker.step(now), r.scheduler.Step(now),"},
+	}},
+	{"SUSPICION_STAYS", []edit{{"internal/replica/runs.go", " || e.health&healthSuspect == 0", ""}}},
 	{"SHIP_OVER_OTHER_HISTORY", []edit{
 		{archive + "batch.go", "case there.Info.TimeMs != s.info.TimeMs &&", "case false &&"},
 	}},

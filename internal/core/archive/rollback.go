@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// After a start in which no member stayed up, every disk of a group may be an old copy. The group is then suspect
+// (replica.Leader.Suspect) until the store shows that it has no batch which the group lacks, or an operator vouches.
+// Meanwhile it seals nothing, or its numbers would catch up with those that it has lost. model/rollback.pml checks this.
+
+// recheckAfter is the pause after a store has failed to clear a group.
+const recheckAfter = 250 * time.Millisecond
+
+// Suspicion returns the error for all that must wait while the group is suspect, or nil.
+func (w *Worker) Suspicion() error {
+	if w.config == nil || !w.host.Leader.Suspect() {
+		return nil
+	}
+	return reason.Unavailable.Errorf("every member of %s has restarted, so it waits for the archive to show that its "+
+		"disks are current; try again, or have an operator run `rootfence status`", w.host.Group.Name)
+}
+
+// newest is what the store has of a group's stream.
+type newest struct {
+	// listed is the highest number, and signed the last batch that can be believed, or nil.
+	listed uint64
+	signed *pb.BatchInfo
+}
+
+func (f Folder) findNewest(trust *certificate.Trust, signer string) (n newest, err error) {
+	const tries = 4
+	n.listed, err = f.NewestBatch()
+	for number := n.listed; err == nil && n.signed == nil && number > 0 && number+tries > n.listed; number-- {
+		var batch *Batch
+		if batch, err = f.OpenSigned(number, trust, signer); err == nil {
+			n.signed = batch.Info
+		} else if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
+			err = nil
+		}
+	}
+	return n, err
+}
+
+// Newest describes the last batch that the signer has signed. It is nil if there is none, or the last few are damaged.
+func (f Folder) Newest(trust *certificate.Trust, signer string) (*pb.BatchInfo, error) {
+	n, err := f.findNewest(trust, signer)
+	return n.signed, err
+}
+
+func (w *Worker) ruleOutRollback() {
+	folder, trust, signer := w.folder, w.config.Trust, SignerOf(w.host.Group)
+	var found newest
+	var err error
+	w.start(readPoll, func() { found, err = folder.findNewest(trust, signer) }, func() {
+		// A deposed leader would take its successor's batches for lost ones.
+		w.host.Leader.Read(func() {
+			err = cmp.Or(err, w.compare(found))
+			if _, rolledBack := errors.AsType[*RolledBackError](err); rolledBack {
+				w.config.Stop(err)
+			} else if err == nil {
+				w.host.Leader.ClearSuspicion()
+			}
+			w.end(&w.check, 0, err)
+			w.check.dueAt = w.host.Leader.Now() + recheckAfter
+		})
+	})
+}
+
+// compare returns nil if the group has all that the store has.
+func (w *Worker) compare(found newest) error {
+	s, number := w.host.Stream, found.signed.GetNumber()
+	switch {
+	case number > s.state.Sealed, number > s.state.Shipped && found.signed.TimeMs != s.info(number).TimeMs:
+		return &RolledBackError{Group: w.host.Group.Name, Batch: number}
+	case found.listed > s.state.Sealed:
+		return fmt.Errorf("%s is unreadable, and newer than all that this group has", w.folder.batchName(found.listed))
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+//go:build !race
+
+package sim
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+func TestRollbackScripts(t *testing.T) {
+	t.Parallel()
+	plan := func(s script) plan {
+		p := s.plan()
+		p.archive.after = 100 * ms
+		return p
+	}
+	runScriptsOn(t, plan, []script{
+		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
+		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
+		{"a partition is rolled back while the store is down", three, partitionIsRolledBack},
+		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
+		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
+		{"members restart in turn while the store is down", three, membersRestartInTurn},
+	})
+}
+
+// restartAll restarts the nodes together, on other disks if there are any, and returns those that they had.
+func (w *world) restartAll(ids []topology.NodeID, disks []media) (before []media) {
+	for i, id := range ids {
+		n := w.node(id)
+		n.crash(false)
+		if before = append(before, n.clone()); disks != nil {
+			n.media = disks[i]
+		}
+	}
+	for _, id := range ids {
+		w.node(id).start()
+	}
+	return before
+}
+
+// onOldDisks plays a story on a backup. The newest disks then come back, so that the audit has one history to judge.
+func (w *world) onOldDisks(ids []topology.NodeID, old []media, story func()) {
+	// The simulator's own record of the logs goes back too.
+	facts := maps.Clone(w.groups)
+	for _, g := range w.layout.Groups {
+		if slices.Contains(ids, g.Members[0]) {
+			w.groups[g.ID] = &groupFacts{renewedAt: maps.Clone(facts[g.ID].renewedAt)}
+		}
+	}
+	w.expectsRefusal = true
+	newest := w.restartAll(ids, old)
+	story()
+	for _, id := range ids {
+		w.node(id).crash(false)
+	}
+	w.sleep(time.Second)
+	w.groups = facts
+	w.restartAll(ids, newest)
+	w.expectsRefusal = false
+	w.storeIsDown(false)
+}
+
+func (w *world) keepPaying(carrier *history.Carrier) {
+	for range 40 {
+		w.attempt(w.history.Effect(carrier, payments, w.name("key")), "pay", habits{})
+		w.sleep(100 * ms)
+	}
+}
+
+// The nodes must stop, and a client that reaches them must get nothing, also before the store is back.
+func everyDiskIsRolledBack(storeIsDown bool) func(*world) {
+	return func(w *world) {
+		root, carrier := w.agent()
+		w.sleep(time.Second)
+		all := nodes(1, 2, 3, 4, 5, 6, 7)
+		old := w.restartAll(all, nil)
+		w.archive(root)
+		w.storeIsDown(storeIsDown)
+		w.onOldDisks(all, old, func() {
+			if storeIsDown {
+				w.keepPaying(carrier)
+				w.storeIsDown(false)
+				w.sleep(6 * time.Second)
+				w.restartAll(all, nil)
+			}
+			w.keepPaying(carrier)
+			if !w.refusals[6] {
+				history.Violate(history.P1, "the shard of %s serves from a disk that lacks its revoke", root)
+			}
+		})
+	}
+}
+
+// It has forgotten rows, so its word for a fence is worthless. The newest disks must still get that fence.
+func partitionIsRolledBack(w *world) {
+	root, carrier := w.agent()
+	old := w.restartAll(nodes(1, 2, 3), nil)
+	w.keepPaying(carrier)
+	w.storeIsDown(true)
+	w.onOldDisks(nodes(1, 2, 3), old, func() {
+		w.keepPaying(carrier)
+		for range 6 {
+			w.cut(root, 500)
+		}
+		if !root.Cut() {
+			history.Violate(history.Progress, "the cut of %s waits for the archive", root)
+		} else if root.Ended() {
+			history.Violate(history.P5, "the revoke of %s has ended by the word of old disks", root)
+		}
+	})
+}
+
+// It has forgotten a fence, and a spawn. Its cuts go past the history, since they are lost with the old disk.
+func shardIsRolledBack(w *world) {
+	first, _ := w.agent()
+	second, _ := w.agent()
+	third, _ := w.agent()
+	childless := w.rootIn(0)
+	old := w.restartAll(nodes(6), nil)
+	w.archive(first)
+	w.useEveryService(w.child(childless.Self, "agent"))
+	w.sleep(time.Second)
+	w.storeIsDown(true)
+	w.onOldDisks(nodes(6), old, func() {
+		for _, root := range []*history.Root{childless, second, third} {
+			cut := &pb.Cut{Roots: [][]byte{[]byte(root.ID)}, Actor: "operator", Reason: "leak", WaitMs: 200}
+			if insist(w, w.shard(root.ID), cut).Revocations[0].Acknowledged {
+				history.Violate(history.P5, "an old disk has acknowledged the revoke of %s", root)
+			}
+		}
+	})
+}
+
+func allRestartWithoutTheStore(w *world) {
+	root, carrier := w.agent()
+	w.storeIsDown(true)
+	w.restartAll(nodes(1, 2, 3, 6, 7), nil)
+	w.keepPaying(carrier)
+	w.persist(root, func() bool { return w.cut(root, 200) })
+	for _, id := range nodes(2, 6, 7) {
+		for _, g := range w.layout.Groups {
+			_ = w.node(id).process.Vouch(g.ID) // It refuses for the groups of other nodes.
+		}
+	}
+	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() })
+	w.storeIsDown(false)
+}
+
+func membersRestartInTurn(w *world) {
+	root, _ := w.agent()
+	w.storeIsDown(true)
+	for _, id := range nodes(1, 2, 3) {
+		w.restartAll(nodes(id), nil)
+		w.sleep(2 * time.Second)
+	}
+	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() })
+	w.storeIsDown(false)
+}
