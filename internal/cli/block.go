@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -24,7 +25,7 @@ func (r *revokeCommand) setBlock(command *cobra.Command, c *client.Client) (inci
 	if err != nil {
 		return nil, fmt.Errorf("the labels may not be blocked, so run this again: %w", err)
 	}
-	say(command.ErrOrStderr(), "Blocked %s, until `rootfence unblock`.", labelsText(r.selection.labels))
+	say(command.ErrOrStderr(), "Blocked %s, until `rootfence unblock`.", selector.Spell(r.selection.labels))
 	return cut, nil
 }
 
@@ -48,7 +49,7 @@ func (r *revokeCommand) blockAhead(command *cobra.Command, c *client.Client) err
 	say(command.ErrOrStderr(), "No root with these labels is still to be revoked.")
 	if !r.dryRun {
 		if !r.yes {
-			if err := confirm(command, "Block "+labelsText(r.selection.labels)+"?"); err != nil {
+			if err := confirm(command, "Block "+selector.Spell(r.selection.labels)+"?"); err != nil {
 				return fmt.Errorf("%w\nnothing was blocked", err)
 			}
 		}
@@ -79,7 +80,7 @@ func newBlocksCommand() *cobra.Command {
 			return err
 		}
 		return printList(command, output, list.Blocks, func(rows *table, b *apiv1.Block) {
-			rows.row(labelsText(b.Labels), b.BlockedAt, b.BlockedBy, b.Reason)
+			rows.row(selector.Spell(b.Labels), b.BlockedAt, b.BlockedBy, b.Reason)
 		}, "LABELS", "BLOCKED", "BY", "REASON")
 	}
 	return command
@@ -103,9 +104,9 @@ func newUnblockCommand() *cobra.Command {
 			return err
 		}
 		return output.print(command, lifted, func(w io.Writer) error {
-			say(w, "Lifted the block of %s.", labelsText(request.Labels))
+			say(w, "Lifted the block of %s.", selector.Spell(request.Labels))
 			for _, b := range lifted.Remaining {
-				say(w, "Such roots are still refused by the block of %s.", labelsText(b.Labels))
+				say(w, "Such roots are still refused by the block of %s.", selector.Spell(b.Labels))
 			}
 			return nil
 		})

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 )
 
 const (
@@ -49,7 +50,8 @@ func (f *clusterFlags) target() (file string, urls []string, err error) {
 	case target == "":
 		return "", nil, errors.New("no cluster is named; give --cluster FILE, or set " + clusterVariable)
 	case strings.Contains(target, "://"):
-		return "", strings.Fields(strings.ReplaceAll(target, ",", " ")), nil
+		urls, err = selector.ParseNames(target)
+		return "", urls, err
 	default:
 		return target, nil, nil
 	}

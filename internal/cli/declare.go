@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 )
 
 // What each declaration says.
@@ -37,8 +37,12 @@ func addDeclarationFlags(command *cobra.Command, d *config.Declarations) {
 }
 
 func addStatuses(d *config.Declarations, list string) error {
-	for text := range strings.SplitSeq(list, ",") {
-		status, err := strconv.ParseInt(strings.TrimSpace(text), 10, 32)
+	texts, err := selector.ParseNames(list)
+	if err != nil {
+		return err
+	}
+	for _, text := range texts {
+		status, err := strconv.ParseInt(text, 10, 32)
 		if err != nil {
 			return fmt.Errorf("%q is not a status; write numbers, such as 500,202", text)
 		}
@@ -65,7 +69,7 @@ type devDeclarationFlags struct {
 func (f *devDeclarationFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.finalStatuses, "final-status", nil, "`NAME=500,202` declares that "+finalStatusUsage)
-	flags.StringSliceVar(&f.reads, "reads-have-no-effects", nil, "`NAME` declares that "+readsUsage)
+	flags.Var(namesOf(&f.reads), "reads-have-no-effects", "`NAME` declares that "+readsUsage)
 	flags.StringArrayVar(&f.times, "finished-within", nil, "`NAME=30s` declares that "+finishedWithinUsage)
 }
 

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +42,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 		RunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("services") || !local.Exists(spec.Dir) && spec.RestoreFrom == "" {
 				for _, name := range services {
-					spec.Services = append(spec.Services, local.StandIn(strings.TrimSpace(name)))
+					spec.Services = append(spec.Services, local.StandIn(name))
 				}
 			}
 			if err := proxies.addTo(&spec); err != nil {
@@ -57,7 +56,8 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	}
 	flags := command.Flags()
 	flags.StringVar(&spec.Dir, "dir", "", "the `DIR` for the cluster's configuration, data and logs")
-	flags.StringSliceVar(&services, "services", []string{"payments", "tickets", "mail", "jobs"},
+	services = []string{"payments", "tickets", "mail", "jobs"}
+	flags.Var(namesOf(&services), "services",
 		"the services' `names`")
 	proxies.register(command)
 	declarations.register(command)

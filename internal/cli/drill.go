@@ -94,7 +94,7 @@ only if every promise and each of the file's limits holds.`,
 	set.Float64Var((*float64)(&options.UpgradeAt), "upgrade-at", 0,
 		"upgrade the nodes of --program to this program, one at a time, from `SECONDS` into timed traffic")
 	set.StringVar(&options.Profiles.Dir, "profiles", "", "save CPU profiles of the nodes and the drill into `DIR`")
-	set.StringSliceVar(&options.Profiles.Of, "profile-of", nil,
+	set.Var(namesOf(&options.Profiles.Of), "profile-of",
 		"profile only these `NAMES`, such as payments-0, authority-* or drill")
 	set.Float64Var((*float64)(&options.Profiles.At), "profile-at", 0, "start the profiles `SECONDS` into timed traffic")
 	set.Float64Var((*float64)(&options.Profiles.For), "profile-for", 0, "end the profiles after `SECONDS`")

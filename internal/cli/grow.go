@@ -39,7 +39,7 @@ A partition cannot be removed. If you interrupt the wait, the same command waits
 		},
 	}
 	command.Flags().Uint32Var(&request.Partitions, "partitions", 0, "how many it should have in all")
-	command.Flags().StringSliceVar(&request.Nodes, "node", nil,
+	command.Flags().Var(namesOf(&request.Nodes), "node",
 		"the nodes for the new partitions, at least three (default: those that hold the service)")
 	requireFlags(command, "partitions")
 	return command

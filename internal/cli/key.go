@@ -47,7 +47,7 @@ func newKeyCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comm
 			return output.printLine(command, change, "%s", change.Secret)
 		},
 	}
-	command.Flags().StringSliceVar(&roles, "role", nil, "what the key may do; repeat it, or separate roles by commas")
+	command.Flags().Var(namesOf(&roles), "role", "what the key may do; repeat it, or separate roles by commas")
 	return command
 }
 

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -18,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 )
 
 // say prints one line for people. Its arguments may be users' text.
@@ -39,7 +38,7 @@ func (t *table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
 		if list, ok := cell.([]string); ok {
-			cell = strings.Join(list, ",")
+			cell = selector.SpellList(list)
 		}
 		texts[i] = certificate.Printable(fmt.Sprint(cell))
 		if texts[i] == "" {
@@ -69,14 +68,6 @@ func ageText(ms uint64) string {
 
 // count writes a number with its noun.
 func count(n int, noun string) string { return phrase.Count(n, noun) }
-
-func labelsText(labels map[string]string) string {
-	var pairs []string
-	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		pairs = append(pairs, name+"="+labels[name])
-	}
-	return strings.Join(pairs, ",")
-}
 
 var apiSpelling = protojson.MarshalOptions{EmitDefaultValues: true}
 

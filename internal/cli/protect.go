@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -42,10 +43,10 @@ func newProxy(s sinknode.Service) (*httpguard.Proxy, error) {
 // registerProxyFlags adds the proxy's settings to a command that is about one service.
 func registerProxyFlags(command *cobra.Command, settings *config.Proxy) {
 	flags := command.Flags()
-	flags.StringSliceVar(&settings.AllowHeaders, "allow-headers", nil, "more `HEADERS` that agents may send to a proxy")
-	flags.StringSliceVar(&settings.VaryingHeaders, "varying-headers", nil,
+	flags.Var(namesOf(&settings.AllowHeaders), "allow-headers", "more `HEADERS` that agents may send to a proxy")
+	flags.Var(namesOf(&settings.VaryingHeaders), "varying-headers",
 		"more `HEADERS` that agents may send to a proxy, and change between retries")
-	flags.StringSliceVar(&settings.AllowParameters, "allow-parameters", nil,
+	flags.Var(namesOf(&settings.AllowParameters), "allow-parameters",
 		"the override `PARAMETERS`, such as _method, that agents may send to a proxy")
 	flags.StringVar(&settings.PublicURL, "public-url", "", "the upstream's base `URL` as its own links spell it")
 }
@@ -89,22 +90,21 @@ func (f *protectFlags) addTo(spec *local.Spec) error {
 			return fmt.Errorf("%s is not protected; add --protect %[1]s=URL", name)
 		}
 	}
-	setProxy := func(change func(*config.Proxy, string)) func(name, value string) error {
+	setProxy := func(flag func(*config.Proxy) pflag.Value) func(name, value string) error {
 		return set(func(s *local.Service, value string) error {
 			s.Proxy = cmp.Or(s.Proxy, &config.Proxy{})
-			change(s.Proxy, value)
-			return nil
+			return flag(s.Proxy).Set(value)
 		})
 	}
-	list := func(value string) []string { return strings.Fields(strings.ReplaceAll(value, ",", " ")) }
 	err = errors.Join(err,
 		eachPair("--allow-headers", f.allowHeaders,
-			setProxy(func(p *config.Proxy, v string) { p.AllowHeaders = list(v) })),
+			setProxy(func(p *config.Proxy) pflag.Value { return namesOf(&p.AllowHeaders) })),
 		eachPair("--varying-headers", f.varyingHeaders,
-			setProxy(func(p *config.Proxy, v string) { p.VaryingHeaders = list(v) })),
+			setProxy(func(p *config.Proxy) pflag.Value { return namesOf(&p.VaryingHeaders) })),
 		eachPair("--allow-parameters", f.allowParameters,
-			setProxy(func(p *config.Proxy, v string) { p.AllowParameters = list(v) })),
-		eachPair("--public-url", f.publicURLs, setProxy(func(p *config.Proxy, v string) { p.PublicURL = v })),
+			setProxy(func(p *config.Proxy) pflag.Value { return namesOf(&p.AllowParameters) })),
+		eachPair("--public-url", f.publicURLs,
+			setProxy(func(p *config.Proxy) pflag.Value { return (*onceFlag)(&p.PublicURL) })),
 		eachPair("--credential-file", f.credentialFiles, set(func(s *local.Service, path string) (err error) {
 			s.CredentialFile, err = filepath.Abs(path)
 			return err

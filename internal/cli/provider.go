@@ -51,13 +51,13 @@ providers/NAME.token, which must be beside each authority node's node.json.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&p.Issuer, "issuer", "", "the iss of its tokens")
-	flags.StringArrayVar(&p.Audiences, "audience", nil, "an aud that its tokens may have; repeat it for several")
+	flags.Var(single(&p.Issuer), "issuer", "the iss of its tokens")
+	flags.Var(listOf(&p.Audiences), "audience", "the `AUDS` that its tokens may have")
 	flags.StringVar(&p.KeysUrl, "keys-url", "", "the `URL` of its JSON Web Key Set: the jwks_uri in its metadata")
-	flags.StringVar(&p.EmailLabel, "email-label", "", "the `LABEL` in which roots have a person's address")
-	flags.StringVar(&p.SubjectLabel, "subject-label", "", "the `LABEL` in which roots have its id for a person")
-	flags.StringVar(&p.SessionLabel, "session-label", "", "the `LABEL` in which roots have its id for a session")
-	flags.StringArrayVar(&p.Events, "event", nil, "the `URI` of an event that revokes, in place of the default ones")
+	flags.Var(single(&p.EmailLabel), "email-label", "the `LABEL` in which roots have a person's address")
+	flags.Var(single(&p.SubjectLabel), "subject-label", "the `LABEL` in which roots have its id for a person")
+	flags.Var(single(&p.SessionLabel), "session-label", "the `LABEL` in which roots have its id for a session")
+	flags.Var(namesOf(&p.Events), "event", "the `URIS` of the events that revoke, in place of the default ones")
 	flags.StringVar(&p.PollUrl, "poll-url", "", "the `URL` of a stream to poll")
 	requireFlags(command, "issuer", "audience", "keys-url")
 	return command

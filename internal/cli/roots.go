@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 )
 
 func newRootsCommand() *cobra.Command {
@@ -51,7 +52,7 @@ func newRootCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 }
 
 func addServicesFlag(command *cobra.Command, cluster *clusterFlags, services *[]string, usage string) {
-	command.Flags().StringSliceVar(services, "service", nil, usage+"; repeat it, or separate `names` by commas")
+	command.Flags().Var(namesOf(services), "service", usage+"; repeat it, or separate `names` by commas")
 	completeFlag(command, "service", cluster.completeServices)
 	requireFlags(command, "service")
 }
@@ -105,15 +106,15 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			return printList(command, output, roots, func(rows *table, r *apiv1.Root) {
 				state := r.Revocation
 				rows.row(r.Root, r.Epoch, revocation.State(state), state.GetCarriers(), r.Services, r.Issuer,
-					r.CreatedAt, labelsText(r.Labels), revocation.Remainder(state))
+					r.CreatedAt, selector.Spell(r.Labels), revocation.Remainder(state))
 			}, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES", "ISSUER", "CREATED", "LABELS", "NOT STOPPED")
 		},
 	}
 	flags := command.Flags()
 	flags.Var(labelsFlag(filter.Labels), "label", "only roots with this label; repeat it, and all must match")
-	flags.Var((*onceFlag)(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
+	flags.Var(single(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
 	flags.Var((*onceFlag)(&filter.Contains), "contains", "only roots whose id has this `text`")
-	flags.StringSliceVar(&filter.States, "state", nil,
+	flags.Var(namesOf(&filter.States), "state",
 		"only epochs in one of these `states`: live, "+strings.Join(incident.CutStates, ", "))
 	flags.BoolVar(&asCSV, "csv", false, "print CSV, for a spreadsheet")
 	completeFlag(command, "state", oneOf(append([]string{"live"}, incident.CutStates...)...))
@@ -146,7 +147,7 @@ func writeRootSheet(w io.Writer, roots []*apiv1.Root) error {
 	for _, r := range roots {
 		state := r.Revocation
 		sheet.Row(r.Root, number(r.Epoch), revocation.State(state), number(state.GetCarriers()),
-			strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, labelsText(r.Labels),
+			strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, selector.Spell(r.Labels),
 			number(state.GetRebound()), number(state.GetIndeterminate()), number(state.GetOpenPermits()))
 	}
 	return sheet.Flush()
@@ -181,7 +182,7 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			facts.row("state", revocation.Describe(state))
 			facts.row("created", root.CreatedAt+" by "+root.Issuer)
 			facts.row("services", root.Services)
-			facts.row("labels", labelsText(root.Labels))
+			facts.row("labels", selector.Spell(root.Labels))
 			facts.row("carriers", state.GetCarriers())
 			if root.ExpiresAt != "" {
 				facts.row("expires", root.ExpiresAt)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,39 +16,6 @@ import (
 
 // stdinName stands for standard input where a file is named.
 const stdinName = "-"
-
-// labelsFlag collects NAME=VALUE pairs. A value may hold commas.
-type labelsFlag map[string]string
-
-func (l labelsFlag) String() string { return labelsText(l) }
-func (l labelsFlag) Type() string   { return "NAME=VALUE" }
-
-func (l labelsFlag) Set(pair string) error {
-	name, value, _ := strings.Cut(pair, "=")
-	if name == "" || value == "" {
-		return errors.New("write a label as NAME=VALUE")
-	}
-	if earlier, repeated := l[name]; repeated && earlier != value {
-		return fmt.Errorf("a root has one value for the label %q; run the command once for each", name)
-	}
-	l[name] = value
-	return nil
-}
-
-// onceFlag is text that may be given once, and not empty. With a plain flag, a second list would
-// replace the first without a word, and an unset shell variable would widen a selection.
-type onceFlag string
-
-func (o *onceFlag) String() string { return string(*o) }
-func (o *onceFlag) Type() string   { return "string" }
-
-func (o *onceFlag) Set(value string) error {
-	if *o != "" || value == "" {
-		return errors.New("give it once, and not empty")
-	}
-	*o = onceFlag(value)
-	return nil
-}
 
 // selectionFlags name a set of roots: by arguments, by a list, or by labels and issuer.
 type selectionFlags struct {
@@ -67,7 +33,7 @@ func addSelectionFlags(command *cobra.Command, cluster *clusterFlags) *selection
 	flags.Var(&f.column, "column", "the `heading` of the list's column that holds the roots")
 	flags.Var(&f.incidentID, "incident-id", "the epochs of the incident with this `id`, from \"incident list\"")
 	flags.Var(f.labels, "label", "the roots with this label; repeat it, and all must match")
-	flags.Var(&f.issuer, "issuer", "the roots that the API key with this `name` created or used")
+	flags.Var(single((*string)(&f.issuer)), "issuer", "the roots that the API key with this `name` created or used")
 	command.ValidArgsFunction = cluster.completeRoots
 	return f
 }

@@ -81,7 +81,7 @@ whether it is external cannot be changed.`,
 		"give it a port of its own on each node, for a handler that serves HTTP")
 	addDeclarationFlags(command, &service.Declarations)
 	flags.IntVar(&service.Partitions, "partitions", 1, "how many groups share its load")
-	flags.StringSliceVar(&hosts, "host", nil,
+	flags.Var(namesOf(&hosts), "host",
 		"the machine of each new node, at least three (default: those of the first authority nodes)")
 	flags.IntVar(&port, "port", 0, "the first port to use on each host (default: the host's next)")
 	return command

@@ -84,9 +84,9 @@ of their value. Give the --job flags together. Calls that are under way keep the
 	flags.StringVar(&jobs.Url, "job-url", "",
 		"`WHERE` a job's status is: Location, or a URL with fields of the 202, such as /tasks/{id}")
 	flags.StringVar(&jobs.Field, "job-field", "", "the status's `FIELD` in the JSON there, such as job.state")
-	flags.StringSliceVar(&jobs.Committed, "job-committed", nil, "the final `STATUSES` of a job that took effect")
-	flags.StringSliceVar(&jobs.Refused, "job-refused", nil, "the final `STATUSES` of a job that did nothing")
-	flags.StringSliceVar(&jobs.Unknown, "job-unknown", nil, "the final `STATUSES` of a job that may have done a part")
+	flags.Var(listOf(&jobs.Committed), "job-committed", "the final `STATUSES` of a job that took effect")
+	flags.Var(listOf(&jobs.Refused), "job-refused", "the final `STATUSES` of a job that did nothing")
+	flags.Var(listOf(&jobs.Unknown), "job-unknown", "the final `STATUSES` of a job that may have done a part")
 	addDeclarationFlags(command, &declarations)
 	flags.BoolVar(&request.Replace, "replace", false, "withdraw every setting not given here, but no declaration")
 	return command

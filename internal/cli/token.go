@@ -41,7 +41,7 @@ func newTokenCommand() *cobra.Command {
 	}
 	output := addOutputFlags(narrow)
 	addTokenFlag(narrow, &token, "the carrier's")
-	narrow.Flags().StringSliceVar(&services, "service", nil, "where it works; repeat it, or separate `names` by commas")
+	narrow.Flags().Var(namesOf(&services), "service", "where it works; repeat it, or separate `names` by commas")
 	requireFlags(narrow, "service")
 	narrow.RunE = func(command *cobra.Command, _ []string) error {
 		narrowed, err := client.Narrow(token, services...)

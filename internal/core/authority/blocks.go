@@ -18,6 +18,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -27,12 +29,14 @@ import (
 // blocks has the newest revision of each set of labels that was ever blocked, under blockKey.
 type blocks struct {
 	*store.Table[*pb.BlockRecord]
-	// standing has those that stand, under the first of their labels, oldest first.
+	// standing has those that stand, under the first of their labels in its canonical form, oldest first.
 	standing map[label][]*pb.BlockRecord
 	bytes    int
 }
 
 type label struct{ name, value string }
+
+func (l label) canonical() label { return label{l.name, selector.Canonical(l.value)} }
 
 func sortedLabels(labels map[string]string) []label {
 	sorted := make([]label, 0, len(labels))
@@ -42,7 +46,7 @@ func sortedLabels(labels map[string]string) []label {
 	return sorted
 }
 
-// spellLabels is for people.
+// spellLabels is stored in the audit log: never change it.
 func spellLabels(labels map[string]string) string {
 	var pairs []string
 	for _, l := range sortedLabels(labels) {
@@ -84,7 +88,7 @@ func byAge(a, b *pb.BlockRecord) int {
 
 // index takes the place of any earlier revision.
 func (b *blocks) index(block *pb.BlockRecord) {
-	first := sortedLabels(block.Labels)[0]
+	first := sortedLabels(block.Labels)[0].canonical()
 	list := b.standing[first]
 	same := func(other *pb.BlockRecord) bool { return maps.Equal(other.Labels, block.Labels) }
 	if at := slices.IndexFunc(list, same); at >= 0 {
@@ -111,27 +115,19 @@ func (b *blocks) keep(block *pb.BlockRecord) *pb.BlockRecord {
 	return block
 }
 
-// HasLabels reports whether labels has every one of the wanted.
-func HasLabels(labels, wanted map[string]string) bool {
-	for name, want := range wanted {
-		if got, ok := labels[name]; !ok || got != want {
-			return false
-		}
-	}
-	return true
-}
-
 // check refuses a new epoch with those labels if a block stands against it.
-func (b *blocks) check(root string, labels map[string]string) error {
+func (b *blocks) check(root string, labels map[string]string, version topology.Version) error {
 	if len(b.standing) == 0 {
 		return nil
 	}
 	for _, l := range sortedLabels(labels) {
-		for _, block := range b.standing[l] {
-			if HasLabels(labels, block.Labels) {
+		for _, block := range b.standing[l.canonical()] {
+			spelledOtherwise := func(l label) bool { return labels[l.name] != l.value }
+			if selector.Matches(labels, block.Labels) &&
+				(version >= topology.FourthVersion || !slices.ContainsFunc(sortedLabels(block.Labels), spelledOtherwise)) {
 				return reason.Forbidden.Errorf(
 					"root %q has the labels %s, which are blocked since %s; an operator can lift that with Unblock",
-					root, spellLabels(block.Labels), formatTime(block.TimeMs))
+					root, selector.Spell(block.Labels), formatTime(block.TimeMs))
 			}
 		}
 	}
@@ -175,7 +171,7 @@ func (m *machine) setBlock(s *pb.SetBlock, timeMs int64) result {
 		return result{block: stored}
 	case stored == nil && !s.Block.Stands:
 		return result{refusal: reason.NotFound.Errorf(
-			"no block has exactly the labels %s, so nothing was lifted; see ListBlocks", spellLabels(s.Block.Labels))}
+			"no block has exactly the labels %s, so nothing was lifted; see ListBlocks", selector.Spell(s.Block.Labels))}
 	case s.Block.Stands && !stored.GetStands() && m.blocks.bytes+proto.Size(s.Block) > limits.Blocks:
 		return result{refusal: reason.TooLarge.Errorf(
 			"the blocks that stand fill their %d MiB, so nothing was blocked or revoked; "+

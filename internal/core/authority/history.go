@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -54,12 +55,25 @@ func termsOf(labels map[string]string, issuers ...string) (terms []string) {
 	return terms
 }
 
+// canonicalLabels are what a root is filed under since version 4. Before, it was filed under them as they are spelled.
+func canonicalLabels(labels map[string]string) map[string]string {
+	canonical := make(map[string]string, len(labels))
+	for name, value := range labels {
+		canonical[name] = selector.Canonical(value)
+	}
+	return canonical
+}
+
 // file indexes a final root.
 func (m *machine) file(root ident.Root, record *pb.RootRecord) {
 	if m.version < topology.ThirdVersion {
 		return
 	}
-	for _, term := range termsOf(record.Labels, append([]string{record.Issuer}, record.OtherIssuers...)...) {
+	labels := record.Labels
+	if m.version >= topology.FourthVersion {
+		labels = canonicalLabels(labels)
+	}
+	for _, term := range termsOf(labels, append([]string{record.Issuer}, record.OtherIssuers...)...) {
 		m.history.terms.Put(term+string(root), member)
 	}
 }
@@ -105,8 +119,17 @@ func (r *leadership) keepFiling() {
 // follow the given one, among which are all final ones that match the filter up to the last of them.
 func (h historyIndex) finalRoots(filter *apiv1.ListRootsRequest, after string, limit int) func() []string {
 	var jobs []func() []string
-	for _, term := range termsOf(filter.GetLabels(), filter.GetIssuer()) {
-		jobs = append(jobs, h.terms.Keys(term, after, limit))
+	spelled := termsOf(filter.GetLabels(), filter.GetIssuer())
+	for i, term := range termsOf(canonicalLabels(filter.GetLabels()), filter.GetIssuer()) {
+		job := h.terms.Keys(term, after, limit)
+		if newer := job; spelled[i] != term {
+			older := h.terms.Keys(spelled[i], after, limit)
+			job = func() []string {
+				roots := slices.Compact(slices.Sorted(slices.Values(append(older(), newer()...))))
+				return roots[:min(len(roots), limit)]
+			}
+		}
+		jobs = append(jobs, job)
 	}
 	if len(jobs) == 0 || !h.complete() {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -122,7 +123,8 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 }
 
 func hasLabelsAndIssuer(record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
-	return HasLabels(record.Labels, filter.GetLabels()) && (filter.GetIssuer() == "" || issuedBy(record, filter.Issuer))
+	return selector.Matches(record.Labels, filter.GetLabels()) &&
+		(filter.GetIssuer() == "" || issuedBy(record, filter.Issuer))
 }
 
 // matches lets any labels and issuer pass for an epoch that is in the archive.

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -196,7 +197,7 @@ func TestARestoredShardEnforcesEveryBlockInTheArchive(t *testing.T) {
 			g := newArchivingRig(t)
 			story(g)
 			restored, _ := g.restore(g.nameIn("run", 0))
-			g.want(restored.blocks.check("run", labels), reason.Forbidden)
+			g.want(restored.blocks.check("run", labels, topology.HighestVersion), reason.Forbidden)
 		})
 	}
 }

@@ -59,7 +59,7 @@ func (m *machine) planAuthorize(a *pb.Authorize) (_ result, writes bool) {
 	case a.AfterEpoch > 0:
 		err = m.checkPrevious(a)
 	default:
-		err = m.blocks.check(a.Root, a.Labels)
+		err = m.blocks.check(a.Root, a.Labels, m.version)
 	}
 	if err != nil {
 		return result{refusal: err}, false
@@ -99,7 +99,7 @@ func (m *machine) checkPrevious(a *pb.Authorize) error {
 	if previous.Cut == nil {
 		return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
 	}
-	return m.blocks.check(a.Root, previous.Labels)
+	return m.blocks.check(a.Root, previous.Labels, m.version)
 }
 
 // authorize starts the epoch after AfterEpoch, or records another key that gets its token.

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -94,7 +95,7 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 		return nil, afterBlock(err)
 	}
 	return &apiv1.UnblockResponse{Remaining: slices.DeleteFunc(standing, func(b *apiv1.Block) bool {
-		return !authority.HasLabels(r.Labels, b.Labels)
+		return !selector.Matches(r.Labels, b.Labels)
 	})}, nil
 }
 

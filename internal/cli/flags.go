@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/rootfence/rootfence/internal/wire/selector"
+)
+
+// labelsFlag collects NAME=VALUE pairs.
+type labelsFlag map[string]string
+
+func (l labelsFlag) String() string        { return selector.Spell(l) }
+func (l labelsFlag) Type() string          { return "NAME=VALUE" }
+func (l labelsFlag) Set(text string) error { return selector.ParseLabels(text, l) }
+
+// listFlag collects values. Its first use replaces the default, and each later one adds to the list.
+type listFlag struct {
+	values *[]string
+	parse  func(string) ([]string, error)
+	given  bool
+}
+
+// listOf is the flag for values that may have spaces inside them.
+func listOf(values *[]string) pflag.Value {
+	return &listFlag{values: values, parse: selector.ParseList}
+}
+
+// namesOf is the flag for values that never have.
+func namesOf(values *[]string) pflag.Value {
+	return &listFlag{values: values, parse: selector.ParseNames}
+}
+
+func (l *listFlag) String() string { return selector.SpellList(*l.values) }
+func (l *listFlag) Type() string   { return "strings" }
+
+func (l *listFlag) Set(text string) error {
+	if !l.given {
+		*l.values, l.given = nil, true
+	}
+	if text == "" {
+		return nil
+	}
+	values, err := l.parse(text)
+	*l.values = append(*l.values, values...)
+	return err
+}
+
+// onceFlag is text that may be given once, and not empty. With a plain flag, a second list would
+// replace the first without a word, and an unset shell variable would widen a selection.
+type onceFlag string
+
+func (o *onceFlag) String() string { return string(*o) }
+func (o *onceFlag) Type() string   { return "string" }
+
+func (o *onceFlag) Set(value string) error {
+	if *o != "" || value == "" {
+		return errors.New("give it once, and not empty")
+	}
+	*o = onceFlag(value)
+	return nil
+}
+
+// singleFlag is a onceFlag that a person may take for a list. Several values, read as one, would match nothing.
+type singleFlag struct{ *onceFlag }
+
+func single(value *string) pflag.Value { return singleFlag{(*onceFlag)(value)} }
+
+func (o singleFlag) Set(text string) error {
+	if text == "" {
+		return o.onceFlag.Set(text)
+	}
+	values, err := selector.ParseList(text)
+	if err != nil {
+		return err
+	}
+	if len(values) > 1 {
+		return fmt.Errorf("it takes one value, not %d", len(values))
+	}
+	return o.onceFlag.Set(values[0])
+}
