@@ -1,13 +1,15 @@
-/* One root, two partitions and two operators, who each suspend it once. Anyone who has seen a suspension's number may
+/* One root, two partitions and two operators, with one key or two, who each suspend it once. Anyone who has seen a suspension's number may
    ask to end it, and that request may arrive at any later time. The root's manifest reaches partition 0, and a spawn
    may add partition 1. A partition's leader drafts atomic effects ahead of its log, and opens permits.
-   Nothing may land between a suspension's acknowledgement and a request to end it or a later one, and no
-   suspension may stand that nobody has a number for.
+   Nothing may land between a suspension's acknowledgement and a request to end it or a later one of the same key.
+   No suspension may stand that nobody has a number for, and no Resume may wait for a step that was never sent.
    Each -D flag below removes one rule and must produce a counterexample:
      SPAWN_WHILE_SUSPENDED    let the manifest grow during a suspension
      ACK_WITH_OPEN_PERMIT     acknowledge without waiting for permits
      ACK_ANY_STEP             take an earlier suspension at a partition for this one
      RESUME_ANY               let a Resume end whichever suspension stands
+     REPLACE_ANOTHERS         let a suspension take the place of another key's
+     AWAIT_UNTOLD             let a Resume wait for each partition that the manifest reaches
      SAME_NUMBER              give a suspension the number of one that still stands
      LATE_SUSPEND             let a late copy of a request suspend again
      DRAFT_PASSES_SUSPENSION  propose a draft that a suspension has overtaken */
@@ -17,6 +19,8 @@
 
 /* The shard. A step is odd while a suspension stands. */
 byte step;
+byte standing[2];                              /* the number of each key's suspension, or 0 */
+byte told[PARTS];
 bool reaches[PARTS];
 chan feed[PARTS] = [6] of { byte };
 
@@ -25,13 +29,13 @@ byte applied[PARTS];
 bool open[PARTS], draft[PARTS];
 
 /* What the operators know. Suspensions are told apart here by the order in which the shard took them. */
-byte made, acknowledged, askedToEnd;
+byte made, acknowledged[2], askedToEnd[2];
 
-inline land() { assert(acknowledged <= askedToEnd) }
+inline land() { assert(acknowledged[0] <= askedToEnd[0] && acknowledged[1] <= askedToEnd[1]) }
 
 inline tell() {
-  if :: reaches[0] -> feed[0]!step :: else fi;
-  if :: reaches[1] -> feed[1]!step :: else fi
+  if :: reaches[0] -> feed[0]!step; told[0] = step :: else fi;
+  if :: reaches[1] -> feed[1]!step; told[1] = step :: else fi
 }
 
 #ifdef ACK_WITH_OPEN_PERMIT
@@ -46,19 +50,28 @@ inline tell() {
 #endif
 #define HELD(p) (REACHED(p) && STOPPED(applied[p]) && DRAINED(p))
 
-proctype resume(byte order; byte number) {
-  atomic { askedToEnd = (order > askedToEnd -> order : askedToEnd) };
+#ifdef AWAIT_UNTOLD
+#define AWAITED(p) reaches[p]
+#else
+#define AWAITED(p) (len(feed[p]) > 0)
+#endif
+#define ANSWERS(p) (!AWAITED(p) || told[p] == step)
+
+proctype resume(bit key; byte order; byte number) {
+  atomic { askedToEnd[key] = (order > askedToEnd[key] -> order : askedToEnd[key]) };
   atomic {
     if
 #ifdef RESUME_ANY
-    :: STOPPED(step) ->
+    :: standing[key] != 0 ->
 #else
-    :: STOPPED(step) && NUMBER(step) == number ->
+    :: standing[key] == number ->
 #endif
-       step++; tell()
+       standing[key] = 0;
+       if :: standing[1 - key] == 0 -> step++; tell() :: else fi
     :: else
     fi
-  }
+  };
+  assert(STOPPED(step) || ANSWERS(0) && ANSWERS(1))   /* the Resume is sent again */
 }
 
 proctype lateCopy() {
@@ -70,7 +83,7 @@ proctype lateCopy() {
   }
 }
 
-proctype suspend() {
+proctype suspend(bit key) {
   byte mine, order;
   bool second;
   atomic {
@@ -79,14 +92,18 @@ proctype suspend() {
 #else
     step = 2 * NUMBER(step) + 1;
 #endif
+#ifdef REPLACE_ANOTHERS
+    standing[1 - key] = 0;
+#endif
+    standing[key] = NUMBER(step);
     made++; order = made; mine = step; second = reaches[1]; tell();
-    run resume(order, NUMBER(step)); run lateCopy()
+    run resume(key, order, NUMBER(step)); run lateCopy()
   };
 end0:
   HELD(0);                                     /* each partition answers at its own time */
 end1:
   !second || HELD(1);
-  atomic { acknowledged = (order > acknowledged -> order : acknowledged) }
+  atomic { acknowledged[key] = (order > acknowledged[key] -> order : acknowledged[key]) }
 }
 
 proctype spawn() {
@@ -117,6 +134,7 @@ end:
 init {
   atomic {
     reaches[0] = true;
-    run suspend(); run suspend(); run spawn(); run partition(0); run partition(1)
+    if :: run suspend(0) :: run suspend(1) fi;
+    run suspend(0); run spawn(); run partition(0); run partition(1)
   }
 }

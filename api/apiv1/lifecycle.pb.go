@@ -346,10 +346,12 @@ type ResumeRequest struct {
 	Issuer string                `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// A retry with the same id ends only the suspensions that the first call found. A selector needs one.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// With one root: end this suspension, and no later one.
+	// With one root: end this suspension, whoever made it, and no other.
 	Suspension uint32 `protobuf:"varint,5,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// How long to wait until every service takes the tokens again. As in RevokeRequest.
-	WaitMs        *uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	WaitMs *uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	// End the suspensions that the key with this name made, in place of the caller's own.
+	SuspendedBy   string `protobuf:"bytes,140,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *ResumeRequest) GetWaitMs() uint32 {
 		return *x.WaitMs
 	}
 	return 0
+}
+
+func (x *ResumeRequest) GetSuspendedBy() string {
+	if x != nil {
+		return x.SuspendedBy
+	}
+	return ""
 }
 
 type ResumeResponse struct {
@@ -763,7 +772,7 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\b_wait_ms\"\x80\x01\n" +
 	"\x0fSuspendResponse\x12:\n" +
 	"\vsuspensions\x18\x01 \x03(\v2\x18.rootfence.v1.SuspensionR\vsuspensions\x121\n" +
-	"\arevoked\x18\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\arevoked\"\xbb\x02\n" +
+	"\arevoked\x18\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\arevoked\"\xdf\x02\n" +
 	"\rResumeRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.rootfence.v1.ResumeRequest.LabelsEntryR\x06labels\x12\x16\n" +
@@ -773,7 +782,8 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\x05 \x01(\rR\n" +
 	"suspension\x12\x1c\n" +
-	"\await_ms\x18\x06 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x1a9\n" +
+	"\await_ms\x18\x06 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\"\n" +
+	"\fsuspended_by\x18\x8c\x01 \x01(\tR\vsuspendedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +

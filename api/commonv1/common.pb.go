@@ -383,11 +383,13 @@ type Suspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It counts the epoch's suspensions from 1. A new one takes the place of one that still stands.
-	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	SuspendedBy   string `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	SuspendedAt   string `protobuf:"bytes,6,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	// It counts the epoch's suspensions from 1. A new one takes the place of one that the same key made.
+	Number      uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	SuspendedBy string `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
+	Reason      string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	SuspendedAt string `protobuf:"bytes,6,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	// The suspensions of other keys that also stand, newest first. The epoch runs again once all have ended.
+	Others        []*Suspension `protobuf:"bytes,140,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *Suspension) GetSuspendedAt() string {
 		return x.SuspendedAt
 	}
 	return ""
+}
+
+func (x *Suspension) GetOthers() []*Suspension {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 // A carrier that a revoke has not stopped, or not provably.
@@ -1319,7 +1328,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"incomplete\x128\n" +
 	"\n" +
 	"suspension\x18d \x01(\v2\x18.rootfence.v1.SuspensionR\n" +
-	"suspension\"\xac\x01\n" +
+	"suspension\"\xdf\x01\n" +
 	"\n" +
 	"Suspension\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1327,7 +1336,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12!\n" +
 	"\fsuspended_by\x18\x04 \x01(\tR\vsuspendedBy\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
-	"\fsuspended_at\x18\x06 \x01(\tR\vsuspendedAt\"\xab\x01\n" +
+	"\fsuspended_at\x18\x06 \x01(\tR\vsuspendedAt\x121\n" +
+	"\x06others\x18\x8c\x01 \x03(\v2\x18.rootfence.v1.SuspensionR\x06others\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1444,12 +1454,13 @@ var file_rootfence_v1_common_proto_depIdxs = []int32{
 	5, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
 	4, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
 	3, // 3: rootfence.v1.Revocation.suspension:type_name -> rootfence.v1.Suspension
-	8, // 4: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 4: rootfence.v1.Suspension.others:type_name -> rootfence.v1.Suspension
+	8, // 5: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }

@@ -11,7 +11,8 @@ import (
 
 func TestPausingEndingAndBlocking(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Shards: 2, Colocate: true}, aPause, aPauseThatWaits, aRunThatEnds, aBlock, repeatedCalls)
+	onShift(t, local.Spec{Shards: 2, Colocate: true},
+		aPause, twoKeysPause, aResumeAtANewService, aPauseThatWaits, aRunThatEnds, aBlock, repeatedCalls)
 }
 
 func (s *shift) labelled(root, label string) string {
@@ -52,6 +53,36 @@ func aPause(s *shift) {
 	s.pay(token, "during")
 	s.run("resume", "--label", "team=a").ends(1, "no suspended root")
 	s.run("audit").ends(0, "suspend .*a second look", "resume .*suspension 2")
+}
+
+func twoKeysPause(s *shift) {
+	security := s.run("key", "create", "security", "--role", "revoker").ends(0)
+	token := s.run("spawn", "payer", "--service", "payments", "--token", s.labelled("suspect", "team=b")).ends(0)
+	s.labelled("bystander", "team=b")
+	s.run("suspend", "suspect", "--reason", "a leak", "--key", security).ends(0)
+	s.run("suspend", "--label", "team=b", "--reason", "a deploy").ends(0)
+	s.run("root", "show", "suspect").ends(0, "by security", "a leak", "a deploy")
+	s.run("resume", "--label", "team=b").ends(1, "1 of 2 epochs stay suspended", `suspension 1 by security: "a leak"`)
+	s.run("root", "show", "bystander").ends(0, `state +live`)
+	s.run("resume", "suspect").ends(1, "by security")
+	_, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: token, Key: "during"})
+	s.want(err, reason.Suspended)
+
+	s.run("suspend", "suspect", "--reason", "another deploy").ends(0)
+	s.run("resume", "suspect", "--key", security).ends(1, "another deploy")
+	s.run("suspend", "suspect", "--reason", "a leak", "--key", security).ends(0)
+	s.run("resume", "suspect", "--suspension", "3", "--suspended-by", "security").ends(1, "not both")
+	s.run("resume", "suspect", "--suspension", "3", "--key", security).ends(1, "suspension 4 by security")
+	s.run("resume", "--label", "team=b", "--suspended-by", "security").ends(0, "suspect/1 is live")
+	s.pay(token, "during")
+}
+
+func aResumeAtANewService(s *shift) {
+	root := s.labelled("growing", "team=c")
+	s.run("suspend", "growing", "--reason", "x").ends(0)
+	s.run("resume", "growing").ends(0)
+	s.run("spawn", "payer", "--service", "payments", "--token", root).ends(0)
+	s.run("resume", "growing").ends(0, "is live")
 }
 
 func aPauseThatWaits(s *shift) {

@@ -187,7 +187,7 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			if root.ExpiresAt != "" {
 				facts.row("expires", root.ExpiresAt)
 			}
-			if s := state.GetSuspension(); s != nil {
+			for _, s := range revocation.Suspensions(state) {
 				facts.row("suspension", fmt.Sprintf("number %d, %s by %s", s.Number, s.SuspendedAt, s.SuspendedBy))
 				facts.row("reason", s.Reason)
 			}

@@ -88,13 +88,17 @@ func newResumeCommand() *cobra.Command {
 		Short: "Let suspended roots go on, with the same tokens",
 		Long: `Let suspended roots go on, with the same tokens. It never undoes a revoke.
 
+It ends only your own key's suspensions. A root that another key has suspended stays so,
+unless you name that suspension or that key.
+
 Exit status: 0 if every service takes the tokens again; 3 if some have yet to hear; 1 otherwise.`,
 		Example: `  rootfence resume run-42 --suspension 1
   rootfence resume --label team=billing`,
 	}
 	flags := addPauseFlags(command)
 	number := command.Flags().Uint32("suspension", 0,
-		"with one root: end the suspension with this `number`, and no later one")
+		"with one root: end the suspension with this `number`, whoever made it")
+	owner := command.Flags().String("suspended-by", "", "end the suspensions of the key with this `name`, and not yours")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		c, epochs, err := flags.connect(command, ids)
 		if err != nil {
@@ -102,7 +106,7 @@ Exit status: 0 if every service takes the tokens again; 3 if some have yet to he
 		}
 		done, err := c.Resume(command.Context(), &apiv1.ResumeRequest{
 			Roots: epochs, Labels: flags.selection.labels, Issuer: string(flags.selection.issuer),
-			Suspension: *number, WaitMs: flags.waitMs,
+			Suspension: *number, SuspendedBy: *owner, WaitMs: flags.waitMs,
 		})
 		if err != nil {
 			return notAcknowledged(err)

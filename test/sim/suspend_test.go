@@ -93,6 +93,8 @@ func TestSuspensionScripts(t *testing.T) {
 		{"permit is checked while suspended", three, permitIsCheckedWhileSuspended},
 		{"suspension is late", three, suspensionIsLate},
 		{"resume is late", three, resumeIsLate},
+		{"another key suspends and resumes", three, anotherKeySuspendsAndResumes},
+		{"resume is repeated at a new service", three, resumeIsRepeatedAtANewService},
 		{"suspension is repeated after its end", three, suspensionIsRepeated},
 		{"suspended root reaches for another service", three, suspendedRootReachesOut},
 		{"rebound carrier has two roots to suspend", three, reboundCarrierIsSuspended},
@@ -268,6 +270,45 @@ func resumeIsLate(w *world) {
 	w.unpause(root, second)
 	w.sleep(50 * ms)
 	w.tryEveryService(carrier)
+}
+
+// The second key chooses the same request id, and then sends the first key's number as its own.
+func anotherKeySuspendsAndResumes(w *world) {
+	root, carrier := w.agent()
+	shard, keys := w.shard(root.ID), [][]byte{[]byte(root.ID)}
+	w.history.Suspend(root)
+	numbers := map[string]uint32{}
+	for _, key := range []string{"security", "billing"} {
+		state := insist(w, shard, &pb.Suspend{Roots: keys, Actor: key, RequestId: "same"}).States[0]
+		if state.Revocation.Suspension.GetSuspendedBy() != key {
+			history.Violate(history.Paused, "%s was answered with the suspension %v", key, state.Revocation.Suspension)
+		}
+		numbers[key] = state.Revocation.Suspension.Number
+	}
+	w.blackout()
+	for _, number := range []uint32{numbers["billing"], numbers["security"]} {
+		request := &pb.Resume{Roots: keys, Numbers: []uint32{number}, Actor: "billing", Owner: "billing"}
+		if left := insist(w, shard, request).States[0].Revocation.Suspension; left.GetSuspendedBy() != "security" {
+			history.Violate(history.Paused, "another key's resume left %v of the suspensions of %s", left, root)
+		}
+	}
+	w.sleep(time.Second)
+	if w.attempt(w.history.Effect(carrier, payments, w.name("key")), "pay", habits{}) {
+		history.Violate(history.Paused, "%s paid while a suspension stood", carrier)
+	}
+	w.unpause(root, numbers["security"])
+	w.useEveryService(carrier)
+}
+
+// The manifest is empty until after the resume, so no partition hears of that.
+func resumeIsRepeatedAtANewService(w *world) {
+	root := w.rootIn(0)
+	w.unpause(root, w.mustPause(root))
+	w.useEveryService(w.child(root.Self, "late"))
+	state := insist(w, w.shard(root.ID), &pb.Resume{Roots: [][]byte{[]byte(root.ID)}, Numbers: []uint32{0}}).States[0]
+	for _, partition := range state.Partitions {
+		w.persist("a resume", func() bool { return w.stepReached(root, state, partition, 500).GetApplied() })
+	}
 }
 
 func deposedLeaderMissesAResume(w *world) {

@@ -32,10 +32,11 @@ func (r *announcer) propose(command *pb.OutboxCommand, items int, then func()) {
 }
 
 // checkRisen refuses a request that writes what version 3 added, until this shard has risen to it.
-func (r *leadership) checkRisen() error {
-	if r.leader.Version() < topology.ThirdVersion {
-		return reason.Unavailable.Errorf("shard %s is not at version %d yet; try again", r.group.Name,
-			topology.ThirdVersion)
+func (r *leadership) checkRisen() error { return r.checkVersion(topology.ThirdVersion) }
+
+func (r *leadership) checkVersion(needed topology.Version) error {
+	if r.leader.Version() < needed {
+		return reason.Unavailable.Errorf("shard %s is not at version %d yet; try again", r.group.Name, needed)
 	}
 	return nil
 }

@@ -11,12 +11,15 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // A suspension and its end travel in the feeds, as a fence does. The manifest does not grow between the two, so the
 // suspension reaches every partition where the root can act. The shard does not follow it further: the API asks
 // those partitions whether it has taken hold, and a later caller can ask again.
+//
+// Each key has a suspension of its own, and the partitions hear of an end only when the last has ended.
 
 func isSuspended(record *pb.RootRecord) bool {
 	return record.GetSuspension().GetStep()%2 == 1 && record.Cut == nil
@@ -32,15 +35,42 @@ func errSuspended(root ident.Root) error {
 		"epoch %d of root %q is suspended, and this attempt did nothing; try again later", root.Epoch(), root.Name())
 }
 
-func describeSuspension(root ident.Root, record *pb.RootRecord) *apiv1.Suspension {
+// standing returns the suspensions that stand, newest first, in a list that the caller may change.
+func standing(record *pb.RootRecord) []*pb.StandingSuspension {
 	if !isSuspended(record) {
 		return nil
 	}
 	s := record.Suspension
-	return &apiv1.Suspension{
-		Root: root.Name(), Epoch: root.Epoch(), Number: suspensionNumber(record),
-		SuspendedBy: s.Actor, Reason: s.Reason, SuspendedAt: formatTime(s.TimeMs),
+	if len(s.Standing) > 0 {
+		return slices.Clone(s.Standing)
 	}
+	return []*pb.StandingSuspension{
+		{Number: suspensionNumber(record), Actor: s.Actor, Reason: s.Reason, TimeMs: s.TimeMs},
+	}
+}
+
+func madeBy(actor string) func(*pb.StandingSuspension) bool {
+	return func(s *pb.StandingSuspension) bool { return s.Actor == actor }
+}
+
+func describeSuspension(root ident.Root, record *pb.RootRecord) *apiv1.Suspension {
+	return describeFirst(root, standing(record))
+}
+
+// describeFirst gives the rest of the list as its others.
+func describeFirst(root ident.Root, list []*pb.StandingSuspension) (first *apiv1.Suspension) {
+	for _, s := range list {
+		described := &apiv1.Suspension{
+			Root: root.Name(), Epoch: root.Epoch(), Number: s.Number,
+			SuspendedBy: s.Actor, Reason: s.Reason, SuspendedAt: formatTime(s.TimeMs),
+		}
+		if first == nil {
+			first = described
+		} else {
+			first.Others = append(first.Others, described)
+		}
+	}
+	return first
 }
 
 // withholdSpared keeps a parent from getting, while its root is suspended, the token of a child that another root
@@ -61,17 +91,26 @@ func (m *machine) withholdSpared(parent ident.Carrier, b born) born {
 // rememberedRequests is how many later suspensions of an epoch a late copy of a request may come after.
 const rememberedRequests = 256
 
-func digestRequest(s *pb.Suspend) uint64 {
-	sum := sha256.Sum256([]byte(s.RequestId))
+func digestRequest(text string) uint64 {
+	sum := sha256.Sum256([]byte(text))
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// requestOf keeps apart, since version 4, two keys that choose the same id. No id has a line break.
+func (m *machine) requestOf(s *pb.Suspend) uint64 {
+	if m.version < topology.FourthVersion {
+		return digestRequest(s.RequestId)
+	}
+	return digestRequest(s.RequestId + "\n" + s.Actor)
 }
 
 // needsSuspension is false for a repeat, also after a resume. Any other request gets a new number,
 // also if the root is suspended, so that the late end of the older suspension does not undo it.
-func needsSuspension(record *pb.RootRecord, s *pb.Suspend) bool {
-	last := record.Suspension
-	repeat := slices.Contains(last.GetRequests(), digestRequest(s)) ||
-		s.MadeUpId && isSuspended(record) && last.Actor == s.Actor && last.Reason == s.Reason
+func (m *machine) needsSuspension(record *pb.RootRecord, s *pb.Suspend) bool {
+	same := func(other *pb.StandingSuspension) bool { return other.Actor == s.Actor && other.Reason == s.Reason }
+	requests := record.Suspension.GetRequests()
+	repeat := slices.Contains(requests, m.requestOf(s)) || slices.Contains(requests, digestRequest(s.RequestId)) ||
+		s.MadeUpId && slices.ContainsFunc(standing(record), same)
 	return record.Cut == nil && !repeat
 }
 
@@ -79,7 +118,7 @@ func (m *machine) planSuspend(s *pb.Suspend) (_ result, writes bool) {
 	if err := m.unknownAmong(s.Roots); err != nil {
 		return result{refusal: err}, false
 	}
-	needs := func(key []byte) bool { return needsSuspension(m.peek(viewRoot(key)), s) }
+	needs := func(key []byte) bool { return m.needsSuspension(m.peek(viewRoot(key)), s) }
 	return result{}, slices.ContainsFunc(s.Roots, needs)
 }
 
@@ -88,22 +127,32 @@ func (m *machine) suspend(s *pb.Suspend, timeMs int64) result {
 		return planned
 	}
 	for _, root := range asRoots(s.Roots) {
-		if record := m.peek(root); needsSuspension(record, s) {
-			requests := append(slices.Clone(record.Suspension.GetRequests()), digestRequest(s))
-			m.takeStep(root, &pb.SuspensionRecord{
-				Step: 2*uint64(suspensionNumber(record)) + 1, Actor: s.Actor, Reason: s.Reason, TimeMs: timeMs,
-				Requests: requests[max(len(requests)-rememberedRequests, 0):],
-			})
-			m.note(timeMs, s.Actor, "suspend", root.String(), s.Reason)
+		record := m.peek(root)
+		if !m.needsSuspension(record, s) {
+			continue
 		}
+		number, requests := suspensionNumber(record)+1, record.Suspension.GetRequests()
+		requests = slices.Clone(requests[max(len(requests)+1-rememberedRequests, 0):])
+		next := &pb.SuspensionRecord{Step: 2*uint64(number) - 1, Requests: append(requests, m.requestOf(s))}
+		if m.version < topology.FourthVersion {
+			next.Actor, next.Reason, next.TimeMs = s.Actor, s.Reason, timeMs
+		} else {
+			own := &pb.StandingSuspension{Number: number, Actor: s.Actor, Reason: s.Reason, TimeMs: timeMs}
+			next.Standing = slices.Insert(slices.DeleteFunc(standing(record), madeBy(s.Actor)), 0, own)
+		}
+		m.setSuspension(root, next)
+		m.note(timeMs, s.Actor, "suspend", root.String(), s.Reason)
 	}
 	return result{}
 }
 
-// endsSuspension reports whether the request's i-th root has the suspension that the request names.
-func (m *machine) endsSuspension(r *pb.Resume, i int) bool {
-	record := m.peek(viewRoot(r.Roots[i]))
-	return isSuspended(record) && suspensionNumber(record) == r.Numbers[i]
+// afterResume returns the suspensions that the request leaves to its i-th root, and whether it ends one.
+func (m *machine) afterResume(r *pb.Resume, i int) (left []*pb.StandingSuspension, ends bool) {
+	before := standing(m.peek(viewRoot(r.Roots[i])))
+	left = slices.DeleteFunc(before, func(s *pb.StandingSuspension) bool {
+		return s.Number == r.Numbers[i] && (r.Owner == "" || s.Actor == r.Owner)
+	})
+	return left, len(left) < len(before)
 }
 
 func (m *machine) planResume(r *pb.Resume) (_ result, writes bool) {
@@ -111,7 +160,8 @@ func (m *machine) planResume(r *pb.Resume) (_ result, writes bool) {
 		return result{refusal: err}, false
 	}
 	for i := range r.Roots {
-		writes = writes || m.endsSuspension(r, i)
+		_, ends := m.afterResume(r, i)
+		writes = writes || ends
 	}
 	return result{}, writes
 }
@@ -121,36 +171,81 @@ func (m *machine) resume(r *pb.Resume, timeMs int64) result {
 		return planned
 	}
 	for i, root := range asRoots(r.Roots) {
-		if m.endsSuspension(r, i) {
+		if left, ends := m.afterResume(r, i); ends {
 			last := m.peek(root).Suspension
-			m.takeStep(root, &pb.SuspensionRecord{Step: last.Step + 1, Requests: last.Requests})
+			next := &pb.SuspensionRecord{Step: last.Step, Standing: left, Requests: last.Requests}
+			if len(left) == 0 {
+				next.Step++
+			}
+			m.setSuspension(root, next)
 			m.note(timeMs, r.Actor, "resume", root.String(), fmt.Sprint("suspension ", r.Numbers[i]))
 		}
 	}
 	return result{}
 }
 
-func (m *machine) takeStep(root ident.Root, next *pb.SuspensionRecord) {
+// setSuspension tells the partitions if the step has changed.
+func (m *machine) setSuspension(root ident.Root, next *pb.SuspensionRecord) {
 	record := m.root(root)
+	if next.Step != record.Suspension.GetStep() {
+		_, partitions := m.extent(root, record)
+		m.feeds.enqueue(partitions, &pb.FeedItem{Suspension: &pb.SuspensionStep{Root: []byte(root), Step: next.Step}})
+	}
 	record.Suspension = next
 	m.save(root, record)
-	_, partitions := m.extent(root, record)
-	m.feeds.enqueue(partitions, &pb.FeedItem{Suspension: &pb.SuspensionStep{Root: []byte(root), Step: next.Step}})
 }
 
 func (r *role) takeSuspend(s *pb.Suspend, reply replica.Answer[*pb.SuspensionStates]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Suspend{Suspend: s}}
-	r.changeSuspensions(s.Roots, func() (result, bool) { return r.planSuspend(s) }, entry, reply)
+	// The caller may resume by the number in the answer, so that must be its own.
+	adjust := func(root ident.Root, state *pb.SuspensionState) {
+		if list := standing(r.peek(root)); r.version >= topology.FourthVersion {
+			state.Revocation.Suspension = nil
+			if at := slices.IndexFunc(list, madeBy(s.Actor)); at >= 0 {
+				state.Revocation.Suspension = describeFirst(root, slices.Concat(list[at:at+1], list[:at], list[at+1:]))
+			}
+		}
+	}
+	r.changeSuspensions(s.Roots, func() (result, bool) { return r.planSuspend(s) }, entry, adjust, reply)
 }
 
 func (r *role) takeResume(request *pb.Resume, reply replica.Answer[*pb.SuspensionStates]) {
+	if err := r.checkVersion(topology.FourthVersion); err != nil && request.Owner != "" {
+		reply(nil, err)
+		return
+	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Resume{Resume: request}}
-	r.changeSuspensions(request.Roots, func() (result, bool) { return r.planResume(request) }, entry, reply)
+	// A partition that the root first reached after its resume was never told of it, and must not be waited for.
+	var unheard map[ident.Root][]uint32
+	adjust := func(root ident.Root, state *pb.SuspensionState) {
+		if unheard == nil {
+			unheard = r.unheardSteps()
+		}
+		if state.Step%2 == 0 {
+			state.Partitions = unheard[root]
+		}
+	}
+	plan := func() (result, bool) { return r.planResume(request) }
+	r.changeSuspensions(request.Roots, plan, entry, adjust, reply)
+}
+
+// unheardSteps returns, for each root, the partitions whose feeds still have a step of it, ascending.
+func (m *machine) unheardSteps() map[ident.Root][]uint32 {
+	unheard := map[ident.Root][]uint32{}
+	for _, partition := range m.feeds.partitions() {
+		for _, item := range m.feeds.of(partition).items {
+			if root := viewRoot(item.Suspension.GetRoot()); root != "" && !slices.Contains(unheard[root], partition) {
+				unheard[root] = append(unheard[root], partition)
+			}
+		}
+	}
+	return unheard
 }
 
 // changeSuspensions hurries the entry as it would a cut, and answers with how the roots stand then.
 func (r *role) changeSuspensions(
-	roots [][]byte, plan func() (result, bool), entry *pb.ShardEntry, reply replica.Answer[*pb.SuspensionStates],
+	roots [][]byte, plan func() (result, bool), entry *pb.ShardEntry,
+	adjust func(ident.Root, *pb.SuspensionState), reply replica.Answer[*pb.SuspensionStates],
 ) {
 	done := func(res result) {
 		if res.refusal != nil {
@@ -160,6 +255,7 @@ func (r *role) changeSuspensions(
 		out := &pb.SuspensionStates{}
 		for _, root := range asRoots(roots) {
 			state := r.reporter.suspensionState(root)
+			adjust(root, state)
 			for _, partition := range state.Partitions {
 				r.links.to(partition) // Only a feed that has a link is delivered.
 			}

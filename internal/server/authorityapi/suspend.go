@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -117,15 +120,22 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 	if r.Suspension != 0 && (len(r.Roots) != 1 || !allHaveEpochs(r.Roots)) {
 		return nil, reason.Invalid.Errorf("a suspension's number belongs to one epoch; send one root, with its epoch")
 	}
+	if r.Suspension != 0 && r.SuspendedBy != "" {
+		return nil, reason.Invalid.Errorf("nothing was resumed; send a suspension's number or its key, and not both")
+	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
-	roots, numbers := rootsOf(r.Roots), []uint32{r.Suspension}
+	roots, numbers, owner := rootsOf(r.Roots), []uint32{r.Suspension}, ""
 	if r.Suspension == 0 {
-		if roots, numbers, err = a.suspensionsToEnd(ctx, selection); err != nil {
+		owner = cmp.Or(r.SuspendedBy, actor)
+		if roots, numbers, err = a.suspensionsToEnd(ctx, selection, owner); err != nil {
 			return nil, err
 		}
 	}
 	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
 		request := &pb.Resume{Roots: keysOf(c.items), Actor: actor}
+		if a.config.Caller.Map().ClusterVersion() >= topology.FourthVersion {
+			request.Owner = owner // Another key may have used the request id first.
+		}
 		for _, place := range c.places {
 			request.Numbers = append(request.Numbers, numbers[place])
 		}
@@ -137,9 +147,11 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 	return concludeResume(changes)
 }
 
-// suspensionsToEnd returns the epochs that a Resume means, and the number of the suspension that each had when the
-// request id was first used, or 0.
-func (a *Server) suspensionsToEnd(ctx context.Context, s *apiv1.RevokeRequest) ([]ident.Root, []uint32, error) {
+// suspensionsToEnd returns the epochs that a Resume means, and the number of the owner's suspension that each had when
+// the request id was first used, or 0.
+func (a *Server) suspensionsToEnd(
+	ctx context.Context, s *apiv1.RevokeRequest, owner string,
+) ([]ident.Root, []uint32, error) {
 	roots := distinct(rootsOf(s.Roots))
 	id, selector := s.RequestId, digestSelector(s, roots)
 	if id != "" {
@@ -148,7 +160,7 @@ func (a *Server) suspensionsToEnd(ctx context.Context, s *apiv1.RevokeRequest) (
 	// Each pinned key is a root's, followed by the number.
 	pinned, whole, err := a.pinSet(ctx, id, selector, nil)
 	if err == nil && !whole {
-		if pinned, err = a.findSuspensions(ctx, s, roots); err == nil {
+		if pinned, err = a.findSuspensions(ctx, s, roots, owner); err == nil {
 			pinned, _, err = a.pinSet(ctx, id, selector, pinned)
 		}
 	}
@@ -160,7 +172,7 @@ func (a *Server) suspensionsToEnd(ctx context.Context, s *apiv1.RevokeRequest) (
 }
 
 func (a *Server) findSuspensions(
-	ctx context.Context, s *apiv1.RevokeRequest, roots []ident.Root,
+	ctx context.Context, s *apiv1.RevokeRequest, roots []ident.Root, owner string,
 ) (keys []ident.Root, err error) {
 	if len(s.Roots) == 0 {
 		if roots, err = a.match(ctx, s.Labels, s.Issuer); err != nil {
@@ -179,7 +191,13 @@ func (a *Server) findSuspensions(
 			"the selector matches no suspended root, so nothing was resumed; check it with ListRoots")
 	}
 	for i, root := range rootsOf(states) {
-		keys = append(keys, ident.Root(binary.BigEndian.AppendUint32([]byte(root), states[i].Suspension.GetNumber())))
+		number := uint32(0)
+		for _, standing := range revocation.Suspensions(states[i]) {
+			if standing.SuspendedBy == owner {
+				number = standing.Number
+			}
+		}
+		keys = append(keys, ident.Root(binary.BigEndian.AppendUint32([]byte(root), number)))
 	}
 	return distinct(keys), nil
 }
@@ -205,9 +223,9 @@ func concludeResume(changes []*suspensionChange) (*apiv1.ResumeResponse, error) 
 		failure = reason.Revoked.Errorf("a revoke is never undone, so nothing was resumed (%s); "+
 			"Reauthorize starts a new epoch", phrase.SomeOf(states, spellEpoch))
 	case len(suspended) > 0:
-		failure = reason.Invalid.Errorf("%d of %d epochs stay suspended, since this call meant another suspension "+
-			"than the one that stands: %s; see who made that with GetRoot, and resume it in a new call",
-			len(suspended), len(states), phrase.SomeOf(suspended, spellEpoch))
+		failure = reason.Invalid.Errorf("%d of %d epochs stay suspended, by another key or by a later call: %s; "+
+			"%d run again; to end one of those suspensions, give its number or its key (--suspension, --suspended-by)",
+			len(suspended), len(states), phrase.SomeOf(suspended, spellSuspended), len(out.Resumed)+len(pending))
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf("%d of %d epochs are resumed, and some services may still refuse them: %s; "+
 			"they will hear of it without another call", len(pending), len(states), phrase.SomeOf(pending, spellStep))
@@ -216,6 +234,13 @@ func concludeResume(changes []*suspensionChange) (*apiv1.ResumeResponse, error) 
 	}
 	failure.Revocations = shorten(states)
 	return nil, failure
+}
+
+func spellSuspended(state *apiv1.Revocation) string {
+	spell := func(s *apiv1.Suspension) string {
+		return fmt.Sprintf("suspension %d by %s: %.80q", s.Number, s.SuspendedBy, s.Reason)
+	}
+	return spellEpoch(state) + " (" + phrase.SomeOf(revocation.Suspensions(state), spell) + ")"
 }
 
 type suspensionRequest = replica.Request[*pb.SuspensionStates]

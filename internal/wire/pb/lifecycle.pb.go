@@ -509,10 +509,12 @@ func (x *Suspend) GetMadeUpId() bool {
 
 // Ends each epoch's suspension, if that has the number in the same place. Reply: SuspensionStates.
 type Resume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
-	Numbers       []uint32               `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
-	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Roots   [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Numbers []uint32               `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	Actor   string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	// Since version 4. If set, only that key's suspensions end.
+	Owner         string `protobuf:"bytes,140,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,16 +570,26 @@ func (x *Resume) GetActor() string {
 	return ""
 }
 
-// An epoch's newest suspension.
+func (x *Resume) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+// An epoch's suspensions.
 type SuspensionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It rises at each change: 2n-1 while suspension n stands, and 2n once that has ended.
-	Step   uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	// It rises at each change: 2n-1 from suspension n on, and 2n once none stands.
+	Step uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	// Before version 4 only the newest stood, which had this actor, reason and time.
 	Actor  string `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Digests of the request ids of the latest suspensions, oldest first.
-	Requests      []uint64 `protobuf:"fixed64,4,rep,packed,name=requests,proto3" json:"requests,omitempty"`
-	TimeMs        int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Requests []uint64 `protobuf:"fixed64,4,rep,packed,name=requests,proto3" json:"requests,omitempty"`
+	TimeMs   int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Since version 4: one for each key at most, newest first.
+	Standing      []*StandingSuspension `protobuf:"bytes,140,rep,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +659,81 @@ func (x *SuspensionRecord) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *SuspensionRecord) GetStanding() []*StandingSuspension {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+type StandingSuspension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingSuspension) Reset() {
+	*x = StandingSuspension{}
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingSuspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingSuspension) ProtoMessage() {}
+
+func (x *StandingSuspension) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingSuspension.ProtoReflect.Descriptor instead.
+func (*StandingSuspension) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StandingSuspension) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StandingSuspension) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *StandingSuspension) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *StandingSuspension) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type SuspensionStates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
@@ -657,7 +744,7 @@ type SuspensionStates struct {
 
 func (x *SuspensionStates) Reset() {
 	*x = SuspensionStates{}
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +756,7 @@ func (x *SuspensionStates) String() string {
 func (*SuspensionStates) ProtoMessage() {}
 
 func (x *SuspensionStates) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +769,7 @@ func (x *SuspensionStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionStates.ProtoReflect.Descriptor instead.
 func (*SuspensionStates) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SuspensionStates) GetStates() []*SuspensionState {
@@ -698,7 +785,7 @@ type SuspensionState struct {
 	Revocation *commonv1.Revocation `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// What the partitions must have applied. For a revoked epoch only the fence will do.
 	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	// None once its revoke is final.
+	// None once its revoke is final. For an epoch that runs, only those that may not have heard so.
 	Partitions    []uint32 `protobuf:"varint,3,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -706,7 +793,7 @@ type SuspensionState struct {
 
 func (x *SuspensionState) Reset() {
 	*x = SuspensionState{}
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +805,7 @@ func (x *SuspensionState) String() string {
 func (*SuspensionState) ProtoMessage() {}
 
 func (x *SuspensionState) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +818,7 @@ func (x *SuspensionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionState.ProtoReflect.Descriptor instead.
 func (*SuspensionState) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SuspensionState) GetRevocation() *commonv1.Revocation {
@@ -766,7 +853,7 @@ type SuspensionStep struct {
 
 func (x *SuspensionStep) Reset() {
 	*x = SuspensionStep{}
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +865,7 @@ func (x *SuspensionStep) String() string {
 func (*SuspensionStep) ProtoMessage() {}
 
 func (x *SuspensionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +878,7 @@ func (x *SuspensionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionStep.ProtoReflect.Descriptor instead.
 func (*SuspensionStep) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SuspensionStep) GetRoot() []byte {
@@ -820,7 +907,7 @@ type AwaitSteps struct {
 
 func (x *AwaitSteps) Reset() {
 	*x = AwaitSteps{}
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +919,7 @@ func (x *AwaitSteps) String() string {
 func (*AwaitSteps) ProtoMessage() {}
 
 func (x *AwaitSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +932,7 @@ func (x *AwaitSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitSteps.ProtoReflect.Descriptor instead.
 func (*AwaitSteps) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitSteps) GetSteps() []*SuspensionStep {
@@ -872,7 +959,7 @@ type StepsReached struct {
 
 func (x *StepsReached) Reset() {
 	*x = StepsReached{}
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +971,7 @@ func (x *StepsReached) String() string {
 func (*StepsReached) ProtoMessage() {}
 
 func (x *StepsReached) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +984,7 @@ func (x *StepsReached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepsReached.ProtoReflect.Descriptor instead.
 func (*StepsReached) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StepsReached) GetRoots() []*StepReached {
@@ -925,7 +1012,7 @@ type StepReached struct {
 
 func (x *StepReached) Reset() {
 	*x = StepReached{}
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1024,7 @@ func (x *StepReached) String() string {
 func (*StepReached) ProtoMessage() {}
 
 func (x *StepReached) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_lifecycle_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1037,7 @@ func (x *StepReached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepReached.ProtoReflect.Descriptor instead.
 func (*StepReached) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StepReached) GetApplied() bool {
@@ -1037,17 +1124,24 @@ const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1c\n" +
 	"\n" +
-	"made_up_id\x18\x05 \x01(\bR\bmadeUpId\"N\n" +
+	"made_up_id\x18\x05 \x01(\bR\bmadeUpId\"e\n" +
 	"\x06Resume\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\rR\anumbers\x12\x14\n" +
-	"\x05actor\x18\x03 \x01(\tR\x05actor\"\x89\x01\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x15\n" +
+	"\x05owner\x18\x8c\x01 \x01(\tR\x05owner\"\xd1\x01\n" +
 	"\x10SuspensionRecord\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brequests\x18\x04 \x03(\x06R\brequests\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"R\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12F\n" +
+	"\bstanding\x18\x8c\x01 \x03(\v2).rootfence.internal.v1.StandingSuspensionR\bstanding\"s\n" +
+	"\x12StandingSuspension\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"R\n" +
 	"\x10SuspensionStates\x12>\n" +
 	"\x06states\x18\x01 \x03(\v2&.rootfence.internal.v1.SuspensionStateR\x06states\"\x7f\n" +
 	"\x0fSuspensionState\x128\n" +
@@ -1088,7 +1182,7 @@ func file_rootfence_internal_v1_lifecycle_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_lifecycle_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rootfence_internal_v1_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_rootfence_internal_v1_lifecycle_proto_goTypes = []any{
 	(*RenewRoot)(nil),           // 0: rootfence.internal.v1.RenewRoot
 	(*Expire)(nil),              // 1: rootfence.internal.v1.Expire
@@ -1100,32 +1194,34 @@ var file_rootfence_internal_v1_lifecycle_proto_goTypes = []any{
 	(*Suspend)(nil),             // 7: rootfence.internal.v1.Suspend
 	(*Resume)(nil),              // 8: rootfence.internal.v1.Resume
 	(*SuspensionRecord)(nil),    // 9: rootfence.internal.v1.SuspensionRecord
-	(*SuspensionStates)(nil),    // 10: rootfence.internal.v1.SuspensionStates
-	(*SuspensionState)(nil),     // 11: rootfence.internal.v1.SuspensionState
-	(*SuspensionStep)(nil),      // 12: rootfence.internal.v1.SuspensionStep
-	(*AwaitSteps)(nil),          // 13: rootfence.internal.v1.AwaitSteps
-	(*StepsReached)(nil),        // 14: rootfence.internal.v1.StepsReached
-	(*StepReached)(nil),         // 15: rootfence.internal.v1.StepReached
-	nil,                         // 16: rootfence.internal.v1.BlockRecord.LabelsEntry
-	(*commonv1.RootEpoch)(nil),  // 17: rootfence.v1.RootEpoch
-	(*Rights)(nil),              // 18: rootfence.internal.v1.Rights
-	(*commonv1.Revocation)(nil), // 19: rootfence.v1.Revocation
+	(*StandingSuspension)(nil),  // 10: rootfence.internal.v1.StandingSuspension
+	(*SuspensionStates)(nil),    // 11: rootfence.internal.v1.SuspensionStates
+	(*SuspensionState)(nil),     // 12: rootfence.internal.v1.SuspensionState
+	(*SuspensionStep)(nil),      // 13: rootfence.internal.v1.SuspensionStep
+	(*AwaitSteps)(nil),          // 14: rootfence.internal.v1.AwaitSteps
+	(*StepsReached)(nil),        // 15: rootfence.internal.v1.StepsReached
+	(*StepReached)(nil),         // 16: rootfence.internal.v1.StepReached
+	nil,                         // 17: rootfence.internal.v1.BlockRecord.LabelsEntry
+	(*commonv1.RootEpoch)(nil),  // 18: rootfence.v1.RootEpoch
+	(*Rights)(nil),              // 19: rootfence.internal.v1.Rights
+	(*commonv1.Revocation)(nil), // 20: rootfence.v1.Revocation
 }
 var file_rootfence_internal_v1_lifecycle_proto_depIdxs = []int32{
-	17, // 0: rootfence.internal.v1.RenewRoot.root:type_name -> rootfence.v1.RootEpoch
-	18, // 1: rootfence.internal.v1.RenewRoot.rights:type_name -> rootfence.internal.v1.Rights
-	16, // 2: rootfence.internal.v1.BlockRecord.labels:type_name -> rootfence.internal.v1.BlockRecord.LabelsEntry
+	18, // 0: rootfence.internal.v1.RenewRoot.root:type_name -> rootfence.v1.RootEpoch
+	19, // 1: rootfence.internal.v1.RenewRoot.rights:type_name -> rootfence.internal.v1.Rights
+	17, // 2: rootfence.internal.v1.BlockRecord.labels:type_name -> rootfence.internal.v1.BlockRecord.LabelsEntry
 	3,  // 3: rootfence.internal.v1.SetBlock.block:type_name -> rootfence.internal.v1.BlockRecord
 	3,  // 4: rootfence.internal.v1.Blocks.blocks:type_name -> rootfence.internal.v1.BlockRecord
-	11, // 5: rootfence.internal.v1.SuspensionStates.states:type_name -> rootfence.internal.v1.SuspensionState
-	19, // 6: rootfence.internal.v1.SuspensionState.revocation:type_name -> rootfence.v1.Revocation
-	12, // 7: rootfence.internal.v1.AwaitSteps.steps:type_name -> rootfence.internal.v1.SuspensionStep
-	15, // 8: rootfence.internal.v1.StepsReached.roots:type_name -> rootfence.internal.v1.StepReached
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 5: rootfence.internal.v1.SuspensionRecord.standing:type_name -> rootfence.internal.v1.StandingSuspension
+	12, // 6: rootfence.internal.v1.SuspensionStates.states:type_name -> rootfence.internal.v1.SuspensionState
+	20, // 7: rootfence.internal.v1.SuspensionState.revocation:type_name -> rootfence.v1.Revocation
+	13, // 8: rootfence.internal.v1.AwaitSteps.steps:type_name -> rootfence.internal.v1.SuspensionStep
+	16, // 9: rootfence.internal.v1.StepsReached.roots:type_name -> rootfence.internal.v1.StepReached
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_lifecycle_proto_init() }
@@ -1140,7 +1236,7 @@ func file_rootfence_internal_v1_lifecycle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_lifecycle_proto_rawDesc), len(file_rootfence_internal_v1_lifecycle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,8 +17,10 @@ export interface NewRoot {
 export type SuspendRequest = Omit<RevokeRequest, "block">;
 
 export interface ResumeRequest extends Omit<SuspendRequest, "reason"> {
-  /** With one epoch: end the suspension with this number, and no later one. */
+  /** With one epoch: end the suspension with this number, whoever made it. */
   suspension?: number;
+  /** End the suspensions of the key with this name, in place of your own. */
+  suspendedBy?: string;
 }
 
 export interface Suspension extends RootEpoch {

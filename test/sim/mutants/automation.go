@@ -3,7 +3,7 @@ package main
 // automationMutants has the rules of webhooks, and those of model/observe.pml that a shard keeps.
 var automationMutants = []mutant{
 	{"FAILED_EVENT_IS_DROPPED", []edit{
-		{shard + "outbox.go", "if slices.Contains(sent.Failed, q.First) {", "if false {"},
+		{shard + "outbox.go", "slices.Contains(sent.Failed, q.First)", "false"},
 	}},
 	{"SENT_BY_COUNT", []edit{
 		{shard + "outbox.go", "next := min(sent.Next, q.Next)", "next := min(max(sent.Next, q.First+1), q.Next)"},

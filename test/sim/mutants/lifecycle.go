@@ -8,7 +8,13 @@ var lifecycleMutants = []mutant{
 		{sink + "suspend.go", "record.GetSuspensionStep() >= step.Step", "true"},
 		{sink + "suspend.go", "record.GetFenceIndex() != 0 || isSuspended(record)", "record.GetSuspensionStep() > 0"},
 	}},
-	{"RESUME_ANY", []edit{{shard + "suspend.go", " && suspensionNumber(record) == r.Numbers[i]", ""}}},
+	{"RESUME_ANY", []edit{{shard + "suspend.go", "s.Number == r.Numbers[i] && ", ""}}},
+	{"REPLACE_ANOTHERS", []edit{
+		{shard + "suspend.go", "slices.DeleteFunc(standing(record), madeBy(s.Actor))", "standing(record)[:0]"},
+	}},
+	{"AWAIT_UNTOLD", []edit{{shard + "suspend.go", "if state.Step%2 == 0 {", "if false {"}}},
+	{"resume-ignores-owner", []edit{{shard + "suspend.go", "s.Actor == r.Owner", "true"}}},
+	{"request-id-of-any-key", []edit{{shard + "suspend.go", ` + "\n" + s.Actor`, ""}}},
 	{"SAME_NUMBER", []edit{{shard + "suspend.go", "s.MadeUpId && ", ""}}},
 	{"LATE_SUSPEND", []edit{{shard + "suspend.go", ", Requests: last.Requests}", "}"}}},
 	{"DRAFT_PASSES_SUSPENSION", []edit{

@@ -214,14 +214,18 @@ class Client:
         labels: Mapping[str, str] | None = None,
         issuer: str = "",
         suspension: int = 0,
+        suspended_by: str = "",
         request_id: str = "",
         retry_for: float = _RETRY_FOR,
     ) -> list[RootEpoch]:
         """Let suspended roots go on, and return those that can act now. It never undoes a revoke.
 
-        With one epoch and the number of its `suspension`, it ends that one and no later one.
+        It ends your own key's suspensions, or those of the key that `suspended_by` names.
+        With one epoch and the number of a `suspension`, it ends that one, whoever made it.
         """
         request = {**selection_request(roots, labels, issuer, request_id), "suspension": suspension}
+        if suspended_by:
+            request["suspendedBy"] = suspended_by
         return self._acknowledged("Resume", request, read_resumed, retry_for)
 
     def list_blocks(self, *, retry_for: float = _RETRY_FOR) -> list[Block]:
