@@ -13,6 +13,11 @@ func (c *Client) GetActivity(ctx context.Context, request *apiv1.GetActivityRequ
 	return c.reader(request.GetRoot()).GetActivity(ctx, request)
 }
 
+// GetStopReport says what has stopped under the epochs, and what still acts and why.
+func (c *Client) GetStopReport(ctx context.Context, request *apiv1.GetStopReportRequest) (*apiv1.StopReport, error) {
+	return c.reader(firstRoot(request.GetRoots())).GetStopReport(ctx, request)
+}
+
 // ListIncidents returns past and pending revokes, newest first.
 func (c *Client) ListIncidents(
 	ctx context.Context, request *apiv1.ListIncidentsRequest,

@@ -2310,7 +2310,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xa4\x12\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf3\x12\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2340,7 +2340,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"ListBlocks\x12\x1f.rootfence.v1.ListBlocksRequest\x1a .rootfence.v1.ListBlocksResponse\x12K\n" +
 	"\fListCarriers\x12\x17.rootfence.v1.RootEpoch\x1a\".rootfence.v1.ListCarriersResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12G\n" +
-	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12X\n" +
+	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12M\n" +
+	"\rGetStopReport\x12\".rootfence.v1.GetStopReportRequest\x1a\x18.rootfence.v1.StopReport\x12X\n" +
 	"\rListIncidents\x12\".rootfence.v1.ListIncidentsRequest\x1a#.rootfence.v1.ListIncidentsResponse\x12R\n" +
 	"\vGetIncident\x12 .rootfence.v1.GetIncidentRequest\x1a!.rootfence.v1.GetIncidentResponse\x12L\n" +
 	"\tGetBundle\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.GetBundleResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
@@ -2411,18 +2412,20 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*ListBlocksRequest)(nil),             // 49: rootfence.v1.ListBlocksRequest
 	(*commonv1.ListPermitsRequest)(nil),   // 50: rootfence.v1.ListPermitsRequest
 	(*GetActivityRequest)(nil),            // 51: rootfence.v1.GetActivityRequest
-	(*ListIncidentsRequest)(nil),          // 52: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 53: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 54: rootfence.v1.RenewResponse
-	(*UnblockResponse)(nil),               // 55: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 56: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 57: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 58: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 59: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 60: rootfence.v1.Activity
-	(*ListIncidentsResponse)(nil),         // 61: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 62: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 63: rootfence.v1.GetBundleResponse
+	(*GetStopReportRequest)(nil),          // 52: rootfence.v1.GetStopReportRequest
+	(*ListIncidentsRequest)(nil),          // 53: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 54: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 55: rootfence.v1.RenewResponse
+	(*UnblockResponse)(nil),               // 56: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 57: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 58: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 59: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 60: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 61: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 62: rootfence.v1.StopReport
+	(*ListIncidentsResponse)(nil),         // 63: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 64: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 65: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2476,41 +2479,43 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	41, // 48: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
 	50, // 49: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
 	51, // 50: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	52, // 51: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	53, // 52: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	26, // 53: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 54: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 55: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	54, // 56: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 57: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 58: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 59: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 60: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 61: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 62: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	55, // 63: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	56, // 64: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	57, // 65: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	21, // 66: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 67: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 68: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 69: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 70: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 71: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 72: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 73: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 74: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 75: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 76: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	58, // 77: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	34, // 78: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	59, // 79: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	60, // 80: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	61, // 81: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	62, // 82: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	63, // 83: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	54, // [54:84] is the sub-list for method output_type
-	24, // [24:54] is the sub-list for method input_type
+	52, // 51: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	53, // 52: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	54, // 53: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	26, // 54: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 55: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 56: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	55, // 57: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 58: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 59: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 60: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 61: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 62: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 63: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	56, // 64: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	57, // 65: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	58, // 66: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	21, // 67: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 68: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 69: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 70: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 71: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 72: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 73: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 74: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 75: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 76: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 77: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	59, // 78: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	34, // 79: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	60, // 80: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	61, // 81: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	62, // 82: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	63, // 83: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	64, // 84: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	65, // 85: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	55, // [55:86] is the sub-list for method output_type
+	24, // [24:55] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

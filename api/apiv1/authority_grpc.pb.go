@@ -47,6 +47,7 @@ const (
 	Authority_ListCarriers_FullMethodName           = "/rootfence.v1.Authority/ListCarriers"
 	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
 	Authority_GetActivity_FullMethodName            = "/rootfence.v1.Authority/GetActivity"
+	Authority_GetStopReport_FullMethodName          = "/rootfence.v1.Authority/GetStopReport"
 	Authority_ListIncidents_FullMethodName          = "/rootfence.v1.Authority/ListIncidents"
 	Authority_GetIncident_FullMethodName            = "/rootfence.v1.Authority/GetIncident"
 	Authority_GetBundle_FullMethodName              = "/rootfence.v1.Authority/GetBundle"
@@ -104,6 +105,8 @@ type AuthorityClient interface {
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
 	GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error)
+	// Says what has stopped under some epochs, and what still acts and why. From cluster version 4.
+	GetStopReport(ctx context.Context, in *GetStopReportRequest, opts ...grpc.CallOption) (*StopReport, error)
 	// Lists past and pending revokes, newest first.
 	ListIncidents(ctx context.Context, in *ListIncidentsRequest, opts ...grpc.CallOption) (*ListIncidentsResponse, error)
 	GetIncident(ctx context.Context, in *GetIncidentRequest, opts ...grpc.CallOption) (*GetIncidentResponse, error)
@@ -401,6 +404,16 @@ func (c *authorityClient) GetActivity(ctx context.Context, in *GetActivityReques
 	return out, nil
 }
 
+func (c *authorityClient) GetStopReport(ctx context.Context, in *GetStopReportRequest, opts ...grpc.CallOption) (*StopReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StopReport)
+	err := c.cc.Invoke(ctx, Authority_GetStopReport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) ListIncidents(ctx context.Context, in *ListIncidentsRequest, opts ...grpc.CallOption) (*ListIncidentsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListIncidentsResponse)
@@ -483,6 +496,8 @@ type AuthorityServer interface {
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
 	GetActivity(context.Context, *GetActivityRequest) (*Activity, error)
+	// Says what has stopped under some epochs, and what still acts and why. From cluster version 4.
+	GetStopReport(context.Context, *GetStopReportRequest) (*StopReport, error)
 	// Lists past and pending revokes, newest first.
 	ListIncidents(context.Context, *ListIncidentsRequest) (*ListIncidentsResponse, error)
 	GetIncident(context.Context, *GetIncidentRequest) (*GetIncidentResponse, error)
@@ -578,6 +593,9 @@ func (UnimplementedAuthorityServer) ListPermits(context.Context, *commonv1.ListP
 }
 func (UnimplementedAuthorityServer) GetActivity(context.Context, *GetActivityRequest) (*Activity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
+}
+func (UnimplementedAuthorityServer) GetStopReport(context.Context, *GetStopReportRequest) (*StopReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStopReport not implemented")
 }
 func (UnimplementedAuthorityServer) ListIncidents(context.Context, *ListIncidentsRequest) (*ListIncidentsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListIncidents not implemented")
@@ -1077,6 +1095,24 @@ func _Authority_GetActivity_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_GetStopReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStopReportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).GetStopReport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_GetStopReport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).GetStopReport(ctx, req.(*GetStopReportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_ListIncidents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListIncidentsRequest)
 	if err := dec(in); err != nil {
@@ -1237,6 +1273,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetActivity",
 			Handler:    _Authority_GetActivity_Handler,
+		},
+		{
+			MethodName: "GetStopReport",
+			Handler:    _Authority_GetStopReport_Handler,
 		},
 		{
 			MethodName: "ListIncidents",

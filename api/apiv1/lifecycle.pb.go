@@ -289,7 +289,9 @@ type SuspendResponse struct {
 	// Of the epochs that were live.
 	Suspensions []*commonv1.Suspension `protobuf:"bytes,1,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// The epochs that were revoked already. They can do nothing either.
-	Revoked       []*commonv1.RootEpoch `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []*commonv1.RootEpoch `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// All of those. No suspension stops an observed service, or a shared carrier that another live root holds.
+	Revocations   []*commonv1.Revocation `protobuf:"bytes,260,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *SuspendResponse) GetSuspensions() []*commonv1.Suspension {
 func (x *SuspendResponse) GetRevoked() []*commonv1.RootEpoch {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *SuspendResponse) GetRevocations() []*commonv1.Revocation {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -769,10 +778,11 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_wait_ms\"\x80\x01\n" +
+	"\b_wait_ms\"\xbd\x01\n" +
 	"\x0fSuspendResponse\x12:\n" +
 	"\vsuspensions\x18\x01 \x03(\v2\x18.rootfence.v1.SuspensionR\vsuspensions\x121\n" +
-	"\arevoked\x18\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\arevoked\"\xdf\x02\n" +
+	"\arevoked\x18\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\arevoked\x12;\n" +
+	"\vrevocations\x18\x84\x02 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"\xdf\x02\n" +
 	"\rResumeRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.rootfence.v1.ResumeRequest.LabelsEntryR\x06labels\x12\x16\n" +
@@ -847,25 +857,27 @@ var file_rootfence_v1_lifecycle_proto_goTypes = []any{
 	nil,                         // 15: rootfence.v1.UnblockRequest.LabelsEntry
 	(*commonv1.RootEpoch)(nil),  // 16: rootfence.v1.RootEpoch
 	(*commonv1.Suspension)(nil), // 17: rootfence.v1.Suspension
+	(*commonv1.Revocation)(nil), // 18: rootfence.v1.Revocation
 }
 var file_rootfence_v1_lifecycle_proto_depIdxs = []int32{
 	16, // 0: rootfence.v1.SuspendRequest.roots:type_name -> rootfence.v1.RootEpoch
 	12, // 1: rootfence.v1.SuspendRequest.labels:type_name -> rootfence.v1.SuspendRequest.LabelsEntry
 	17, // 2: rootfence.v1.SuspendResponse.suspensions:type_name -> rootfence.v1.Suspension
 	16, // 3: rootfence.v1.SuspendResponse.revoked:type_name -> rootfence.v1.RootEpoch
-	16, // 4: rootfence.v1.ResumeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	13, // 5: rootfence.v1.ResumeRequest.labels:type_name -> rootfence.v1.ResumeRequest.LabelsEntry
-	16, // 6: rootfence.v1.ResumeResponse.resumed:type_name -> rootfence.v1.RootEpoch
-	16, // 7: rootfence.v1.ResumeResponse.revoked:type_name -> rootfence.v1.RootEpoch
-	14, // 8: rootfence.v1.Block.labels:type_name -> rootfence.v1.Block.LabelsEntry
-	15, // 9: rootfence.v1.UnblockRequest.labels:type_name -> rootfence.v1.UnblockRequest.LabelsEntry
-	7,  // 10: rootfence.v1.UnblockResponse.remaining:type_name -> rootfence.v1.Block
-	7,  // 11: rootfence.v1.ListBlocksResponse.blocks:type_name -> rootfence.v1.Block
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 4: rootfence.v1.SuspendResponse.revocations:type_name -> rootfence.v1.Revocation
+	16, // 5: rootfence.v1.ResumeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	13, // 6: rootfence.v1.ResumeRequest.labels:type_name -> rootfence.v1.ResumeRequest.LabelsEntry
+	16, // 7: rootfence.v1.ResumeResponse.resumed:type_name -> rootfence.v1.RootEpoch
+	16, // 8: rootfence.v1.ResumeResponse.revoked:type_name -> rootfence.v1.RootEpoch
+	14, // 9: rootfence.v1.Block.labels:type_name -> rootfence.v1.Block.LabelsEntry
+	15, // 10: rootfence.v1.UnblockRequest.labels:type_name -> rootfence.v1.UnblockRequest.LabelsEntry
+	7,  // 11: rootfence.v1.UnblockResponse.remaining:type_name -> rootfence.v1.Block
+	7,  // 12: rootfence.v1.ListBlocksResponse.blocks:type_name -> rootfence.v1.Block
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_lifecycle_proto_init() }

@@ -749,6 +749,325 @@ func (x *GetBundleResponse) GetBundle() []byte {
 	return nil
 }
 
+type GetStopReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch 0 means the newest.
+	Roots         []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStopReportRequest) Reset() {
+	*x = GetStopReportRequest{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStopReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStopReportRequest) ProtoMessage() {}
+
+func (x *GetStopReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStopReportRequest.ProtoReflect.Descriptor instead.
+func (*GetStopReportRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetStopReportRequest) GetRoots() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+// How things stand now, where a certificate says how they stood at a cut. It is not signed.
+type StopReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order, without repeats.
+	Revocations []*commonv1.Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Each carrier that one of those shares or shared with another epoch, once.
+	Shared []*SharedCarrier `protobuf:"bytes,2,rep,name=shared,proto3" json:"shared,omitempty"`
+	// Some are missing from shared: there are too many, or their epoch is archived, or a shard did not answer.
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The rest is for people, in the words of the command line. The summary counts what has stopped.
+	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// What still acts or may still land, and why.
+	Findings      []string    `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
+	Next          []*NextStep `protobuf:"bytes,6,rep,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopReport) Reset() {
+	*x = StopReport{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopReport) ProtoMessage() {}
+
+func (x *StopReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopReport.ProtoReflect.Descriptor instead.
+func (*StopReport) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StopReport) GetRevocations() []*commonv1.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *StopReport) GetShared() []*SharedCarrier {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *StopReport) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *StopReport) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *StopReport) GetFindings() []string {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *StopReport) GetNext() []*NextStep {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type SharedCarrier struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The epochs of the request that have it in their manifests.
+	ListedBy []*commonv1.RootEpoch `protobuf:"bytes,3,rep,name=listed_by,json=listedBy,proto3" json:"listed_by,omitempty"`
+	// The epochs that have not let go of it, oldest first. It acts while any of them is "live".
+	Holders       []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedCarrier) Reset() {
+	*x = SharedCarrier{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedCarrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedCarrier) ProtoMessage() {}
+
+func (x *SharedCarrier) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedCarrier.ProtoReflect.Descriptor instead.
+func (*SharedCarrier) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SharedCarrier) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SharedCarrier) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedCarrier) GetListedBy() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.ListedBy
+	}
+	return nil
+}
+
+func (x *SharedCarrier) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+type Holder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Revocation, or "suspended", or "unknown" if its shard did not answer.
+	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Holder) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Holder) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Holder) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+// Something that an operator can do. Words in capitals are theirs to fill in.
+type NextStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Purpose       string                 `protobuf:"bytes,1,opt,name=purpose,proto3" json:"purpose,omitempty"`
+	Commands      []string               `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextStep) Reset() {
+	*x = NextStep{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextStep) ProtoMessage() {}
+
+func (x *NextStep) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextStep.ProtoReflect.Descriptor instead.
+func (*NextStep) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NextStep) GetPurpose() string {
+	if x != nil {
+		return x.Purpose
+	}
+	return ""
+}
+
+func (x *NextStep) GetCommands() []string {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 var File_rootfence_v1_oversight_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_oversight_proto_rawDesc = "" +
@@ -809,7 +1128,29 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\bincident\x18\x01 \x01(\v2\x16.rootfence.v1.IncidentR\bincident\x12:\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"+\n" +
 	"\x11GetBundleResponse\x12\x16\n" +
-	"\x06bundle\x18\x01 \x01(\fR\x06bundleB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"E\n" +
+	"\x14GetStopReportRequest\x12-\n" +
+	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\"\xf9\x01\n" +
+	"\n" +
+	"StopReport\x12:\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x123\n" +
+	"\x06shared\x18\x02 \x03(\v2\x1b.rootfence.v1.SharedCarrierR\x06shared\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12\x18\n" +
+	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1a\n" +
+	"\bfindings\x18\x05 \x03(\tR\bfindings\x12*\n" +
+	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\"\x99\x01\n" +
+	"\rSharedCarrier\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x124\n" +
+	"\tlisted_by\x18\x03 \x03(\v2\x17.rootfence.v1.RootEpochR\blistedBy\x12.\n" +
+	"\aholders\x18\x04 \x03(\v2\x14.rootfence.v1.HolderR\aholders\"H\n" +
+	"\x06Holder\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\"@\n" +
+	"\bNextStep\x12\x18\n" +
+	"\apurpose\x18\x01 \x01(\tR\apurpose\x12\x1a\n" +
+	"\bcommands\x18\x02 \x03(\tR\bcommandsB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_oversight_proto_rawDescOnce sync.Once
@@ -823,7 +1164,7 @@ func file_rootfence_v1_oversight_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_oversight_proto_rawDescData
 }
 
-var file_rootfence_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rootfence_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_rootfence_v1_oversight_proto_goTypes = []any{
 	(*GetActivityRequest)(nil),    // 0: rootfence.v1.GetActivityRequest
 	(*Activity)(nil),              // 1: rootfence.v1.Activity
@@ -835,7 +1176,13 @@ var file_rootfence_v1_oversight_proto_goTypes = []any{
 	(*GetIncidentRequest)(nil),    // 7: rootfence.v1.GetIncidentRequest
 	(*GetIncidentResponse)(nil),   // 8: rootfence.v1.GetIncidentResponse
 	(*GetBundleResponse)(nil),     // 9: rootfence.v1.GetBundleResponse
-	(*commonv1.Revocation)(nil),   // 10: rootfence.v1.Revocation
+	(*GetStopReportRequest)(nil),  // 10: rootfence.v1.GetStopReportRequest
+	(*StopReport)(nil),            // 11: rootfence.v1.StopReport
+	(*SharedCarrier)(nil),         // 12: rootfence.v1.SharedCarrier
+	(*Holder)(nil),                // 13: rootfence.v1.Holder
+	(*NextStep)(nil),              // 14: rootfence.v1.NextStep
+	(*commonv1.Revocation)(nil),   // 15: rootfence.v1.Revocation
+	(*commonv1.RootEpoch)(nil),    // 16: rootfence.v1.RootEpoch
 }
 var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.Activity.carriers:type_name -> rootfence.v1.CarrierActivity
@@ -844,12 +1191,18 @@ var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	3,  // 3: rootfence.v1.CarrierActivity.latest:type_name -> rootfence.v1.Effect
 	4,  // 4: rootfence.v1.ListIncidentsResponse.incidents:type_name -> rootfence.v1.Incident
 	4,  // 5: rootfence.v1.GetIncidentResponse.incident:type_name -> rootfence.v1.Incident
-	10, // 6: rootfence.v1.GetIncidentResponse.revocations:type_name -> rootfence.v1.Revocation
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 6: rootfence.v1.GetIncidentResponse.revocations:type_name -> rootfence.v1.Revocation
+	16, // 7: rootfence.v1.GetStopReportRequest.roots:type_name -> rootfence.v1.RootEpoch
+	15, // 8: rootfence.v1.StopReport.revocations:type_name -> rootfence.v1.Revocation
+	12, // 9: rootfence.v1.StopReport.shared:type_name -> rootfence.v1.SharedCarrier
+	14, // 10: rootfence.v1.StopReport.next:type_name -> rootfence.v1.NextStep
+	16, // 11: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
+	13, // 12: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_oversight_proto_init() }
@@ -863,7 +1216,7 @@ func file_rootfence_v1_oversight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_oversight_proto_rawDesc), len(file_rootfence_v1_oversight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

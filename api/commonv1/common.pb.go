@@ -188,7 +188,7 @@ type Revocation struct {
 	Observed []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`
 	// It is forced because its cluster was lost, and a restore ended it.
 	Incomplete bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// Set while a live epoch is suspended. Only the answer to Suspend says whether that has taken hold everywhere.
+	// Set while a live epoch is suspended. Its state says whether that has taken hold everywhere.
 	Suspension    *Suspension `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -389,7 +389,10 @@ type Suspension struct {
 	Reason      string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	SuspendedAt string `protobuf:"bytes,6,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
 	// The suspensions of other keys that also stand, newest first. The epoch runs again once all have ended.
-	Others        []*Suspension `protobuf:"bytes,140,rep,name=others,proto3" json:"others,omitempty"`
+	Others []*Suspension `protobuf:"bytes,140,rep,name=others,proto3" json:"others,omitempty"`
+	// Only Suspend and GetStopReport ask the services, and set this: "acknowledged" if nothing can commit under the
+	// epoch, "pending" while effects may still land, or "forced" if an abandoned permit's may.
+	State         string `protobuf:"bytes,260,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +474,13 @@ func (x *Suspension) GetOthers() []*Suspension {
 		return x.Others
 	}
 	return nil
+}
+
+func (x *Suspension) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
 }
 
 // A carrier that a revoke has not stopped, or not provably.
@@ -1328,7 +1338,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"incomplete\x128\n" +
 	"\n" +
 	"suspension\x18d \x01(\v2\x18.rootfence.v1.SuspensionR\n" +
-	"suspension\"\xdf\x01\n" +
+	"suspension\"\xf6\x01\n" +
 	"\n" +
 	"Suspension\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1337,7 +1347,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\fsuspended_by\x18\x04 \x01(\tR\vsuspendedBy\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
 	"\fsuspended_at\x18\x06 \x01(\tR\vsuspendedAt\x121\n" +
-	"\x06others\x18\x8c\x01 \x03(\v2\x18.rootfence.v1.SuspensionR\x06others\"\xab\x01\n" +
+	"\x06others\x18\x8c\x01 \x03(\v2\x18.rootfence.v1.SuspensionR\x06others\x12\x15\n" +
+	"\x05state\x18\x84\x02 \x01(\tR\x05state\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -25,7 +26,7 @@ func (r *revokeCommand) setBlock(command *cobra.Command, c *client.Client) (inci
 	if err != nil {
 		return nil, fmt.Errorf("the labels may not be blocked, so run this again: %w", err)
 	}
-	say(command.ErrOrStderr(), "Blocked %s, until `rootfence unblock`.", selector.Spell(r.selection.labels))
+	r.blocked = r.selection.labels
 	return cut, nil
 }
 
@@ -62,7 +63,24 @@ func (r *revokeCommand) blockAhead(command *cobra.Command, c *client.Client) err
 			return r.run(command, nil)
 		}
 	}
-	return r.output.print(command, newRevokeReport(nil), func(io.Writer) error { return nil })
+	report := r.cluster.report(command.Context(), nil)
+	report.Blocked = r.blocked
+	return errors.Join(r.output.print(command, report, report.writeText), r.checkResemblance(command, c))
+}
+
+// checkResemblance is for a block, which succeeds although no root matches. It fails if live roots have
+// nearly the same labels.
+func (r *revokeCommand) checkResemblance(command *cobra.Command, c *client.Client) error {
+	similar, err := incident.Resembling(command.Context(), c, r.selection.labels)
+	if err != nil {
+		return fmt.Errorf("no live root has these labels, and those with similar ones could not be looked for: %w", err)
+	}
+	if len(similar) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these labels stop nothing, and %s with similar ones can still act: %s has %s\n"+
+		"if you meant those, give the labels as they are spelled here, and lift the other block with `rootfence unblock`",
+		count(len(similar), "root"), revocation.Name(similar[0]), selector.Spell(similar[0].Labels))
 }
 
 func newBlocksCommand() *cobra.Command {

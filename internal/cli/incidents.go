@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
 )
 
 func newIncidentCommand() *cobra.Command {
@@ -67,21 +68,21 @@ func newIncidentShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.C
 				return err
 			}
 			return output.print(command, found, func(w io.Writer) error {
-				i, report := found.Incident, newRevokeReport(found.Revocations)
+				i, report := found.Incident, cluster.report(command.Context(), found.Revocations)
 				facts := newTable(w, "reason", i.Reason)
 				facts.row("revoked by", i.RevokedBy)
 				facts.row("first cut", i.BeganAt)
 				facts.row("last cut", i.LastAt)
 				facts.row("roots", i.Roots)
-				if err := cmp.Or(facts.flush(), writeEpochs(w, report.set, len(report.set))); err != nil {
+				if err := cmp.Or(facts.flush(), writeEpochs(w, found.Revocations, len(found.Revocations))); err != nil {
 					return err
 				}
-				report.Next = cluster.nextSteps(report.set)
-				if left := int(i.Roots) - len(report.set); left > 0 {
+				if left := int(i.Roots) - len(found.Revocations); left > 0 {
 					say(w, "and %d more, which are not counted below", left)
 				} else {
-					bundle := cluster.commandLine("bundle --out incident.zip --incident-id "+i.Id, "")
-					report.Next = append(report.Next, nextStep{"To hand over the evidence", []string{bundle}})
+					bundle := stopreport.CommandLine(cluster.cluster, "bundle --out incident.zip --incident-id "+i.Id, "")
+					report.Next = append(report.Next,
+						&apiv1.NextStep{Purpose: "To hand over the evidence", Commands: []string{bundle}})
 				}
 				return report.writeText(w)
 			})

@@ -68,7 +68,7 @@ On SIGINT or SIGTERM it waits for the calls under way, so that their permits set
 		"one process of the command serves all roots, so each sees what the others store in it")
 	command.MarkFlagsMutuallyExclusive("upstream", "max-processes", "shared-process")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7399", "the `address` for agents; off loopback it needs TLS")
-	flags.StringSliceVar(&f.Hosts, "host", nil,
+	flags.Var(namesOf(&f.Hosts), "host",
 		"a `NAME` that a sidecar on loopback sends as the Host; any other is refused there, against DNS rebinding")
 	flags.StringVar(&f.certificateFile, "tls-certificate", "",
 		"a PEM `FILE` with the certificate that agents are served with")

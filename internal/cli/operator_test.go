@@ -31,7 +31,8 @@ type shift struct {
 
 // onShift runs the scenes one after another on one cluster. "crm" is external, with no resolver.
 func onShift(t *testing.T, spec local.Spec, scenes ...func(*shift)) {
-	spec.Binary, spec.Services = localtest.Binary(t), []local.Service{local.StandIn("payments"), local.StandIn("crm")}
+	spec.Binary = localtest.Binary(t)
+	spec.Services = append(spec.Services, local.StandIn("payments"), local.StandIn("crm"))
 	cluster := localtest.Start(t, spec)
 	api := localtest.Connect(t, cluster.File)
 	for _, scene := range scenes {

@@ -255,8 +255,13 @@ func aShardWithoutAMajority(s *shift) {
 	}
 	near, far := rootAt("name", false), rootAt("name", true)
 	nearByLabel, farByLabel := rootAt("label", false), rootAt("label", true)
+	nearPaused, farPaused := rootAt("pause", false), rootAt("pause", true)
 	for _, node := range stopped {
 		s.must(s.cluster.Kill(m.NodeName(node)))
+	}
+	for _, selection := range [][]string{{farPaused, nearPaused}, {"--label", "by=pause"}} {
+		s.run(append([]string{"suspend", "--reason", "x"}, selection...)...).
+			ends(1, nearPaused+"/1 is suspended", down.Name+".* are not suspended")
 	}
 	revoke := func(wait string, selection ...string) *job {
 		return s.run(append([]string{"revoke", "--reason", "leak", "--yes", "--out", "out", "--wait", wait},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
@@ -22,12 +23,12 @@ Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced; 1 o
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	selection := addSelectionFlags(command, cluster)
 	command.RunE = func(command *cobra.Command, ids []string) error {
-		_, set, err := selection.find(command, cluster, ids)
+		c, set, err := selection.find(command, cluster, ids)
 		if err != nil {
 			return err
 		}
-		report := newRevokeReport(set)
-		report.Next = cluster.nextSteps(set)
+		incident.AskSuspended(command.Context(), c, set)
+		report := cluster.report(command.Context(), set)
 		err = output.print(command, report, func(w io.Writer) error {
 			rows := newTable(w, "ROOT", "EPOCH", "STATE", "CARRIERS", "REVOKED", "BY", "REASON")
 			for _, r := range set {

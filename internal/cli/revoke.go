@@ -37,6 +37,8 @@ type revokeCommand struct {
 	reason              string
 	yes, dryRun, afresh bool
 	block               bool
+	// blocked has the labels, once they are blocked.
+	blocked map[string]string
 	// cutByBlock, if set, takes the place of the selection.
 	cutByBlock *incident.List
 	wait       time.Duration
@@ -89,9 +91,10 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 		return r.blockAhead(command, c)
 	}
 	if err == nil && r.dryRun {
-		return errors.Join(r.output.print(command, newRevokeReport(plan.Epochs), func(w io.Writer) error {
+		report := r.cluster.report(command.Context(), plan.Epochs)
+		return errors.Join(r.output.print(command, report, func(w io.Writer) error {
 			err := writePreview(w, plan, len(plan.Epochs))
-			for _, line := range survivorLines(plan.Epochs) {
+			for _, line := range report.known.Carriers() {
 				say(w, "  %s", line)
 			}
 			return err
@@ -106,15 +109,15 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	progress := newProgress(command.ErrOrStderr())
 	unblocked := r.blockAndExtend(command, c, plan)
 	failure := r.drive(command.Context(), c, plan, progress)
-	report := newRevokeReport(plan.Epochs)
+	report := r.cluster.report(command.Context(), plan.Epochs)
 	if failure == nil && report.Live+report.Pending+len(plan.Unreached()) == 0 {
 		failure = plan.Finish(r.folder.Dir != "")
 	}
 	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
 	report.Unreached, report.shown = plan.Unreached(), progress.shownOn(command.OutOrStdout())
-	report.dir, report.reason, report.Next = r.folder.Dir, r.reason, r.cluster.nextSteps(plan.Epochs)
+	report.dir, report.reason, report.Blocked = r.folder.Dir, r.reason, r.blocked
 	return errors.Join(r.output.print(command, report, report.writeText), unblocked, report.conclude(plan, failure),
-		plan.CheckLeaked(command.Context(), c))
+		plan.CheckLeaked(report.known))
 }
 
 // plan does everything that can fail before a root is touched.

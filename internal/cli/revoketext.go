@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
 )
 
 const (
@@ -23,8 +23,6 @@ const (
 	previewRows = 20
 	// progressWaits is how many new lines one round of progress has.
 	progressWaits = 20
-	// namedPermits is the most permits that a report takes one by one. More are summed up.
-	namedPermits = 3
 	// progressSilence is the longest that a revoke waits without a word.
 	progressSilence = 10 * time.Second
 )
@@ -73,89 +71,6 @@ func unreachedLines(shards []string) []string {
 	return []string{"the roots at " + strings.Join(shards, ", ") + ", from which there is no answer"}
 }
 
-func waitText(w *apiv1.Wait) string {
-	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
-	var facts []string
-	add := func(known bool, fact string) {
-		if known {
-			facts = append(facts, fact)
-		}
-	}
-	add(w.Operation != "", w.Operation)
-	add(w.HolderState != "", "its holder is "+w.HolderState)
-	add(w.Voidable, "a resolver can decide it")
-	add(w.EndsInMs > 0, "it ends by itself within the declared time")
-	if len(facts) == 0 {
-		return text
-	}
-	return text + " (" + strings.Join(facts, "; ") + ")"
-}
-
-// permitWaits returns the permits that the set is known to wait for.
-func permitWaits(set incident.Epochs) (permits []*apiv1.Wait) {
-	for _, r := range set {
-		for _, w := range r.WaitingOn {
-			if w.Step == "permit" {
-				permits = append(permits, w)
-			}
-		}
-	}
-	return permits
-}
-
-// waitLines says what the set waits for: the services first, then the permits and releases.
-func waitLines(set incident.Epochs) []string {
-	fences, calls, others := map[string]int{}, map[string]int{}, []string{}
-	sumUp := len(permitWaits(set)) > namedPermits
-	for _, r := range set {
-		for _, w := range r.WaitingOn {
-			switch {
-			case w.Step == "fence":
-				fences[fmt.Sprintf("%s (%s)", waitText(w), w.Group)]++
-			case w.Step == "permit" && sumUp:
-				calls[strings.TrimSuffix(w.Service+": "+w.Operation, ": ")]++
-			default:
-				others = append(others, fmt.Sprintf("%s waits for %s", incident.Name(r), waitText(w)))
-			}
-		}
-	}
-	var lines []string
-	for _, fence := range slices.Sorted(maps.Keys(fences)) {
-		lines = append(lines, fmt.Sprintf("%s waiting for %s", count(fences[fence], "root"), fence))
-	}
-	// The commonest come first, since an operation may have an id in its path, and so be each call's own.
-	kinds := slices.Sorted(maps.Keys(calls))
-	slices.SortStableFunc(kinds, func(a, b string) int { return calls[b] - calls[a] })
-	// An epoch's state counts all of its permits, and names only some.
-	rest := newRevokeReport(set).OpenPermits
-	for _, kind := range kinds[:min(len(kinds), commandsPerStep)] {
-		lines = append(lines, fmt.Sprintf("waits for %s at %s", count(calls[kind], "permit"), kind))
-		rest -= calls[kind]
-	}
-	if sumUp && rest > 0 {
-		lines = append(lines, "waits for "+count(rest, "other permit"))
-	}
-	return append(lines, others...)
-}
-
-// pendingLines says what is already fenced, and what may still land.
-func pendingLines(set incident.Epochs) []string {
-	return groupedLines(set.Where(incident.IsPending), revocation.Describe)
-}
-
-// groupedLines has one line for all the epochs with the same description.
-func groupedLines(set incident.Epochs, describe func(*apiv1.Revocation) string) (lines []string) {
-	groups := map[string]incident.Epochs{}
-	for _, r := range set {
-		text := describe(r)
-		groups[text] = append(groups[text], r)
-	}
-	for _, text := range slices.Sorted(maps.Keys(groups)) {
-		lines = append(lines, groups[text].Some()+": "+text)
-	}
-	return lines
-}
-
 // progress writes whole lines, so that it reads the same on a terminal and in a log. It repeats only the tally.
 type progress struct {
 	out           io.Writer
@@ -169,7 +84,8 @@ func newProgress(out io.Writer) *progress {
 }
 
 func (p *progress) report(set incident.Epochs, unreached []string) {
-	tally, lines := newRevokeReport(set).tally(), slices.Concat(waitLines(set), pendingLines(set))
+	now := stopreport.Report{Epochs: set}
+	tally, lines := now.Summary(), slices.Concat(now.Waits(), now.Stages())
 	for _, line := range unreachedLines(unreached) {
 		lines = slices.Insert(lines, 0, "not cut yet: "+line)
 	}
@@ -209,123 +125,6 @@ func (p *progress) shownOn(w io.Writer) map[string]bool {
 	return nil
 }
 
-// revokeReport is the state of a set of epochs, and the output of --json.
-type revokeReport struct {
-	Acknowledged int `json:"acknowledged"`
-	Forced       int `json:"forced"`
-	Pending      int `json:"pending"`
-	Live         int `json:"live"`
-	// Rebound and Indeterminate count carriers, and OpenPermits the calls that may still land.
-	Rebound       int        `json:"rebound"`
-	Indeterminate int        `json:"indeterminate"`
-	OpenPermits   int        `json:"openPermits"`
-	Next          []nextStep `json:"next,omitempty"`
-
-	Revocations  messages[*apiv1.Revocation] `json:"revocations"`
-	Certificates []*incident.Saved           `json:"certificates,omitempty"`
-	// LeftOut has the live epochs that match, and that began after the set was confirmed.
-	LeftOut messages[*apiv1.Revocation] `json:"leftOut,omitempty"`
-	// Unreached names the shards that never answered. Their roots are not cut, and are not in the counts.
-	Unreached []string `json:"unreached,omitempty"`
-
-	set incident.Epochs
-	dir string
-	// shown has the waits that the reader has seen already.
-	shown map[string]bool
-	// reason is the one that this command gave, if it revokes.
-	reason string
-}
-
-func newRevokeReport(set incident.Epochs) *revokeReport {
-	report := &revokeReport{set: set, Revocations: messages[*apiv1.Revocation](set)}
-	for _, r := range set {
-		report.Rebound += int(r.Rebound)
-		report.Indeterminate += int(r.Indeterminate)
-		report.OpenPermits += int(r.OpenPermits)
-		switch {
-		case r.Acknowledged:
-			report.Acknowledged++
-		case r.Forced:
-			report.Forced++
-		case incident.IsLive(r):
-			report.Live++
-		default:
-			report.Pending++
-		}
-	}
-	return report
-}
-
-func (r *revokeReport) tally() string {
-	text := fmt.Sprintf("%d of %d acknowledged", r.Acknowledged, len(r.set))
-	add := func(n int, state string) {
-		if n > 0 {
-			text += fmt.Sprintf(", %d %s", n, state)
-		}
-	}
-	add(r.Pending, "cut and pending")
-	add(r.Forced, "forced")
-	add(r.Live, "not known to be cut")
-	if survivors := survivorCounts(r.Rebound, r.Indeterminate); survivors != "" {
-		text += "; " + survivors
-	}
-	return text
-}
-
-func whyForced(epoch *apiv1.Revocation) string {
-	if epoch.Incomplete {
-		return "its cluster was lost, so its last effects are unknown"
-	}
-	return "an operator abandoned a permit, which may still land"
-}
-
-func (r *revokeReport) writeText(w io.Writer) error {
-	say(w, "%s.", r.tally())
-	waits := slices.DeleteFunc(waitLines(r.set), func(line string) bool { return r.shown[line] })
-	for _, line := range slices.Concat(pendingLines(r.set), waits, survivorLines(r.set), r.earlierLines()) {
-		say(w, "  %s", line)
-	}
-	for _, line := range observedLines(r.set) {
-		say(w, "  %s", line)
-	}
-	for _, epoch := range r.set {
-		if epoch.Forced {
-			say(w, "  %s is forced: %s", incident.Name(epoch), whyForced(epoch))
-		}
-	}
-	if r.dir != "" {
-		writeSaved(w, r.dir, r.Certificates)
-	}
-	for _, epoch := range r.LeftOut {
-		say(w, "Left live, since it began after the set was confirmed: %s", incident.Name(epoch))
-	}
-	if len(r.LeftOut) > 0 {
-		say(w, "To revoke those too, add --afresh.")
-	}
-	writeAdvice(w, r.Next)
-	return nil
-}
-
-// observedLines names the epochs whose agents could, or still can, go round the fence.
-func observedLines(set incident.Epochs) []string {
-	observed := set.Where(func(epoch *apiv1.Revocation) bool { return len(epoch.Observed) > 0 })
-	return groupedLines(observed, func(epoch *apiv1.Revocation) string {
-		return "not fully fenced, since observe mode let requests without a token through at " +
-			strings.Join(epoch.Observed, ", ")
-	})
-}
-
-// earlierLines names the epochs that another revoke cut first, since only the first reason is kept.
-func (r *revokeReport) earlierLines() []string {
-	earlier := r.set.Where(func(epoch *apiv1.Revocation) bool {
-		return r.reason != "" && epoch.RevokedBy != "" && epoch.Reason != r.reason
-	})
-	return groupedLines(earlier, func(epoch *apiv1.Revocation) string {
-		return fmt.Sprintf("already revoked by %s for %q, so your reason is not recorded", epoch.RevokedBy,
-			epoch.Reason)
-	})
-}
-
 // writeSaved sums certificates up, and names those under which something may still act or is unknown.
 func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
 	var carriers certificate.Counts
@@ -350,7 +149,7 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
 }
 
 // conclude gives a revoke its exit status and its next step.
-func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
+func (r *stopReport) conclude(plan *incident.Plan, failure error) error {
 	const again = "run the same command to go on with the same epochs"
 	switch {
 	case len(r.Unreached) > 0:
@@ -358,7 +157,7 @@ func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
 			strings.Join(r.Unreached, ", "), again))
 	case r.Live > 0:
 		return fmt.Errorf("%w\n%s may still be live (%s); %s", cmp.Or(failure, errors.New("the cut is not confirmed")),
-			count(r.Live, "root"), r.set.Where(incident.IsLive).Some(), again)
+			count(r.Live, "root"), r.set().Where(incident.IsLive).Some(), again)
 	case failure != nil && (r.Pending == 0 || !errors.Is(failure, errInterrupted)):
 		return fmt.Errorf("%w\nevery root is cut; %s", failure, again)
 	case len(r.LeftOut) > 0 && !plan.Resumes:
@@ -367,7 +166,7 @@ func (r *revokeReport) conclude(plan *incident.Plan, failure error) error {
 	case r.Pending > 0:
 		return ExitError{exitNotAcknowledged, fmt.Errorf(
 			"%s cut and %s; the revoke goes on in the cluster, so %s",
-			count(r.Pending, "root"), revocation.NotAcknowledged(r.set), again)}
+			count(r.Pending, "root"), revocation.NotAcknowledged(r.set()), again)}
 	case r.Forced > 0:
 		return ExitError{exitNotAcknowledged, fmt.Errorf(
 			"%s forced, and so not acknowledged; see the indeterminate carriers", count(r.Forced, "root"))}

@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
 )
 
 func newRootsCommand() *cobra.Command {
@@ -176,7 +177,9 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			return err
 		}
 		return output.print(command, root, func(w io.Writer) error {
-			state := root.Revocation
+			set := incident.Epochs{root.Revocation}
+			incident.AskSuspended(command.Context(), cluster.connected, set)
+			state, report := set[0], cluster.report(command.Context(), set)
 			facts := newTable(w, "root", root.Root)
 			facts.row("epoch", root.Epoch)
 			facts.row("state", revocation.Describe(state))
@@ -196,17 +199,17 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 				facts.row("reason", state.Reason)
 			}
 			for _, wait := range state.GetWaitingOn() {
-				if wait.Step != "permit" || state.OpenPermits <= namedPermits {
-					facts.row("waits for", waitText(wait))
+				if wait.Step != "permit" || state.OpenPermits <= stopreport.NamedPermits {
+					facts.row("waits for", stopreport.WaitText(wait))
 				}
-			}
-			for _, survivor := range state.GetSurvivors() {
-				facts.row("not stopped", survivorText(survivor, nil))
 			}
 			if err := facts.flush(); err != nil {
 				return err
 			}
-			writeAdvice(w, cluster.nextSteps(incident.Epochs{state}))
+			for _, line := range report.known.Carriers() {
+				say(w, "%s", line)
+			}
+			report.writeAdvice(w)
 			epoch.Epoch = root.Epoch
 			if activity := cluster.activityOf(command, epoch); activity != nil {
 				say(w, "")

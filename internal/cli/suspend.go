@@ -1,13 +1,19 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // pauseFlags are those that suspend and resume share.
@@ -48,7 +54,8 @@ func newSuspendCommand() *cobra.Command {
 		Use:   "suspend [ROOT...] --reason TEXT",
 		Short: "Pause roots, and wait until nothing can commit under them",
 		Long: `Pause roots, and wait until nothing can commit under them. Their agents get SUSPENDED until
-"rootfence resume", or until a revoke. A root that is created later is not suspended.
+"rootfence resume", or until a revoke. A root that is created later is not suspended. The report names
+what still acts: a carrier that another live root holds, and a service in observe mode.
 
 Exit status: 0 if all have stopped; 3 if effects may still land; 1 otherwise.`,
 		Example: `  rootfence suspend run-42 --reason "looking at its refunds"
@@ -60,26 +67,73 @@ Exit status: 0 if all have stopped; 3 if effects may still land; 1 otherwise.`,
 		if err := limits.Text("--reason", *why, limits.Reason); err != nil {
 			return err
 		}
-		c, epochs, err := flags.connect(command, ids)
-		if err != nil {
-			return err
-		}
-		done, err := c.Suspend(command.Context(), &apiv1.SuspendRequest{
-			Roots: epochs, Labels: flags.selection.labels, Issuer: string(flags.selection.issuer),
-			Reason: *why, WaitMs: flags.waitMs,
-		})
-		if err != nil {
-			return notAcknowledged(err)
-		}
-		return flags.output.print(command, done, func(w io.Writer) error {
-			for _, s := range done.Suspensions {
-				say(w, "%s/%d is suspended (suspension %d)", s.Root, s.Epoch, s.Number)
-			}
-			sayOfEach(w, done.Revoked, "was revoked already")
-			return nil
-		})
+		return flags.suspend(command, ids, *why)
 	}
 	return command
+}
+
+// suspendReport also has the fields of the API's answer.
+type suspendReport struct {
+	*stopReport
+	Suspensions messages[*apiv1.Suspension] `json:"suspensions"`
+	Revoked     messages[*apiv1.RootEpoch]  `json:"revoked"`
+}
+
+func (f *pauseFlags) suspend(command *cobra.Command, ids []string, why string) error {
+	ctx := command.Context()
+	selection, err := f.selection.read(command, f.cluster, ids)
+	if err != nil {
+		return err
+	}
+	c, err := f.cluster.connect(ctx)
+	if err != nil {
+		return err
+	}
+	set, unreached, err := selection.Reach(ctx, c)
+	writeListNotes(command, selection.List)
+	if err == nil && len(set) == 0 {
+		err = reason.NotFound.Errorf("no live root matches; check the labels and the issuer with `rootfence root list`")
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nnothing was suspended", err)
+	}
+	failure := incident.Suspend(ctx, c, set, why, f.waitMs)
+	report := suspendReport{stopReport: f.cluster.report(ctx, set)}
+	report.Unreached = unreached
+	for _, r := range set {
+		if !incident.IsLive(r) {
+			report.Revoked = append(report.Revoked, &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch})
+		} else if r.Suspension.GetState() == revocation.HoldAcknowledged {
+			report.Suspensions = append(report.Suspensions, r.Suspension)
+		}
+	}
+	leaked := selection.List.CheckLeaked(report.known)
+	return errors.Join(f.output.print(command, report, report.writeText), report.conclude(errors.Join(failure, leaked)))
+}
+
+func (r suspendReport) writeText(w io.Writer) error {
+	for _, s := range r.Suspensions {
+		say(w, "%s/%d is suspended (suspension %d)", s.Root, s.Epoch, s.Number)
+	}
+	sayOfEach(w, r.Revoked, "was revoked already")
+	return r.stopReport.writeText(w)
+}
+
+func (r suspendReport) conclude(failure error) error {
+	waiting := r.set().Where(func(epoch *apiv1.Revocation) bool { return len(epoch.WaitingOn) > 0 })
+	switch {
+	case len(r.Unreached) > 0:
+		return errors.Join(failure, fmt.Errorf("the roots at %s are not suspended; "+
+			"see `rootfence status`, and run this again", strings.Join(r.Unreached, ", ")))
+	case failure != nil:
+		return failure
+	case len(waiting) > 0:
+		return notAcknowledged(reason.Pending.Errorf("effects may still land under %s; the suspension goes on, "+
+			"and `rootfence revocation` shows how far it has come", waiting.Some()))
+	case r.Live+r.Suspending+r.Forced > 0:
+		return notAcknowledged(reason.Forced.Errorf("no new effect starts, but one of an abandoned permit may land"))
+	}
+	return nil
 }
 
 func newResumeCommand() *cobra.Command {

@@ -22,6 +22,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 const (
@@ -42,17 +43,13 @@ func (e Epochs) Where(test func(*apiv1.Revocation) bool) Epochs {
 	return slices.DeleteFunc(slices.Clone(e), func(r *apiv1.Revocation) bool { return !test(r) })
 }
 
-// IsLive reports that the epoch is not known to be cut.
-func IsLive(r *apiv1.Revocation) bool { return r.State == "live" }
-
-// IsFinal reports that the epoch's certificate will never change.
-func IsFinal(r *apiv1.Revocation) bool { return r.Acknowledged || r.Forced }
-
-// IsPending reports that the epoch is cut, and not yet final.
-func IsPending(r *apiv1.Revocation) bool { return !IsLive(r) && !IsFinal(r) }
-
-// Name returns "ROOT/EPOCH".
-func Name(r *apiv1.Revocation) string { return fmt.Sprintf("%s/%d", r.Root, r.Epoch) }
+// The tests of an epoch's state, and its name.
+var (
+	IsLive    = revocation.IsLive
+	IsFinal   = revocation.IsFinal
+	IsPending = revocation.IsPending
+	Name      = revocation.Name[*apiv1.Revocation]
+)
 
 // Some names the first few, for a message.
 func (e Epochs) Some() string { return phrase.SomeOf(e, Name) }

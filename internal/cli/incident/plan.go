@@ -75,18 +75,8 @@ type Plan struct {
 // NewPlan finds the set: that of an earlier run for the same selection, or else what matches now. It changes nothing.
 func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, error) {
 	cluster := c.Map().ClusterId
-	if request.List != nil {
-		request.List.checkTokens(cluster)
-	}
 	p := &Plan{request: request, patience: firstPatience}
-	s, now, unreached, err := p.search(ctx, c)
-	for err == nil && len(now) == 0 && len(unreached) > 0 {
-		if s.patience == CallTimeout {
-			return nil, s.cause(unreached[0])
-		}
-		p.patience = CallTimeout
-		s, now, unreached, err = p.search(ctx, c)
-	}
+	s, now, unreached, err := p.firstSearch(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +108,28 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 		return p, nil
 	}
 	return p, p.checkOverlap(records)
+}
+
+// Reach returns the epochs that a revoke would take now, and the shards that did not answer and may have more.
+func (s Selection) Reach(ctx context.Context, c *client.Client) (set Epochs, unreached []string, err error) {
+	_, set, unreached, err = (&Plan{request: Request{Selection: s}, patience: firstPatience}).firstSearch(ctx, c)
+	return set, unreached, err
+}
+
+// firstSearch waits longer for silent shards if the others have nothing.
+func (p *Plan) firstSearch(ctx context.Context, c *client.Client) (*search, Epochs, []string, error) {
+	if p.request.List != nil {
+		p.request.List.checkTokens(c.Map().ClusterId)
+	}
+	s, now, unreached, err := p.search(ctx, c)
+	for err == nil && len(now) == 0 && len(unreached) > 0 {
+		if s.patience == CallTimeout {
+			return nil, nil, nil, s.cause(unreached[0])
+		}
+		p.patience = CallTimeout
+		s, now, unreached, err = p.search(ctx, c)
+	}
+	return s, now, unreached, err
 }
 
 // search waits twice as long as the last one, so that a shard that is only slow is reached in the end.

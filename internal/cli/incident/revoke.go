@@ -23,47 +23,93 @@ const rootsPerCall = 500
 // Revoke cuts the epochs that are not yet final, waits for up to wait, and updates their states in the set.
 // Being pending or forced is a state, not an error. A call that fails stops no other.
 func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait time.Duration) error {
-	places := map[ident.Root]int{}
-	for i, r := range set {
-		places[keyOf(r)] = i
-	}
+	// One that finished or expired is sent too, so that the incident has it.
+	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) })
+	return set.change(c, open, func(part Epochs) (Epochs, error) { return revokePart(ctx, c, part, why, wait) })
+}
+
+// Suspend is Revoke for a suspension. It is sent once, since each request begins a new one.
+func Suspend(ctx context.Context, c *client.Client, set Epochs, why string, waitMs *uint32) error {
+	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) })
+	return set.change(c, open, func(part Epochs) (Epochs, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(*waitMs)*time.Millisecond+CallTimeout)
+		defer cancel()
+		done, err := c.Suspend(ctx, &apiv1.SuspendRequest{Roots: part.refs(), Reason: why, WaitMs: waitMs})
+		if err != nil {
+			return statesIn(err)
+		}
+		if len(done.Revocations) > 0 {
+			return done.Revocations, nil
+		}
+		// A node of version 3 names only the suspensions.
+		places := part.places()
+		for _, s := range done.Suspensions {
+			s.State = revocation.HoldAcknowledged
+			part[places[ident.NewRoot(s.Root, s.Epoch)]].Suspension = s
+		}
+		return part, nil
+	})
+}
+
+// change calls for those of the set that are open, and puts the answers into the set.
+// A call concerns one shard, so one that is down holds up none of the others' roots.
+func (e Epochs) change(c *client.Client, open Epochs, call func(part Epochs) (Epochs, error)) error {
 	shards, err := topology.New(c.Map())
 	if err != nil {
 		return err
 	}
-	// A call concerns one shard, so one that is down holds up none of the others' roots.
-	open := map[*topology.Group]Epochs{}
-	// One that finished or expired is sent too, so that the incident has it.
-	for _, r := range set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) }) {
+	byShard := map[*topology.Group]Epochs{}
+	for _, r := range open {
 		shard := shards.Shard(ident.SlotOf(r.Root))
-		open[shard] = append(open[shard], r)
+		byShard[shard] = append(byShard[shard], r)
 	}
 	var parts []Epochs
 	for _, shard := range shards.Shards {
-		parts = slices.AppendSeq(parts, slices.Chunk(open[shard], rootsPerCall))
+		parts = slices.AppendSeq(parts, slices.Chunk(byShard[shard], rootsPerCall))
 	}
-	failures := make([]error, len(parts))
+	failures, places := make([]error, len(parts)), e.places()
 	var calls sync.WaitGroup
 	for i, part := range parts {
 		calls.Go(func() {
 			var states Epochs
-			states, failures[i] = revokePart(ctx, c, part, why, wait)
-			for _, state := range states {
-				if place, asked := places[keyOf(state)]; asked {
-					set[place] = state
-				}
-			}
+			states, failures[i] = call(part)
+			e.update(places, states)
 		})
 	}
 	calls.Wait()
 	return cmp.Or(failures...)
 }
 
+func (e Epochs) places() map[ident.Root]int {
+	places := make(map[ident.Root]int, len(e))
+	for i, r := range e {
+		places[keyOf(r)] = i
+	}
+	return places
+}
+
+func (e Epochs) update(places map[ident.Root]int, states Epochs) {
+	for _, state := range states {
+		if place, asked := places[keyOf(state)]; asked {
+			e[place] = state
+		}
+	}
+}
+
+// statesIn returns the states that an error has. Being pending or forced is then no error.
+func statesIn(err error) (Epochs, error) {
+	states := reason.ToProto(err).Revocations
+	if r := reason.Of(err); r == reason.Pending || r == reason.Forced {
+		err = nil
+	}
+	return states, err
+}
+
 func revokePart(ctx context.Context, c *client.Client, part Epochs, why string, wait time.Duration) (Epochs, error) {
 	response, err := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{Roots: part.refs(), Reason: why,
 		WaitMs: proto.Uint32(uint32(wait.Milliseconds()))})
-	if r := reason.Of(err); r == reason.Pending || r == reason.Forced {
-		return reason.ToProto(err).Revocations, nil
+	if err != nil {
+		return statesIn(err)
 	}
-	return response.GetRevocations(), err
+	return response.Revocations, nil
 }

@@ -1,18 +1,15 @@
 package incident
 
 import (
-	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -32,62 +29,45 @@ func (l *List) checkTokens(cluster string) {
 	}
 }
 
-// CheckLeaked returns an error if the list has a token whose carrier was rebound, and so may still act.
-func (p *Plan) CheckLeaked(ctx context.Context, c *client.Client) error {
-	if p.request.List == nil {
+// CheckLeaked is that of the plan's list.
+func (p *Plan) CheckLeaked(report stopreport.Report) error { return p.request.List.CheckLeaked(report) }
+
+// CheckLeaked returns an error if the list, which may be nil, has a token whose own root is revoked or suspended,
+// and whose carrier goes on under another.
+func (l *List) CheckLeaked(report stopreport.Report) error {
+	if l == nil {
 		return nil
 	}
+	births, shared := map[ident.Root]*apiv1.Revocation{}, map[string]*apiv1.SharedCarrier{}
+	for _, r := range report.Epochs {
+		births[keyOf(r)] = r
+	}
+	for _, c := range report.Shared {
+		shared[c.Id] = c
+	}
 	var failures []error
-	for _, e := range p.request.List.entries {
+	for _, e := range l.entries {
 		leaked, err := token.Parse(secrets.FindString(e.text))
-		if err != nil || e.remark {
-			continue
-		}
-		at := slices.IndexFunc(p.Epochs, func(r *apiv1.Revocation) bool { return keyOf(r) == leaked.Carrier.Birth })
-		if at >= 0 {
-			failures = append(failures, checkStopped(ctx, c, leaked.Carrier.String(), p.Epochs[at]))
+		if birth := births[leaked.Carrier.Birth]; err == nil && !e.remark && birth != nil {
+			failures = append(failures, checkStopped(leaked.Carrier, birth, shared[leaked.Carrier.String()], report.Whole))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-// checkStopped follows a carrier from root to root, through their certificates.
-func checkStopped(ctx context.Context, c *client.Client, carrier string, holder *apiv1.Revocation) error {
-	for holder.Rebound+holder.Indeterminate > 0 && IsFinal(holder) {
-		envelope, err := fetchEnvelope(ctx, c, holder)
-		if err != nil {
-			return err
-		}
-		next, err := reboundTo(envelope, carrier)
-		if err != nil || next.Root == "" {
-			return err
-		}
-		if holder, err = Patiently(ctx, c.GetRevocation, next); err != nil {
-			return err
-		}
-		if IsLive(holder) {
-			return fmt.Errorf("the token of %s still acts, since that carrier was rebound to %s; revoke that root too",
-				carrier, Name(holder))
-		}
+// checkStopped gets nil for a carrier that the report does not list as shared.
+func checkStopped(carrier ident.Carrier, birth *apiv1.Revocation, shared *apiv1.SharedCarrier, whole bool) error {
+	keeper := stopreport.Keeper(shared)
+	switch {
+	// An epoch is archived only when all that were born under it have ended.
+	case shared == nil && !whole && carrier.Ordinal > 0 && revocation.MayShare(birth) && !birth.Brief:
+		return fmt.Errorf("the token of %s may still act, since its root shares carriers with others, "+
+			"and the cluster did not say which; see `rootfence root tree`", carrier)
+	case keeper == nil, IsLive(birth) && !stopreport.Acts(shared):
+		return nil
 	}
-	return nil
-}
-
-// reboundTo reads a certificate without verifying it: it only decides a warning, and there may be no trust file.
-func reboundTo(envelope []byte, carrier string) (*apiv1.RootEpoch, error) {
-	var signed struct{ Payload []byte }
-	var statement struct {
-		Predicate struct{ Carriers []certificate.Carrier }
-	}
-	if err := cmp.Or(json.Unmarshal(envelope, &signed), json.Unmarshal(signed.Payload, &statement)); err != nil {
-		return nil, err
-	}
-	for _, c := range statement.Predicate.Carriers {
-		if c.ID == carrier {
-			return &apiv1.RootEpoch{Root: c.ReboundTo, Epoch: c.ReboundToEpoch}, nil
-		}
-	}
-	return &apiv1.RootEpoch{}, nil
+	return fmt.Errorf("the token of %s %s, since that carrier was rebound; stop that root too",
+		carrier, stopreport.Fate(keeper))
 }
 
 func whySecretIsUnknown(secret string) string {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -40,7 +41,8 @@ func (s Selection) Find(ctx context.Context, c *client.Client, states ...string)
 	return set.distinct(), err
 }
 
-// stateAt is GetRevocation, which fails for an epoch that a new leader cannot confirm. A revoker's dry run does not.
+// stateAt is GetRevocation, which fails for an epoch that a new leader cannot confirm, and for an archived
+// one while the store is down. A revoker's dry run does not.
 func stateAt(c *client.Client) Lookup {
 	return func(ctx context.Context, epoch *apiv1.RootEpoch) (*apiv1.Revocation, error) {
 		soon, cancel := context.WithTimeout(ctx, firstPatience)
@@ -50,7 +52,7 @@ func stateAt(c *client.Client) Lookup {
 			return state, err
 		}
 		preview, err := c.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, DryRun: true})
-		if err == nil && preview.Revocations[0].Unconfirmed {
+		if err == nil && (preview.Revocations[0].Unconfirmed || preview.Revocations[0].Brief) {
 			return preview.Revocations[0], nil
 		}
 		return c.GetRevocation(ctx, epoch)
@@ -70,6 +72,17 @@ func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
 	return reason.NotFound.Errorf("%s: %s, for one, was revoked by %s at %s for %q; "+
 		"`rootfence revocation` with the same labels and issuer shows them all",
 		nothing, Name(last), last.RevokedBy, last.RevokedAt, last.Reason)
+}
+
+// Resembling returns the live roots that the labels do not match, but that whoever typed them may have meant.
+func Resembling(ctx context.Context, c *client.Client, labels map[string]string) (similar []*apiv1.Root, err error) {
+	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{States: []string{"live"}}, func(root *apiv1.Root) error {
+		if selector.Resembles(root.Labels, labels) && !selector.Matches(root.Labels, labels) {
+			similar = append(similar, root)
+		}
+		return nil
+	})
+	return similar, err
 }
 
 // EachRoot visits every epoch that matches. It uses up the filter.

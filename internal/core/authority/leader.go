@@ -195,6 +195,8 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Carriers, carrier)
 	case *pb.AwaitFinal:
 		return len(request.Roots) > 0 && all(request.Roots, root)
+	case *pb.ListShared:
+		return all(request.Roots, root)
 	case *pb.CheckRoots:
 		return all(request.Roots, root)
 	case *pb.Cut:

@@ -31,6 +31,8 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 		r.readAndReport(request, replica.AnswerTo(request, reply))
 	case *pb.ListBlocks:
 		reply(r.blocks.list(), nil)
+	case *pb.ListShared:
+		r.listShared(request, replica.AnswerTo(request, reply))
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:

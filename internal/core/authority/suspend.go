@@ -268,10 +268,9 @@ func (r *role) changeSuspensions(
 
 func (r reporter) suspensionState(root ident.Root) *pb.SuspensionState {
 	record := r.peek(root)
-	state := &pb.SuspensionState{Step: record.Suspension.GetStep(), Revocation: &apiv1.Revocation{
-		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record), Forced: record.Forced,
-		Suspension: describeSuspension(root, record),
-	}}
+	state := &pb.SuspensionState{Step: record.Suspension.GetStep(), Revocation: r.revocation(root, record)}
+	// What it waits for is asked of the partitions.
+	state.Revocation.WaitingOn, state.Revocation.OpenPermits = nil, 0
 	if record.Cut != nil {
 		state.Step = math.MaxUint64
 	}

@@ -27,10 +27,12 @@ const (
 	incidentTime = "20060102T150405Z"
 )
 
-// checkThirdVersion keeps a request from a leader that would not know it.
-func (a *Server) checkThirdVersion() error {
-	if a.config.Caller.Map().ClusterVersion() < topology.ThirdVersion {
-		return reason.Invalid.Errorf("this call needs cluster version %d; upgrade every node", topology.ThirdVersion)
+func (a *Server) checkThirdVersion() error { return a.checkVersion(topology.ThirdVersion) }
+
+// checkVersion keeps a request from a leader that would not know it.
+func (a *Server) checkVersion(needed topology.Version) error {
+	if a.config.Caller.Map().ClusterVersion() < needed {
+		return reason.Invalid.Errorf("this call needs cluster version %d; upgrade every node", needed)
 	}
 	return nil
 }

@@ -231,7 +231,7 @@ func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 			Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
 			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), waits)],
 			Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared, OpenPermits: s.OpenPermits,
-			Unconfirmed: s.Unconfirmed, Brief: s.Brief, Incomplete: s.Incomplete,
+			Unconfirmed: s.Unconfirmed, Brief: s.Brief, Incomplete: s.Incomplete, Observed: s.Observed,
 		}
 	}
 	return short

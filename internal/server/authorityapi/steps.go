@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -60,7 +61,25 @@ func (a *Server) followSteps(
 			changes[place].take(groups[i], answers[i][j])
 		}
 	}
+	for _, c := range changes {
+		if s := c.Revocation.Suspension; s != nil && !resumes {
+			s.State = c.hold()
+		}
+	}
 	return changes
+}
+
+// hold says how far a suspension has come.
+func (c *suspensionChange) hold() string {
+	switch {
+	case c.runsSomewhere:
+		return ""
+	case len(c.Revocation.WaitingOn) > 0:
+		return revocation.HoldPending
+	case c.abandoned:
+		return revocation.HoldForced
+	}
+	return revocation.HoldAcknowledged
 }
 
 // take adds a partition's answer, which is nil if it gave none.

@@ -100,6 +100,7 @@ func concludeSuspend(changes []*suspensionChange) (*apiv1.SuspendResponse, error
 		failure = reason.Forced.Errorf("%d of %d epochs start no new effect, but an operator abandoned a permit "+
 			"whose effect may still land: %s", len(forced), len(states), phrase.SomeOf(forced, spellEpoch))
 	default:
+		out.Revocations = states
 		return out, nil
 	}
 	failure.Revocations = shorten(states)

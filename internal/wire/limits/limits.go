@@ -41,6 +41,8 @@ const (
 // Counts.
 const (
 	ServicesPerRoot = 64
+	// SharedPerReport bounds the shared carriers that a stop report names.
+	SharedPerReport = 10_000
 	LabelsPerRoot   = 32
 	// Manifest is the default cap on a manifest. It bounds the depth of delegation too.
 	Manifest          = 10_000

@@ -781,7 +781,7 @@ func (x *SuspensionStates) GetStates() []*SuspensionState {
 
 type SuspensionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has only the root, its state and its suspension.
+	// It names no waits.
 	Revocation *commonv1.Revocation `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// What the partitions must have applied. For a revoked epoch only the fence will do.
 	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`

@@ -313,6 +313,218 @@ func (x *CutRun) GetEpochs() []*commonv1.RootEpoch {
 	return nil
 }
 
+// A linearizable read of the carriers that the epochs share with others, since version 4. Reply: SharedLists.
+type ListShared struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShared) Reset() {
+	*x = ListShared{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShared) ProtoMessage() {}
+
+func (x *ListShared) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShared.ProtoReflect.Descriptor instead.
+func (*ListShared) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListShared) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+type SharedLists struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Lists         []*SharedList `protobuf:"bytes,1,rep,name=lists,proto3" json:"lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedLists) Reset() {
+	*x = SharedLists{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedLists) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedLists) ProtoMessage() {}
+
+func (x *SharedLists) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedLists.ProtoReflect.Descriptor instead.
+func (*SharedLists) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SharedLists) GetLists() []*SharedList {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+type SharedList struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Carriers []*SharedEntry         `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	// It lacks some: the reply is full, or the epoch is archived and may have adopted carriers that go on.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Archived      bool `protobuf:"varint,3,opt,name=archived,proto3" json:"archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedList) Reset() {
+	*x = SharedList{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedList) ProtoMessage() {}
+
+func (x *SharedList) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedList.ProtoReflect.Descriptor instead.
+func (*SharedList) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SharedList) GetCarriers() []*SharedEntry {
+	if x != nil {
+		return x.Carriers
+	}
+	return nil
+}
+
+func (x *SharedList) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *SharedList) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
+}
+
+type SharedEntry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Only for a carrier that was born under the epoch: those that have not let go of it, oldest first.
+	Holders       [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedEntry) Reset() {
+	*x = SharedEntry{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedEntry) ProtoMessage() {}
+
+func (x *SharedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedEntry.ProtoReflect.Descriptor instead.
+func (*SharedEntry) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SharedEntry) GetCarrier() []byte {
+	if x != nil {
+		return x.Carrier
+	}
+	return nil
+}
+
+func (x *SharedEntry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedEntry) GetHolders() [][]byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 var File_rootfence_internal_v1_oversight_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
@@ -338,7 +550,21 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\x12\x12\n" +
 	"\x04cuts\x18\x05 \x01(\rR\x04cuts\x12\x16\n" +
 	"\x06places\x18\x06 \x03(\rR\x06places\x12/\n" +
-	"\x06epochs\x18\a \x03(\v2\x17.rootfence.v1.RootEpochR\x06epochsB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x06epochs\x18\a \x03(\v2\x17.rootfence.v1.RootEpochR\x06epochs\"\"\n" +
+	"\n" +
+	"ListShared\x12\x14\n" +
+	"\x05roots\x18\x01 \x03(\fR\x05roots\"F\n" +
+	"\vSharedLists\x127\n" +
+	"\x05lists\x18\x01 \x03(\v2!.rootfence.internal.v1.SharedListR\x05lists\"\x82\x01\n" +
+	"\n" +
+	"SharedList\x12>\n" +
+	"\bcarriers\x18\x01 \x03(\v2\".rootfence.internal.v1.SharedEntryR\bcarriers\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\x12\x1a\n" +
+	"\barchived\x18\x03 \x01(\bR\barchived\"U\n" +
+	"\vSharedEntry\x12\x18\n" +
+	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\fR\aholdersB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_oversight_proto_rawDescOnce sync.Once
@@ -352,22 +578,28 @@ func file_rootfence_internal_v1_oversight_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_oversight_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_rootfence_internal_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rootfence_internal_v1_oversight_proto_goTypes = []any{
 	(*GetActivity)(nil),        // 0: rootfence.internal.v1.GetActivity
 	(*ListCuts)(nil),           // 1: rootfence.internal.v1.ListCuts
 	(*CutRuns)(nil),            // 2: rootfence.internal.v1.CutRuns
 	(*CutRun)(nil),             // 3: rootfence.internal.v1.CutRun
-	(*commonv1.RootEpoch)(nil), // 4: rootfence.v1.RootEpoch
+	(*ListShared)(nil),         // 4: rootfence.internal.v1.ListShared
+	(*SharedLists)(nil),        // 5: rootfence.internal.v1.SharedLists
+	(*SharedList)(nil),         // 6: rootfence.internal.v1.SharedList
+	(*SharedEntry)(nil),        // 7: rootfence.internal.v1.SharedEntry
+	(*commonv1.RootEpoch)(nil), // 8: rootfence.v1.RootEpoch
 }
 var file_rootfence_internal_v1_oversight_proto_depIdxs = []int32{
 	3, // 0: rootfence.internal.v1.CutRuns.runs:type_name -> rootfence.internal.v1.CutRun
-	4, // 1: rootfence.internal.v1.CutRun.epochs:type_name -> rootfence.v1.RootEpoch
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 1: rootfence.internal.v1.CutRun.epochs:type_name -> rootfence.v1.RootEpoch
+	6, // 2: rootfence.internal.v1.SharedLists.lists:type_name -> rootfence.internal.v1.SharedList
+	7, // 3: rootfence.internal.v1.SharedList.carriers:type_name -> rootfence.internal.v1.SharedEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_oversight_proto_init() }
@@ -381,7 +613,7 @@ func file_rootfence_internal_v1_oversight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_oversight_proto_rawDesc), len(file_rootfence_internal_v1_oversight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

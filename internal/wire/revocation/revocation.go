@@ -2,6 +2,7 @@
 package revocation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,33 @@ const (
 	ByItself = "(itself)"
 	ByExpiry = "(expiry)"
 )
+
+// The states of a suspension.
+const (
+	HoldAcknowledged = "acknowledged"
+	HoldPending      = "pending"
+	HoldForced       = "forced"
+)
+
+// IsLive reports that the epoch is not known to be cut.
+func IsLive(r *apiv1.Revocation) bool { return r.State == "live" }
+
+// IsFinal reports that the epoch's certificate will never change.
+func IsFinal(r *apiv1.Revocation) bool { return r.Acknowledged || r.Forced }
+
+// IsPending reports that the epoch is cut, and not yet final.
+func IsPending(r *apiv1.Revocation) bool { return !IsLive(r) && !IsFinal(r) }
+
+// MayShare reports that some carrier of the epoch may be held by another.
+func MayShare(r *apiv1.Revocation) bool { return r.Shared+r.Rebound+r.Indeterminate > 0 }
+
+// Name returns "ROOT/EPOCH".
+func Name[Epoch interface {
+	GetRoot() string
+	GetEpoch() uint32
+}](e Epoch) string {
+	return fmt.Sprintf("%s/%d", e.GetRoot(), e.GetEpoch())
+}
 
 // Unattended reports that the epoch finished or expired.
 func Unattended(r *apiv1.Revocation) bool {
@@ -76,6 +104,8 @@ func stage(r *apiv1.Revocation) string {
 	switch {
 	case len(unfenced) == 0:
 		return State(r)
+	case r.Suspension != nil:
+		return "suspended, but effects may still land at " + some(unfenced)
 	case len(r.FencedServices) == 0:
 		return "cut, but effects may still land at " + some(unfenced)
 	}

@@ -1,4 +1,4 @@
-package cli
+package stopreport
 
 import "testing"
 
@@ -10,7 +10,7 @@ func TestUsersTextStaysOneWordOfACommand(t *testing.T) {
 		"--yes":        `-- --yes`,
 		"\u202e1'":     `$'\342\200\256\61\47'`,
 	} {
-		got := (&clusterFlags{cluster: "my cluster.json", key: "rfk_secret"}).commandLine("certificate", operand)
+		got := CommandLine("my cluster.json", "certificate", operand)
 		want = "rootfence certificate --cluster 'my cluster.json' " + want
 		if got != want {
 			t.Errorf("got %s, want %s", got, want)

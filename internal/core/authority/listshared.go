@@ -1,0 +1,49 @@
+package authority
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// listShared needs the leadership to be confirmed. It never waits for the archive: an epoch leaves
+// only when every carrier that was born under it has ended.
+func (r reporter) listShared(request *pb.ListShared, reply replica.Answer[*pb.SharedLists]) {
+	roots := asRoots(request.Roots)
+	r.readAhead(replica.Normal, r.fetchRecords(roots...), func() {
+		if err := r.unknownAmong(request.Roots); err != nil {
+			reply(nil, err)
+			return
+		}
+		out, room := &pb.SharedLists{}, limits.SharedPerReport
+		for _, root := range roots {
+			list := r.sharedOf(root, room)
+			out.Lists, room = append(out.Lists, list), room-len(list.Carriers)
+		}
+		reply(out, nil)
+	})
+}
+
+func (m *machine) sharedOf(root ident.Root, most int) *pb.SharedList {
+	record := m.peek(root)
+	if hasLeft(record) {
+		left := record.Survivors.GetRebound() + record.Survivors.GetIndeterminate()
+		return &pb.SharedList{Archived: true, Partial: left > 0}
+	}
+	born := sharedOrdinals(record)
+	list := &pb.SharedList{Partial: len(born)+len(record.Adopted) > most}
+	for _, ordinal := range born[:min(len(born), most)] {
+		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
+		list.Carriers = append(list.Carriers, &pb.SharedEntry{
+			Carrier: carrier.Key(), Name: m.carrierName(carrier, root, record),
+			Holders: slices.Clone(m.remainingRoots(carrier)),
+		})
+	}
+	for _, a := range record.Adopted[:min(len(record.Adopted), most-len(list.Carriers))] {
+		list.Carriers = append(list.Carriers, &pb.SharedEntry{Carrier: a.Carrier, Name: a.Spec.Name})
+	}
+	return list
+}

@@ -1,0 +1,170 @@
+package authorityapi
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// sharedTimeout is how long a report waits for the shards of other roots, which it can do without.
+	sharedTimeout = 2 * time.Second
+	// sharersPerChunk is small, since a shard may have to read each one's manifest.
+	sharersPerChunk = 32
+)
+
+// GetStopReport implements apiv1.AuthorityServer.
+func (a *Server) GetStopReport(ctx context.Context, r *apiv1.GetStopReportRequest) (*apiv1.StopReport, error) {
+	if err := cmp.Or(a.authorizeRead(ctx), a.checkVersion(topology.FourthVersion), checkEpochs(r.Roots)); err != nil {
+		return nil, err
+	}
+	if len(r.Roots) == 0 {
+		return nil, reason.Invalid.Errorf("roots is empty; name the epochs to report on")
+	}
+	states, err := a.look(ctx, distinct(rootsOf(r.Roots)))
+	if err == nil {
+		err = a.askSuspended(ctx, states)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.completeIfIdle(ctx, states)
+	report := stopreport.Report{Epochs: a.explainWaits(ctx, states...)}
+	report.Shared, report.Whole = a.findShared(ctx, states)
+	return &apiv1.StopReport{
+		Revocations: report.Epochs, Shared: report.Shared, Partial: !report.Whole,
+		Summary: report.Summary(), Findings: report.Findings(), Next: report.NextSteps(""),
+	}, nil
+}
+
+// askSuspended replaces the state of each suspended epoch with one that has what its partitions say now.
+func (a *Server) askSuspended(ctx context.Context, states []*apiv1.Revocation) error {
+	var places []int
+	var steps []*pb.SuspensionState
+	for place, state := range states {
+		if s := state.Suspension; s != nil {
+			places = append(places, place)
+			steps = append(steps, &pb.SuspensionState{Revocation: state, Step: 2*uint64(s.Number) - 1})
+		}
+	}
+	slotOf := func(s *pb.SuspensionState) ident.Slot { return ident.SlotOf(s.Revocation.Root) }
+	return eachChunk(a.config.Caller.Map(), steps, slotOf, rootsPerChunk, func(c chunk[*pb.SuspensionState]) error {
+		for _, s := range c.items {
+			epoch := &apiv1.RootEpoch{Root: s.Revocation.Root, Epoch: s.Revocation.Epoch}
+			detail, err := a.read(ctx, &pb.Inspect{Root: epoch})
+			if err != nil {
+				return err
+			}
+			s.Partitions = detail.Partitions
+		}
+		for i, change := range a.followSteps(ctx, c.items, false, time.Now().Add(waitSlice)) {
+			states[places[c.places[i]]] = change.Revocation
+		}
+		return nil
+	})
+}
+
+// findShared returns the carriers that the epochs share, each with its holders, and whether that is all of them.
+func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (all []*apiv1.SharedCarrier, whole bool) {
+	ctx, cancel := context.WithTimeout(ctx, sharedTimeout)
+	defer cancel()
+	sharers := rootsOf(slices.DeleteFunc(slices.Clone(states), func(s *apiv1.Revocation) bool {
+		return !revocation.MayShare(s)
+	}))
+	lists := map[ident.Root]*pb.SharedList{}
+	a.listShared(ctx, sharers, lists)
+	found, whole := map[ident.Carrier]*apiv1.SharedCarrier{}, true
+	var births []ident.Root
+	for _, root := range sharers {
+		whole = whole && lists[root] != nil && !lists[root].Partial
+		for _, entry := range lists[root].GetCarriers() {
+			carrier := ident.CarrierFromKey(entry.Carrier)
+			if found[carrier] == nil && len(all) == limits.SharedPerReport {
+				whole = false
+				continue
+			}
+			if found[carrier] == nil {
+				found[carrier] = &apiv1.SharedCarrier{Id: carrier.String(), Name: entry.Name}
+				all, births = append(all, found[carrier]), append(births, carrier.Birth)
+			}
+			found[carrier].ListedBy = append(found[carrier].ListedBy, epochOf(root))
+		}
+	}
+	// Only a carrier's birth root knows who holds it.
+	a.listShared(ctx, slices.DeleteFunc(distinct(births), func(r ident.Root) bool { return lists[r] != nil }), lists)
+	holders := a.findHolders(ctx, lists, found)
+	for carrier, shared := range found {
+		birth := lists[carrier.Birth]
+		// An archived birth root lists none, since they have all ended.
+		if shared.Holders = holders[carrier]; shared.Holders == nil &&
+			(birth == nil || birth.Partial && !birth.Archived) {
+			shared.Holders = []*apiv1.Holder{holderOf(carrier.Birth, nil)}
+		}
+	}
+	return all, whole
+}
+
+// listShared adds the lists of the roots whose shards answer.
+func (a *Server) listShared(ctx context.Context, roots []ident.Root, into map[ident.Root]*pb.SharedList) {
+	lists := make([]*pb.SharedList, len(roots))
+	_ = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, sharersPerChunk, func(c chunk[ident.Root]) error {
+		reply, err := relay.Ask(ctx, a.config.Caller, &pb.ListShared{Roots: keysOf(c.items)}, &relay.Call{To: c.shard})
+		if err == nil && len(reply.Lists) == len(c.items) {
+			for i, place := range c.places {
+				lists[place] = reply.Lists[i]
+			}
+		}
+		return err
+	})
+	for i, root := range roots {
+		into[root] = lists[i]
+	}
+}
+
+// findHolders returns the holders of each wanted carrier that its birth root lists.
+func (a *Server) findHolders(
+	ctx context.Context, lists map[ident.Root]*pb.SharedList, wanted map[ident.Carrier]*apiv1.SharedCarrier,
+) map[ident.Carrier][]*apiv1.Holder {
+	keys, states := map[ident.Carrier][][]byte{}, map[ident.Root]*apiv1.Revocation{}
+	for root, list := range lists {
+		for _, entry := range list.GetCarriers() {
+			if carrier := ident.CarrierFromKey(entry.Carrier); carrier.Birth == root && wanted[carrier] != nil {
+				keys[carrier] = entry.Holders
+				for _, holder := range entry.Holders {
+					states[ident.Root(holder)] = nil
+				}
+			}
+		}
+	}
+	roots := slices.Collect(maps.Keys(states))
+	answers, _ := a.look(ctx, roots) // One whose shard does not answer stays unknown.
+	for i, root := range roots {
+		states[root] = answers[i]
+	}
+	holders := map[ident.Carrier][]*apiv1.Holder{}
+	for carrier, held := range keys {
+		holders[carrier] = []*apiv1.Holder{}
+		for _, key := range held {
+			holders[carrier] = append(holders[carrier], holderOf(ident.Root(key), states[ident.Root(key)]))
+		}
+	}
+	return holders
+}
+
+func holderOf(root ident.Root, state *apiv1.Revocation) *apiv1.Holder {
+	return &apiv1.Holder{
+		Root: root.Name(), Epoch: root.Epoch(), State: cmp.Or(revocation.State(state), stopreport.UnknownHolder),
+	}
+}

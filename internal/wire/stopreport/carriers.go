@@ -1,0 +1,181 @@
+package stopreport
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+)
+
+// UnknownHolder is the state of a holder whose shard did not answer.
+const UnknownHolder = "unknown"
+
+// namedCarriers is how many of a suspended epoch's shared carriers are named.
+const namedCarriers = 10
+
+func survivorCounts(rebound, indeterminate int) string {
+	return revocation.Remainder(&apiv1.Revocation{Rebound: uint32(rebound), Indeterminate: uint32(indeterminate)})
+}
+
+func hasSurvivors(r *apiv1.Revocation) bool { return r.Rebound+r.Indeterminate > 0 }
+
+// Keeper returns the holder under which a carrier can do the most, or nil if every holder is revoked.
+func Keeper(c *apiv1.SharedCarrier) *apiv1.Holder {
+	for _, state := range []string{"live", UnknownHolder, "suspended"} {
+		for _, holder := range slices.Backward(c.GetHolders()) {
+			if holder.State == state {
+				return holder
+			}
+		}
+	}
+	return nil
+}
+
+// Acts reports that the carrier can start an effect now, or may.
+func Acts(c *apiv1.SharedCarrier) bool {
+	keeper := Keeper(c)
+	return keeper != nil && keeper.State != "suspended"
+}
+
+// Fate says of a carrier with that keeper whether it goes on, as in "still acts under run/1".
+func Fate(keeper *apiv1.Holder) string {
+	switch keeper.GetState() {
+	case "live":
+		return "still acts under " + revocation.Name(keeper)
+	case "suspended":
+		return "acts again once " + revocation.Name(keeper) + " is resumed"
+	case UnknownHolder:
+		return "may still act, since the shard of " + revocation.Name(keeper) + " does not answer"
+	}
+	return "has stopped"
+}
+
+// carriers is a report's shared carriers, by their ids and by the names of the epochs that list them.
+type carriers struct {
+	byID    map[string]*apiv1.SharedCarrier
+	byEpoch map[string][]*apiv1.SharedCarrier
+	// cut has the names of the report's epochs that are revoked.
+	cut map[string]bool
+}
+
+func (report Report) carriers() carriers {
+	c := carriers{map[string]*apiv1.SharedCarrier{}, map[string][]*apiv1.SharedCarrier{}, map[string]bool{}}
+	for _, shared := range report.Shared {
+		c.byID[shared.Id] = shared
+		for _, epoch := range shared.ListedBy {
+			c.byEpoch[revocation.Name(epoch)] = append(c.byEpoch[revocation.Name(epoch)], shared)
+		}
+	}
+	for _, r := range report.Epochs {
+		c.cut[revocation.Name(r)] = !revocation.IsLive(r)
+	}
+	return c
+}
+
+func (c carriers) acting(r *apiv1.Revocation) []*apiv1.SharedCarrier {
+	return slices.DeleteFunc(slices.Clone(c.byEpoch[revocation.Name(r)]), func(s *apiv1.SharedCarrier) bool {
+		return !Acts(s)
+	})
+}
+
+func (c carriers) actingDespiteSuspension(set epochs) int {
+	acting := map[string]bool{}
+	for _, r := range set {
+		if r.Suspension != nil {
+			for _, shared := range c.acting(r) {
+				acting[shared.Id] = true
+			}
+		}
+	}
+	return len(acting)
+}
+
+// liveHolders returns the other epochs under which the carriers of a stopped one go on, or may.
+func (c carriers) liveHolders(r *apiv1.Revocation) (holders []*apiv1.Holder) {
+	if revocation.IsLive(r) && r.Suspension == nil {
+		return nil
+	}
+	for _, shared := range c.byEpoch[revocation.Name(r)] {
+		if keeper := Keeper(shared); Acts(shared) || keeper != nil && r.Suspension == nil {
+			holders = append(holders, keeper)
+		}
+	}
+	for _, s := range r.Survivors {
+		if holder := reboundTo(s); s.ReboundTo != "" && c.byID[s.Carrier] == nil && !c.cut[revocation.Name(holder)] {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
+}
+
+func reboundTo(s *apiv1.Survivor) *apiv1.Holder {
+	return &apiv1.Holder{Root: s.ReboundTo, Epoch: s.ReboundToEpoch}
+}
+
+// Carriers names every epoch under which some carrier has not stopped, or not provably, with the first of those.
+func (report Report) Carriers() (lines []string) {
+	c := report.carriers()
+	for _, r := range report.Epochs {
+		switch {
+		case hasSurvivors(r):
+			lines = append(lines, c.survivorLines(r)...)
+		case r.Suspension != nil:
+			lines = append(lines, c.sharedLines(r)...)
+		}
+	}
+	return lines
+}
+
+func (c carriers) survivorLines(r *apiv1.Revocation) []string {
+	lines := []string{revocation.Name(r) + " has " + survivorCounts(int(r.Rebound), int(r.Indeterminate)) + ":"}
+	for _, survivor := range r.Survivors {
+		lines = append(lines, "  "+c.describe(survivor))
+	}
+	if unnamed := int(r.Rebound+r.Indeterminate) - len(r.Survivors); unnamed > 0 {
+		lines = append(lines, fmt.Sprintf("  and %d more, which its certificate names", unnamed))
+	}
+	return lines
+}
+
+func (c carriers) describe(s *apiv1.Survivor) string {
+	var findings []string
+	if s.Bucket == string(certificate.Indeterminate) {
+		findings = append(findings, "is indeterminate ("+s.Why+")")
+	}
+	if s.ReboundTo != "" {
+		holder, shared := revocation.Name(reboundTo(s)), c.byID[s.Carrier]
+		fate := "so this revoke does not stop it"
+		switch keeper := Keeper(shared); {
+		case keeper == nil && (shared != nil || c.cut[holder]):
+			fate = "which is revoked too"
+		case keeper != nil && (revocation.Name(keeper) != holder || keeper.State != "live"):
+			fate = "and " + Fate(keeper)
+		}
+		findings = append(findings, "was rebound to "+holder+", "+fate)
+	}
+	return fmt.Sprintf("%s (%s) %s", s.Name, s.Carrier, strings.Join(findings, ", and "))
+}
+
+// sharedLines names the carriers of a suspended epoch that go on under another.
+func (c carriers) sharedLines(r *apiv1.Revocation) (lines []string) {
+	acting := c.acting(r)
+	if len(acting) > 0 {
+		lines = append(lines, fmt.Sprintf("%s has %s that its suspension does not stop:",
+			revocation.Name(r), phrase.Count(len(acting), "shared carrier")))
+	}
+	for _, shared := range acting[:min(len(acting), namedCarriers)] {
+		lines = append(lines, fmt.Sprintf("  %s (%s) %s", shared.Name, shared.Id, Fate(Keeper(shared))))
+	}
+	if len(acting) > namedCarriers {
+		lines = append(lines, fmt.Sprintf("  and %d more, which --json names", len(acting)-namedCarriers))
+	}
+	if unchecked := int(r.Shared) - len(c.byEpoch[revocation.Name(r)]); unchecked > 0 {
+		lines = append(lines, fmt.Sprintf("%s has %s that may go on under another root",
+			revocation.Name(r), phrase.Count(unchecked, "shared carrier")))
+	}
+	return lines
+}

@@ -1,0 +1,148 @@
+// Package stopreport is the one report of everything that stops agents: revokes, suspensions, blocks and providers'
+// signals, on the command line and in the console. It says what has stopped, and what still acts and why.
+//
+// It claims only what it was told. A carrier whose holders are not known may act, and a suspension
+// that the services were not asked about has stopped nothing.
+package stopreport
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+)
+
+type epochs = []*apiv1.Revocation
+
+// Report is what is known of the epochs that a command named.
+type Report struct {
+	Epochs epochs
+	// Shared has the carriers that those share with others. Whole says that it has all.
+	Shared []*apiv1.SharedCarrier
+	Whole  bool
+}
+
+// Counts has each epoch in one of its first six fields.
+type Counts struct {
+	Acknowledged int `json:"acknowledged"`
+	Forced       int `json:"forced"`
+	Pending      int `json:"pending"`
+	// Nothing commits under a Suspended epoch. Under a Suspending one, an effect may still land.
+	Suspended  int `json:"suspended"`
+	Suspending int `json:"suspending"`
+	Live       int `json:"live"`
+	// Rebound and Indeterminate count carriers, and OpenPermits the calls that may still land.
+	Rebound       int `json:"rebound"`
+	Indeterminate int `json:"indeterminate"`
+	OpenPermits   int `json:"openPermits"`
+}
+
+func holdOf(r *apiv1.Revocation) string { return r.Suspension.GetState() }
+
+// Counts adds the epochs up.
+func (report Report) Counts() (c Counts) {
+	for _, r := range report.Epochs {
+		c.Rebound += int(r.Rebound)
+		c.Indeterminate += int(r.Indeterminate)
+		c.OpenPermits += int(r.OpenPermits)
+		switch {
+		case r.Acknowledged:
+			c.Acknowledged++
+		case r.Forced:
+			c.Forced++
+		case !revocation.IsLive(r):
+			c.Pending++
+		case holdOf(r) == revocation.HoldAcknowledged:
+			c.Suspended++
+		case holdOf(r) != "":
+			c.Suspending++
+		default:
+			c.Live++
+		}
+	}
+	return c
+}
+
+// Summary says in one line how many have stopped.
+func (report Report) Summary() string {
+	c := report.Counts()
+	text := fmt.Sprintf("%d of %d acknowledged", c.Acknowledged, len(report.Epochs))
+	add := func(n int, state string) {
+		if n > 0 {
+			text += fmt.Sprintf(", %d %s", n, state)
+		}
+	}
+	live := "not known to be cut"
+	if c.Suspended+c.Suspending > 0 {
+		text, live = fmt.Sprintf("%d of %d suspended", c.Suspended, len(report.Epochs)), "not known to be stopped"
+		add(c.Suspending, "being suspended")
+		add(c.Acknowledged, "revoked")
+	}
+	add(c.Pending, "cut and pending")
+	add(c.Forced, "forced")
+	add(c.Live, live)
+	if survivors := survivorCounts(c.Rebound, c.Indeterminate); survivors != "" {
+		text += "; " + survivors
+	}
+	if acting := report.carriers().actingDespiteSuspension(report.Epochs); acting > 0 {
+		text += "; " + phrase.Count(acting, "shared carrier") + " not stopped"
+	}
+	return text
+}
+
+// Findings says what may still land, what still acts, and why. A line that begins with spaces belongs to the one above.
+func (report Report) Findings() []string {
+	return slices.Concat(report.Stages(), report.Waits(), report.Carriers(), report.observed(), report.forced())
+}
+
+// Stages says of each epoch that is still stopping what is already fenced, and what may still land.
+func (report Report) Stages() []string {
+	return Grouped(report.Epochs, func(r *apiv1.Revocation) string {
+		if !revocation.IsPending(r) && holdOf(r) != revocation.HoldPending {
+			return ""
+		}
+		return revocation.Describe(r)
+	})
+}
+
+// observed names the epochs whose agents could, or still can, go round the fence.
+func (report Report) observed() []string {
+	return Grouped(report.Epochs, func(r *apiv1.Revocation) string {
+		if len(r.Observed) == 0 {
+			return ""
+		}
+		return "not fully fenced, since observe mode let requests without a token through at " +
+			strings.Join(r.Observed, ", ")
+	})
+}
+
+func (report Report) forced() (lines []string) {
+	for _, r := range report.Epochs {
+		why := "an operator abandoned a permit, which may still land"
+		if r.Incomplete {
+			why = "its cluster was lost, so its last effects are unknown"
+		}
+		if r.Forced || holdOf(r) == revocation.HoldForced {
+			lines = append(lines, revocation.Name(r)+" is forced: "+why)
+		}
+	}
+	return lines
+}
+
+// Grouped has one line for all the epochs with the same description, unless that is empty.
+func Grouped(set epochs, describe func(*apiv1.Revocation) string) (lines []string) {
+	groups := map[string]epochs{}
+	for _, r := range set {
+		if text := describe(r); text != "" {
+			groups[text] = append(groups[text], r)
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(groups)) {
+		lines = append(lines, phrase.SomeOf(groups[text], revocation.Name)+": "+text)
+	}
+	return lines
+}
