@@ -46,6 +46,8 @@ type fakeAttempt struct {
 	digest          []byte
 	receipt         *apiv1.Receipt
 	voidable        bool
+	// liveRoot, if set, is its root, which is not fenced.
+	liveRoot string
 }
 
 func (s *fakeSink) run(kind string, apply func() error) error {
@@ -187,7 +189,7 @@ func (s *fakeSink) ListPermits(_ context.Context, r *apiv1.ListPermitsRequest) (
 			if a.receipt == nil {
 				page.Permits = append(page.Permits, &apiv1.Permit{
 					Permit: a.id, AttemptId: a.id, Carrier: carrier.String(), Key: a.key, Holder: a.holder,
-					Voidable: a.voidable, Fenced: s.fenced,
+					Voidable: a.voidable, Root: a.liveRoot, Fenced: s.fenced && a.liveRoot == "",
 				})
 			}
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -71,7 +72,7 @@ type Effect struct {
 	// Voidable says that the service's Resolver can decide the attempt, even while this process is paused.
 	// No resolver touches any other. It is implied if the Upstream is itself a Resolver.
 	Voidable bool
-	// VoidScope tells the Resolver where the attempt can be voided, in at most 128 bytes of text.
+	// VoidScope tells the Resolver where the attempt can be voided, in at most 1,024 bytes of text.
 	VoidScope string
 	// Read says that the request only reads. That counts only if the service declares that reads have no effects.
 	Read bool
@@ -299,7 +300,8 @@ type ending struct {
 }
 
 func (g *Guard) endAct(t *task, admitted *apiv1.AdmitResponse, result Result, actErr error) ending {
-	verdict := Classify(observe(result, actErr, t.effect.Read), admitted.Declarations)
+	owner := declared.At(admitted.Declarations, t.effect.VoidScope)
+	verdict := Classify(observe(result, actErr, t.effect.Read), owner)
 	if verdict.Holds && !t.effect.Voidable && g.hasResolver.Load() {
 		g.warnUnvoidable.Do(func() { g.log.Warn(unvoidableWarning, "attempt", admitted.AttemptId) })
 	}

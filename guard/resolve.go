@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
@@ -20,11 +18,6 @@ const (
 	pollInterval     = 200 * time.Millisecond
 	busyPollInterval = 20 * time.Millisecond
 	resolveTimeout   = 5 * time.Second
-	maxResolving     = 256
-	// A revoke waits for all of its root's permits, so while one is undecided the others need no haste. A root's
-	// permits are tried again one at a time, repeatInterval apart, and each that settles lets repeatBurst more go.
-	repeatInterval = 100 * time.Millisecond
-	repeatBurst    = 4
 	// maxListed bounds one poll. The rest are listed once these have settled.
 	maxListed = 1 << 16
 )
@@ -42,14 +35,15 @@ type Resting interface {
 // RunResolver settles the service's due permits until ctx ends: those whose holder has fallen silent, and
 // those that a revoke waits for, if they were admitted as voidable. Every process of a service may run it.
 //
-// It polls five times a second and at each fence, resolves up to 256 permits at once, and gives
-// each 5 s. It repeats at most ten questions a second for one root, and more only as its permits settle.
+// It polls five times a second and at each fence, and gives each permit 5 s. Roots take turns, fenced ones first,
+// with up to 256 permits of one root at once.
+// It repeats at most ten questions a second for one root, and more only as its permits settle.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	listings, done := make(chan []*apiv1.Permit), make(chan resolved, maxResolving)
 	workers.Go(func() { g.poll(ctx, resolver, listings) })
-	plan := schedule{running: map[string]bool{}, setbacks: map[string]setback{}}
+	plan := schedule{running: map[string]bool{}}
 	for {
 		select {
 		case <-ctx.Done():
@@ -140,104 +134,4 @@ func (g *Guard) resolve(ctx context.Context, resolver Resolver, permit *apiv1.Pe
 		return err
 	}
 	return repeat(ctx, settle(ctx), settle)
-}
-
-type resolved struct {
-	permit *apiv1.Permit
-	err    error
-}
-
-type setback struct {
-	failures int
-	until    time.Time
-	seen     circumstances
-}
-
-// circumstances is what may make a resolver's next try go better, so a change of it ends a pause.
-type circumstances struct {
-	fenced, holderStopped bool
-}
-
-func circumstancesOf(p *apiv1.Permit) circumstances {
-	return circumstances{p.Fenced, p.HolderState == ident.HolderStopped}
-}
-
-// schedule decides which due permit is resolved next. Its maps are keyed by attempt id.
-type schedule struct {
-	queue    []*apiv1.Permit
-	running  map[string]bool
-	setbacks map[string]setback
-	// repeats is by root id.
-	repeats map[string]*repeats
-}
-
-// repeats has a root's permits that wait to be tried again, and when one last was.
-type repeats struct {
-	waiting []*apiv1.Permit
-	last    time.Time
-}
-
-// replace takes a new listing. Permits that have failed least go first,
-// and among those the ones that a revoke waits for.
-func (s *schedule) replace(permits []*apiv1.Permit, now time.Time) {
-	old := *s
-	s.queue, s.setbacks, s.repeats = nil, map[string]setback{}, map[string]*repeats{}
-	rank := func(p *apiv1.Permit) int {
-		if p.Fenced {
-			return 2 * old.setbacks[p.AttemptId].failures
-		}
-		return 2*old.setbacks[p.AttemptId].failures + 1
-	}
-	slices.SortStableFunc(permits, func(a, b *apiv1.Permit) int { return cmp.Compare(rank(a), rank(b)) })
-	for _, p := range permits {
-		b, hasFailed := old.setbacks[p.AttemptId]
-		if hasFailed {
-			s.setbacks[p.AttemptId] = b
-		}
-		if s.repeats[p.Root] == nil {
-			s.repeats[p.Root] = &repeats{last: cmp.Or(old.repeats[p.Root], &repeats{}).last}
-		}
-		switch root := s.repeats[p.Root]; {
-		case s.running[p.AttemptId]:
-		case !hasFailed || b.seen != circumstancesOf(p):
-			s.queue = append(s.queue, p)
-		case now.Before(b.until) || now.Sub(root.last) < repeatInterval:
-			root.waiting = append(root.waiting, p)
-		default:
-			s.queue, root.last = append(s.queue, p), now
-		}
-	}
-}
-
-// next returns a permit to resolve now, or nil.
-func (s *schedule) next() *apiv1.Permit {
-	for len(s.queue) > 0 && len(s.running) < maxResolving {
-		p := s.queue[0]
-		s.queue = s.queue[1:]
-		if !s.running[p.AttemptId] {
-			s.running[p.AttemptId] = true
-			return p
-		}
-	}
-	return nil
-}
-
-// finish returns how often the permit has failed, or 0 if it is settled.
-func (s *schedule) finish(r resolved, now time.Time) int {
-	id := r.permit.AttemptId
-	delete(s.running, id)
-	if r.err == nil {
-		if root := s.repeats[r.permit.Root]; root != nil {
-			n := min(repeatBurst, len(root.waiting))
-			s.queue, root.waiting = append(s.queue, root.waiting[:n]...), root.waiting[n:]
-		}
-		return 0
-	}
-	failures := s.setbacks[id].failures + 1
-	delay := backoff.Delay(failures)
-	if r.permit.Fenced {
-		delay = min(delay, 2*pollInterval)
-	}
-	s.setbacks[id] = setback{failures, now.Add(delay), circumstancesOf(r.permit)}
-	return failures
 }

@@ -89,6 +89,35 @@ func TestStuckPermitsDoNotHoldUpOthers(t *testing.T) {
 	}
 }
 
+func TestOtherRootsSlowJobsDoNotHoldUpARevoke(t *testing.T) {
+	for _, roots := range []int{1, 4, 2000} {
+		synctest.Test(t, func(t *testing.T) {
+			const slowJobs, revoked = 4000, 300
+			sink := &fakeSink{fenced: true}
+			for i := range slowJobs {
+				sink.open("slow", nil)
+				sink.attempts[i].liveRoot = strconv.Itoa(i % roots)
+			}
+			time.AfterFunc(time.Second, func() {
+				for range revoked {
+					sink.open("revoked", nil)
+				}
+			})
+			ledger := resolveFor(t, 1100*time.Millisecond, sink,
+				func(ctx context.Context, a guard.Attempt) (guard.Resolution, error) {
+					if a.Key == "slow" {
+						<-ctx.Done()
+						return guard.Resolution{}, ctx.Err()
+					}
+					return guard.Resolution{Outcome: ident.Committed}, nil
+				})
+			if slices.Contains(ledger[slowJobs:], "open") {
+				t.Errorf("behind %d other roots, the revoke still waits", roots)
+			}
+		})
+	}
+}
+
 func TestARootsManyTasksAreAskedAboutRarelyAndEndPromptly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tasks, running = 200, 100 * time.Second

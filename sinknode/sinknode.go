@@ -51,6 +51,9 @@ type Implementation struct {
 	HTTP func(*guard.Guard) http.Handler
 	// Resolver, if it is set, decides the attempts that HTTP's handler leaves open.
 	Resolver guard.Resolver
+	// CheckSettings, if it is set, returns why HTTP's handler could not use the settings, which may be nil.
+	// `rootfence service set` then refuses them, and `rootfence status` says so.
+	CheckSettings func(*apiv1.ProxySettings) error
 }
 
 // Run runs the node whose node.json is at configPath, until ctx ends. It calls
@@ -65,7 +68,14 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		return err
 	}
 	var cache atomic.Pointer[control.Cache]
+	checks := map[string]func(*apiv1.ProxySettings) error{}
 	services := node.Services{
+		CheckSettings: func(name string, settings *apiv1.ProxySettings) error {
+			if check := checks[name]; check != nil {
+				return check(settings)
+			}
+			return nil
+		},
 		Watch:     cache.Store,
 		Atomic:    map[string]service.Atomic{},
 		Upstreams: map[string]guard.Upstream{},
@@ -92,6 +102,7 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 			return fmt.Errorf("service %s in %s: %w", s.Name, configPath, err)
 		}
 		code.addTo(services, s.Name)
+		checks[s.Name] = code.CheckSettings
 	}
 	return node.Run(ctx, c, services, slog.Default().With("node", c.Name))
 }

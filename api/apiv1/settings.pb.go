@@ -37,8 +37,11 @@ type ProxySettings struct {
 	// An absolute path on each of the service's machines.
 	CredentialFile string `protobuf:"bytes,8,opt,name=credential_file,json=credentialFile,proto3" json:"credential_file,omitempty"`
 	Jobs           *Jobs  `protobuf:"bytes,9,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster sets this, from version 4: the upstream, resolver, credential file and jobs that
+	// the service had before each change of its upstream, newest first. They decide the permits of that time.
+	Former        []*ProxySettings `protobuf:"bytes,10,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProxySettings) Reset() {
@@ -134,7 +137,14 @@ func (x *ProxySettings) GetJobs() *Jobs {
 	return nil
 }
 
-// How to follow the job that a 202 starts. A status that is in none of the lists ends nothing.
+func (x *ProxySettings) GetFormer() []*ProxySettings {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+// How to follow the job that an answer starts. A status that is in none of the lists ends nothing.
 type Jobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where its status is: a header of the 202, such as "Location", or a URL with fields
@@ -334,7 +344,7 @@ var File_rootfence_v1_settings_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\xcf\x02\n" +
+	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\x84\x03\n" +
 	"\rProxySettings\x12#\n" +
 	"\rallow_headers\x18\x01 \x03(\tR\fallowHeaders\x12'\n" +
 	"\x0fvarying_headers\x18\x02 \x03(\tR\x0evaryingHeaders\x12)\n" +
@@ -346,7 +356,9 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\bupstream\x18\x06 \x01(\tR\bupstream\x12\x1a\n" +
 	"\bresolver\x18\a \x01(\tR\bresolver\x12'\n" +
 	"\x0fcredential_file\x18\b \x01(\tR\x0ecredentialFile\x12&\n" +
-	"\x04jobs\x18\t \x01(\v2\x12.rootfence.v1.JobsR\x04jobs\"\x80\x01\n" +
+	"\x04jobs\x18\t \x01(\v2\x12.rootfence.v1.JobsR\x04jobs\x123\n" +
+	"\x06former\x18\n" +
+	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\"\x80\x01\n" +
 	"\x04Jobs\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1c\n" +
@@ -382,13 +394,14 @@ var file_rootfence_v1_settings_proto_goTypes = []any{
 }
 var file_rootfence_v1_settings_proto_depIdxs = []int32{
 	1, // 0: rootfence.v1.ProxySettings.jobs:type_name -> rootfence.v1.Jobs
-	0, // 1: rootfence.v1.SetServiceRequest.settings:type_name -> rootfence.v1.ProxySettings
-	0, // 2: rootfence.v1.SetServiceResponse.settings:type_name -> rootfence.v1.ProxySettings
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 1: rootfence.v1.ProxySettings.former:type_name -> rootfence.v1.ProxySettings
+	0, // 2: rootfence.v1.SetServiceRequest.settings:type_name -> rootfence.v1.ProxySettings
+	0, // 3: rootfence.v1.SetServiceResponse.settings:type_name -> rootfence.v1.ProxySettings
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_settings_proto_init() }

@@ -149,7 +149,7 @@ type AdmitRequest struct {
 	Voidable bool `protobuf:"varint,7,opt,name=voidable,proto3" json:"voidable,omitempty"`
 	// The request only reads. That changes nothing unless the service declares that reads have no effects.
 	Read bool `protobuf:"varint,8,opt,name=read,proto3" json:"read,omitempty"`
-	// For the resolver: where the attempt can be voided, in at most 128 bytes of text.
+	// For the resolver: where the attempt can be voided, in at most 1,024 bytes of text.
 	VoidScope string `protobuf:"bytes,9,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
 	// The upstream gets one idempotency key for every carrier of the birth root's id that has this key and payload.
 	// So refuse with IN_PROGRESS while another exclusive attempt of theirs is open and has no answer.

@@ -701,8 +701,13 @@ type Declarations struct {
 	ReadsHaveNoEffects bool    `protobuf:"varint,2,opt,name=reads_have_no_effects,json=readsHaveNoEffects,proto3" json:"reads_have_no_effects,omitempty"`
 	// A request is delivered and finished within this long after its holder stopped sending. 0 declares nothing.
 	FinishedWithinMs uint32 `protobuf:"varint,3,opt,name=finished_within_ms,json=finishedWithinMs,proto3" json:"finished_within_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster sets the next two, from version 4, once a proxy has been given another upstream.
+	// Which upstream these facts are about. They hold only for the permits that were admitted for it.
+	Upstream string `protobuf:"bytes,6,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	// What was declared about earlier upstreams, newest first.
+	Former        []*Declarations `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Declarations) Reset() {
@@ -754,6 +759,20 @@ func (x *Declarations) GetFinishedWithinMs() uint32 {
 		return x.FinishedWithinMs
 	}
 	return 0
+}
+
+func (x *Declarations) GetUpstream() string {
+	if x != nil {
+		return x.Upstream
+	}
+	return ""
+}
+
+func (x *Declarations) GetFormer() []*Declarations {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // The first and only answer to one (carrier, service, key), and a row of the ledger.
@@ -1370,11 +1389,13 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\twould_end\x18\t \x01(\tR\bwouldEnd\x12\x1c\n" +
 	"\n" +
 	"ends_in_ms\x18\n" +
-	" \x01(\x04R\bendsInMs\"\x96\x01\n" +
+	" \x01(\x04R\bendsInMs\"\xe6\x01\n" +
 	"\fDeclarations\x12%\n" +
 	"\x0efinal_statuses\x18\x01 \x03(\x11R\rfinalStatuses\x121\n" +
 	"\x15reads_have_no_effects\x18\x02 \x01(\bR\x12readsHaveNoEffects\x12,\n" +
-	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\"\xc8\x03\n" +
+	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\x12\x1a\n" +
+	"\bupstream\x18\x06 \x01(\tR\bupstream\x122\n" +
+	"\x06former\x18\a \x03(\v2\x1a.rootfence.v1.DeclarationsR\x06former\"\xc8\x03\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x14\n" +
@@ -1466,12 +1487,13 @@ var file_rootfence_v1_common_proto_depIdxs = []int32{
 	4, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
 	3, // 3: rootfence.v1.Revocation.suspension:type_name -> rootfence.v1.Suspension
 	3, // 4: rootfence.v1.Suspension.others:type_name -> rootfence.v1.Suspension
-	8, // 5: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 5: rootfence.v1.Declarations.former:type_name -> rootfence.v1.Declarations
+	8, // 6: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }

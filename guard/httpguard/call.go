@@ -68,7 +68,6 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Distinct: c.keyless,
-		Voidable: h.resolver != nil || h.jobs != nil, VoidScope: h.voidScope(c.keyless),
 		// The query stays out of the ledger, since it may hold personal data.
 		Operation: r.Method + " " + r.URL.EscapedPath(),
 	}
@@ -79,6 +78,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}
+	h.bind(c)
 	return c, nil
 }
 

@@ -39,6 +39,9 @@ func (l *liveRules) current() (*rules, error) {
 // refusesCredential reports an answer that is about the proxy's credential. It must not become its key's
 // lasting answer, since the same request may succeed once the owner has mended the credential.
 func (x *exchange) refusesCredential(status int) bool {
-	return status == http.StatusUnauthorized || x.secrets.Signs() &&
+	if status == http.StatusUnauthorized || status == http.StatusProxyAuthRequired {
+		return true
+	}
+	return x.secrets.Signs() &&
 		(status == http.StatusForbidden || status == http.StatusBadRequest && staleS3Token.Match(x.answer.body.Head()))
 }

@@ -92,13 +92,7 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	if !endIsProved(response, x.call.method) {
 		return guard.Result{Kind: guard.NoAnswer}, nil
 	}
-	if x.refusesCredential(response.StatusCode) {
-		kind = guard.SendAgain
-	}
-	result := guard.Result{Kind: kind, Status: response.StatusCode}
-	if result.Kind == guard.Started {
-		result.ExternalRef = x.jobRef()
-	}
+	result := x.withJob(ctx, x.meaning(kind), attempt)
 	if x.call.keyless {
 		return result, nil
 	}
@@ -107,6 +101,18 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 		result.ExternalRef = cmp.Or(result.ExternalRef, startedRef)
 	}
 	return result, nil
+}
+
+// meaning corrects the kind of a whole answer where its status alone would mislead.
+func (x *exchange) meaning(kind guard.Kind) guard.Result {
+	status := x.answer.status
+	if inside := x.statusOfS3Error(); inside != 0 {
+		status, kind = inside, guard.KindOfStatus(inside)
+	}
+	if x.refusesCredential(status) {
+		kind = guard.SendAgain
+	}
+	return guard.Result{Kind: kind, Status: status}
 }
 
 func (x *exchange) request(attempt guard.Attempt) *http.Request {
@@ -139,6 +145,8 @@ func (x *exchange) receive(response *http.Response) error {
 	x.answer = a
 	a.withheld = x.prepareHead(response)
 	encoded := x.margin > 0 && encodingOf(a.header) != ""
+	// An object's encoding is a label that its writer chose. Bytes that it does not open are like any other object's.
+	isObject := encoded && x.isS3() && x.call.effect.Read && a.status < http.StatusMultipleChoices
 	mayBeCut := x.margin > 0 && x.call.mayBeCut(a, response.ContentLength)
 	isSmall := response.ContentLength >= 0 && response.ContentLength <= spool.Small && x.call.method != http.MethodHead
 	if a.withheld == nil && !encoded && !mayBeCut && !isSmall {
@@ -161,9 +169,9 @@ func (x *exchange) receive(response *http.Response) error {
 	a.withheld = prepareForAgent(a.trailer, x.upstream.Credential)
 	switch {
 	case a.body.Size() == 0:
-	case encoded && !x.isCleanDecoded(a):
+	case encoded && !x.isCleanDecoded(a, isObject):
 		a.withheld = errEncoded
-	case mayBeCut && (encoded || x.mayCutSecret(a.body)):
+	case mayBeCut && (encoded && !isObject || x.mayCutSecret(a.body)):
 		a.withheld = errUncheckedRange
 	}
 	return nil
@@ -265,14 +273,29 @@ func (x *exchange) evict(error) {
 }
 
 // isCleanDecoded reports whether the body's content is the same when it is masked.
-func (x *exchange) isCleanDecoded(a *answer) bool {
+// With asFarAsItGoes, only the part that can be decoded counts.
+func (x *exchange) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
 	content, err := decoded(encodingOf(a.header), a.body.Reader())
 	if err != nil {
-		return false
+		return asFarAsItGoes
+	}
+	if asFarAsItGoes {
+		content = untilError{content}
 	}
 	buffer := x.buffers.Get().(*[]byte)
 	defer x.buffers.Put(buffer)
 	plain, masked := sha256.New(), sha256.New()
 	err = x.upstream.CopyMasked(masked, io.TeeReader(content, plain), *buffer)
 	return err == nil && bytes.Equal(plain.Sum(nil), masked.Sum(nil))
+}
+
+// untilError ends where its reader fails.
+type untilError struct{ io.ReadCloser }
+
+func (r untilError) Read(p []byte) (int, error) {
+	n, err := r.ReadCloser.Read(p)
+	if err != nil {
+		err = io.EOF
+	}
+	return n, err
 }

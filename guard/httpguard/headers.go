@@ -76,8 +76,10 @@ func (n names) has(name string) bool {
 type headerRules struct {
 	// allowedByOwner includes varying.
 	allowedByOwner, varying names
-	credential              *outbound.Credential
-	service                 string
+	// tenant has those that the owner has allowed by name, of which any may say whose data a request is about.
+	tenant     names
+	credential *outbound.Credential
+	service    string
 }
 
 func newHeaderRules(config Config, credential *outbound.Credential) (*headerRules, error) {
@@ -165,9 +167,20 @@ func (h *headerRules) changesMeaning(name string) bool {
 }
 
 // meaningful returns the headers that belong in the request's digest, or nil.
-func (h *headerRules) meaningful(header http.Header) (found http.Header) {
+func (h *headerRules) meaningful(header http.Header) http.Header {
+	return pick(header, h.changesMeaning)
+}
+
+// ofTenant returns the headers that must go with every question about the request, or nil.
+func (h *headerRules) ofTenant(header http.Header) http.Header {
+	return pick(header, func(name string) bool {
+		return h.tenant.has(name) && h.changesMeaning(name) && !changeMeaning.has(name)
+	})
+}
+
+func pick(header http.Header, wanted func(name string) bool) (found http.Header) {
 	for name, values := range header {
-		if h.changesMeaning(name) {
+		if wanted(name) {
 			if found == nil {
 				found = http.Header{}
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 )
@@ -65,25 +66,33 @@ type Proxy struct {
 	// Resolver is for guard.RunResolver. It is nil with neither a resolver URL nor Settings.
 	Resolver guard.Resolver
 
-	live     liveRules
+	live     *liveRules
 	log      *slog.Logger
 	refusals refusalLog
 	room     *spool.Room
 	// redirects has the requests with which clients may follow recent redirects.
 	redirects recent.Map[struct{}]
+	// statusPaths has the places and paths at which recent jobs have their status.
+	statusPaths recent.Map[struct{}]
 }
 
 // New checks the configuration and reads the credential. It connects to nothing.
 func New(config Config) (*Proxy, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	p := &Proxy{log: config.Log, room: spool.NewRoom(config.Log)}
-	if err := p.live.start(config); err != nil {
+	p := &Proxy{live: newLiveRules(config), log: config.Log, room: spool.NewRoom(config.Log)}
+	if err := p.live.start(); err != nil {
 		return nil, err
 	}
 	if config.Resolver != "" || config.Settings != nil {
-		p.Resolver = &p.live
+		p.Resolver = p.live
 	}
 	return p, nil
+}
+
+// Check returns why this proxy could not use the settings, or nil. It reads their credential file as that is now.
+func (p *Proxy) Check(settings *apiv1.ProxySettings) error {
+	config := p.live.config.with(settings)
+	return cmp.Or(CheckSettings(settings), outbound.Check(config.Upstream, config.CredentialFile))
 }
 
 // Handler serves agents. It returns only when its effect has ended, even if the caller

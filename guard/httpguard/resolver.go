@@ -5,16 +5,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 const (
@@ -22,55 +19,7 @@ const (
 	// agents cannot use a resolver that lies under the upstream's base URL.
 	resolveHeader   = "Rootfence-Resolve"
 	resolverVersion = 1
-
-	// keylessScope marks the permit of a call with no key, and startedRef one that keeps a 202 as its answer.
-	// Neither takes an answer from the resolver.
-	keylessScope = "no key"
-	startedRef   = "202 Accepted"
-	// jobScope marks a permit that was admitted with no resolver, so the upstream may have no record of its attempt.
-	jobScope = "job only"
-	// placeMark comes between those scopes and the digest of an upstream that an operator has set.
-	placeMark = "@"
 )
-
-// voidScope tells a later resolver how the permit may be decided, whatever has been set since.
-func (r *rules) voidScope(keyless bool) string {
-	switch {
-	case r.resolver == nil && r.jobs != nil:
-		return jobScope + r.place
-	case keyless:
-		return keylessScope + r.place
-	}
-	return r.place
-}
-
-// IsResting implements guard.Resting.
-func (l *liveRules) IsResting() bool {
-	r, err := l.current()
-	return err != nil || r.resolver == nil && r.jobs == nil
-}
-
-// Resolve implements guard.Resolver.
-func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	r, err := l.current()
-	if err != nil {
-		return guard.Resolution{}, err
-	}
-	scope, _, _ := strings.Cut(attempt.VoidScope, placeMark)
-	if attempt.VoidScope != scope+r.place {
-		return guard.Resolution{}, errors.New("the request went to another upstream than the service has now, " +
-			"which cannot tell what became of it; set that upstream again, or settle the permit")
-	}
-	attempt.VoidScope = scope
-	if path, isJob := strings.CutPrefix(attempt.ExternalRef, externalref.Job); isJob && r.jobs != nil {
-		outcome, err := r.followJob(ctx, path)
-		return guard.Resolution{Outcome: outcome}, err
-	}
-	if r.resolver == nil || scope == jobScope {
-		return guard.Resolution{Outcome: ident.Open}, nil
-	}
-	return r.resolver.Resolve(ctx, attempt)
-}
 
 // resolver asks an endpoint of the upstream's to find an attempt or else void it.
 type resolver struct {
@@ -87,8 +36,11 @@ type finding struct {
 	Body        string `json:"body"`
 }
 
-func (r *resolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	found, err := r.ask(ctx, attempt)
+// resolve asks with the tenant's headers. With needsAnswer, replays get the answer that it finds.
+func (r *resolver) resolve(
+	ctx context.Context, attempt guard.Attempt, tenant http.Header, needsAnswer bool,
+) (guard.Resolution, error) {
+	found, err := r.ask(ctx, attempt, tenant)
 	if err != nil {
 		return guard.Resolution{}, err
 	}
@@ -97,7 +49,7 @@ func (r *resolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Re
 		// Its holder still waits for the end of the answer, which is better proof that the handler has finished.
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
-	if attempt.VoidScope == keylessScope || strings.HasPrefix(attempt.ExternalRef, startedRef) {
+	if !needsAnswer {
 		return resolution, nil
 	}
 	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
@@ -113,7 +65,7 @@ func (r *resolver) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Re
 	return resolution, nil
 }
 
-func (r *resolver) ask(ctx context.Context, attempt guard.Attempt) (found finding, err error) {
+func (r *resolver) ask(ctx context.Context, attempt guard.Attempt, tenant http.Header) (found finding, err error) {
 	question, err := json.Marshal(map[string]any{
 		"version": resolverVersion, "carrier": attempt.Carrier.String(),
 		"key": attempt.Key, "operation": attempt.Operation,
@@ -125,6 +77,7 @@ func (r *resolver) ask(ctx context.Context, attempt guard.Attempt) (found findin
 	if err != nil {
 		return found, err
 	}
+	request.Header = tenant
 	request.Header.Set(resolveHeader, attempt.ID)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := r.endpoint.RoundTrip(request)

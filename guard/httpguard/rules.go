@@ -2,11 +2,11 @@ package httpguard
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -44,8 +45,8 @@ type rules struct {
 	// resolver and jobs may be nil.
 	resolver *resolver
 	jobs     *apiv1.Jobs
-	// place tells an upstream that an operator has set from any other. It is empty for the configuration's.
-	place string
+	// setUpstream is the one that an operator has set, and place stands for it. Both are empty for the configuration's.
+	setUpstream, place string
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
@@ -54,6 +55,9 @@ type rules struct {
 
 // with returns the configuration as the settings change it.
 func (c Config) with(s *apiv1.ProxySettings) Config {
+	if set := s.GetUpstream(); set != "" && set != c.Upstream {
+		c.Resolver = "" // It knows only the configuration's upstream.
+	}
 	c.Upstream, c.PublicURL = cmp.Or(s.GetUpstream(), c.Upstream), cmp.Or(s.GetPublicUrl(), c.PublicURL)
 	c.Resolver, c.CredentialFile = cmp.Or(s.GetResolver(), c.Resolver), cmp.Or(s.GetCredentialFile(), c.CredentialFile)
 	c.AllowHeaders = slices.Concat(c.AllowHeaders, s.GetAllowHeaders())
@@ -108,14 +112,16 @@ func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keepe
 		return nil, errQuery
 	}
 	r := &rules{
-		upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout, unfenced: newUnfenced(config.Timeout),
+		upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout,
 		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)), secrets: secrets,
-	}
-	if config.Upstream != base.Upstream {
-		r.place = fmt.Sprintf("%s%.8x", placeMark, sha256.Sum256([]byte(config.Upstream)))
+		setUpstream: settings.GetUpstream(), place: declared.Place(settings.GetUpstream()),
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
 	if r.headers, err = newHeaderRules(config, upstream.Credential); err != nil {
+		return nil, err
+	}
+	r.headers.tenant = newNames(strings.Join(base.with(settings).AllowHeaders, " "))
+	if r.unfenced, err = newUnfenced(upstream.URL, config); err != nil {
 		return nil, err
 	}
 	if r.parameters, err = newParameterRules(config.AllowParameters); err != nil {
@@ -145,6 +151,7 @@ type liveRules struct {
 	building   sync.Mutex
 	complaints rate.Sometimes
 	last       atomic.Pointer[build]
+	former     formerRules
 }
 
 // build is what came of some settings. Its rules are nil if they could not be used.
@@ -154,11 +161,18 @@ type build struct {
 	at       time.Time
 }
 
-func (l *liveRules) start(config Config) error {
-	l.keeper = outbound.NewKeeper(config.Log.With("service", config.Service))
-	l.complaints.Interval = time.Minute
-	first, err := newRules(config, nil, l.keeper)
-	l.config = config
+func newLiveRules(config Config) *liveRules {
+	l := &liveRules{
+		config: config, keeper: outbound.NewKeeper(config.Log.With("service", config.Service)),
+		complaints: rate.Sometimes{Interval: time.Minute},
+	}
+	l.last.Store(&build{})
+	return l
+}
+
+// start builds the rules of the configuration alone.
+func (l *liveRules) start() error {
+	first, err := newRules(l.config, nil, l.keeper)
 	l.last.Store(&build{rules: first})
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,6 +89,35 @@ func checkS3Query(raw string) error {
 		}
 	}
 	return nil
+}
+
+// s3Error finds the code of an error that is a whole answer. S3 sends spaces while it works.
+var s3Error = regexp.MustCompile(`(?s)^\s*(?:<\?xml[^>]*>\s*)?<Error[\s>](?:.*?<Code>(\w+)</Code>)?`)
+
+// s3Statuses has the status that S3 gives an error when it has not yet sent one. Any other counts as a 500.
+var s3Statuses = map[string]int{
+	"SlowDown": http.StatusServiceUnavailable, "ServiceUnavailable": http.StatusServiceUnavailable,
+	"InvalidPart": http.StatusBadRequest, "InvalidPartOrder": http.StatusBadRequest,
+	"EntityTooSmall": http.StatusBadRequest, "EntityTooLarge": http.StatusBadRequest,
+	"AccessDenied": http.StatusForbidden, "NoSuchUpload": http.StatusNotFound, "NoSuchKey": http.StatusNotFound,
+	"PreconditionFailed": http.StatusPreconditionFailed,
+}
+
+func (x *exchange) isS3() bool {
+	return x.secrets.Signs() || x.answer.header["X-Amz-Request-Id"] != nil
+}
+
+// statusOfS3Error returns what an error inside a 200 stands for, or 0. S3 sends the status
+// of a copy, or of an upload's completion, before it has done the work.
+func (x *exchange) statusOfS3Error() int {
+	if x.answer.status != http.StatusOK || x.call.effect.Read || !x.isS3() {
+		return 0
+	}
+	match := s3Error.FindSubmatch(x.answer.body.Head())
+	if match == nil {
+		return 0
+	}
+	return cmp.Or(s3Statuses[string(match[1])], http.StatusInternalServerError)
 }
 
 // writeS3Error gives one of the proxy's own errors in S3's form, since AWS's clients fail to parse any other.

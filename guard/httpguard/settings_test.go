@@ -88,9 +88,26 @@ func TestSettingsChangeEveryRunningProxy(t *testing.T) {
 			t.Error(a.body)
 		}
 	})
-	t.Run("another upstream, and a credential file that comes late", func(t *testing.T) {
+	t.Run("another upstream, and a credential file that must be there first", func(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "headers")
-		r.set(t, &apiv1.ProxySettings{AllowHeaders: allowed, Upstream: r.upstream.URL + "/v2", CredentialFile: file})
+		settings := &apiv1.ProxySettings{AllowHeaders: allowed, Upstream: r.upstream.URL + "/v2", CredentialFile: file}
+		r.set(t, &apiv1.ProxySettings{AllowHeaders: allowed})
+		cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+		_, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service, Settings: settings})
+		if !errors.Is(err, reason.Invalid) || !strings.Contains(err.Error(), file) {
+			t.Errorf("setting a missing file got %v", err)
+		}
+		everyProxy(t, "", "/v1/chat p")
+		must.Do(t, os.WriteFile(file, []byte(credentials), 0o600))
+		r.set(t, settings)
+		everyProxy(t, "", "/v2/chat p")
+
+		must.Do(t, os.Remove(file))
+		health := must.Get(cluster.GetHealth(t.Context(), &apiv1.GetHealthRequest{}))
+		if !strings.Contains(strings.Join(health.Problems, "\n"), file) {
+			t.Errorf("without the file, the problems are %q", health.Problems)
+		}
+		r.restartProxies(t)
 		everyProxy(t, reason.Unavailable, "cannot use the settings")
 		must.Do(t, os.WriteFile(file, []byte(credentials), 0o600))
 		everyProxy(t, "", "/v2/chat p")

@@ -2,9 +2,11 @@ package httpguard
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
 	"strings"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -19,18 +22,24 @@ import (
 // A request without a token passes only in observe mode. It goes as it came, with its caller's own credentials
 // and never the operator's, so an agent gains nothing by leaving its token out.
 
-// unfenced is what the proxy keeps for such requests.
+// unfenced is an http.RoundTripper for such requests. Like the proxy's own, it never sends one twice.
 type unfenced struct {
-	transport *http.Transport
-	logging   rate.Sometimes
+	// upstream has no credential.
+	upstream *outbound.Upstream
+	timeout  time.Duration
+	logging  rate.Sometimes
 }
 
-func newUnfenced(timeout time.Duration) *unfenced {
-	const idleConnections = 64
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DisableCompression, transport.ResponseHeaderTimeout = true, timeout
-	transport.MaxIdleConnsPerHost = idleConnections
-	return &unfenced{transport: transport, logging: rate.Sometimes{Interval: 10 * time.Second}}
+func newUnfenced(base *url.URL, config Config) (*unfenced, error) {
+	upstream, err := outbound.New(base.String(), "", config.Log)
+	return &unfenced{upstream, config.Timeout, rate.Sometimes{Interval: 10 * time.Second}}, err
+}
+
+// RoundTrip bounds the time until the answer begins. The request's context must end with its handler.
+func (u *unfenced) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer time.AfterFunc(u.timeout, func() { cancel(errTimeout) }).Stop()
+	return u.upstream.RoundTrip(request.WithContext(ctx))
 }
 
 func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
@@ -47,7 +56,7 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 				"method", r.Method, "path", r.URL.EscapedPath())
 		})
 		proxy := &httputil.ReverseProxy{
-			Transport: h.unfenced.transport, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
+			Transport: h.unfenced, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 			Rewrite: func(p *httputil.ProxyRequest) {
 				p.Out.URL, p.Out.Host = target, ""
 				// A tunnel would outlast observe mode, and an attempt's id must be the proxy's own.
@@ -60,8 +69,11 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 				answer.Header.Set(outcomeHeader, gate.Unfenced)
 				return nil
 			},
-			ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
+			ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
 				failure = reason.OutcomeUnknown.Errorf("the API gave no answer, and the request may have taken effect")
+				if errors.Is(err, outbound.ErrNotSent) {
+					failure = reason.Unavailable.Errorf("the API cannot be reached, and did not get the request")
+				}
 			},
 		}
 		proxy.ServeHTTP(w, r)

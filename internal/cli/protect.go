@@ -27,7 +27,7 @@ func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
 	if err != nil {
 		return sinknode.Implementation{}, err
 	}
-	return sinknode.Implementation{HTTP: proxy.Handler, Resolver: proxy.Resolver}, nil
+	return sinknode.Implementation{HTTP: proxy.Handler, Resolver: proxy.Resolver, CheckSettings: proxy.Check}, nil
 }
 
 func newProxy(s sinknode.Service) (*httpguard.Proxy, error) {

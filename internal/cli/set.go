@@ -28,7 +28,8 @@ func newServiceSetCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 		Long: `Change a service's running proxy, on all of its nodes, or with no flag show what is set.
 
 A list adds to what was set before, and to the nodes' configuration. Any other flag takes the place
-of their value. Give the --job flags together. Calls that are under way keep the old settings.`,
+of their value. Give the --job flags together. Calls that are under way keep the old settings.
+A new upstream inherits no resolver and no declaration.`,
 		Example: `  rootfence service set llm --allow-headers OpenAI-Project --timeout 30m
   rootfence service set search --job-url '/tasks/{taskUid}' --job-field status --job-committed succeeded
   rootfence service set llm --replace     # back to the nodes' configuration`,
@@ -58,6 +59,10 @@ of their value. Give the --job flags together. Calls that are under way keep the
 			}
 			return output.print(command, reply, func(w io.Writer) error {
 				say(w, "Set for %s: %s.", request.Service, control.SpellSettings(reply.Settings))
+				if settings.Upstream != "" && len(reply.Settings.GetFormer()) > 0 {
+					say(w, "An earlier upstream keeps its resolver and declarations. "+
+						"`rootfence service declare %s` shows this one's.", request.Service)
+				}
 				if len(reply.Unconfirmed) > 0 {
 					say(w, "No answer from %s. Each learns it when it is back.", strings.Join(reply.Unconfirmed, ", "))
 				}
@@ -82,7 +87,7 @@ of their value. Give the --job flags together. Calls that are under way keep the
 			return nil
 		})
 	flags.StringVar(&jobs.Url, "job-url", "",
-		"`WHERE` a job's status is: Location, or a URL with fields of the 202, such as /tasks/{id}")
+		"`WHERE` a job's status is: Location, or a URL with fields of the answer, such as /tasks/{id}")
 	flags.StringVar(&jobs.Field, "job-field", "", "the status's `FIELD` in the JSON there, such as job.state")
 	flags.Var(listOf(&jobs.Committed), "job-committed", "the final `STATUSES` of a job that took effect")
 	flags.Var(listOf(&jobs.Refused), "job-refused", "the final `STATUSES` of a job that did nothing")

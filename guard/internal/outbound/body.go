@@ -21,6 +21,8 @@ type body struct {
 	stopWatching func() bool
 	content      io.Reader
 	succeeded    bool
+	// spent says that the connection must take no other request.
+	spent bool
 	// sent is closed when no more of the request will be written, and sendErr then says why if it is not whole.
 	sent          chan struct{}
 	sendErr       error
@@ -60,7 +62,7 @@ func (b *body) Close() error {
 		return nil
 	}
 	// A connection is available only once net/http has sent the whole request and read the whole answer.
-	if b.stopWatching() && b.ended.Load() && b.conn.Available() > 0 {
+	if b.stopWatching() && b.ended.Load() && !b.spent && b.conn.Available() > 0 {
 		b.upstream.keep(b.conn)
 	} else {
 		b.conn.abort()

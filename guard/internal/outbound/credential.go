@@ -33,6 +33,8 @@ var (
 	secretParts = strings.Fields("auth key token secret pass cookie credential signature sess jwt bearer")
 )
 
+var errTwoAuthorizations = errors.New("the credential file repeats the Authorization of the URL's user; keep one")
+
 // Credential is the headers that an upstream trusts. It never changes.
 type Credential struct {
 	secrets *Secrets
@@ -50,7 +52,7 @@ func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
 	c := &Credential{header: http.Header{}, public: map[string]bool{}, secrets: s}
 	if user != nil {
 		if s.file.authorizes() {
-			return nil, errors.New("the credential file repeats the Authorization of the URL's user; keep one")
+			return nil, errTwoAuthorizations
 		}
 		c.add(entry{"Authorization", basic(user), secret})
 	}
@@ -58,6 +60,7 @@ func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
 		c.add(e)
 	}
 	if s.token != "" {
+		c.hideTokensLike(s.token)
 		c.add(bearer(s.token))
 	}
 	for _, e := range s.file.secretSettings() {

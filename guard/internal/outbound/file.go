@@ -29,7 +29,11 @@ var (
 	// setting also takes a line of AWS's own credentials file, or of a shell script.
 	setting = regexp.MustCompile(`^\s*(?:export\s+)?(\w+)\s*=\s*(?:"(.*)"|'(.*)'|(.*?))\s*$`)
 	// remark includes the heading of an AWS profile.
-	remark = regexp.MustCompile(`^\s*(#.*|\[[\w .-]+\]\s*)?$`)
+	remark = regexp.MustCompile(`^\s*((#|;|//).*|\[[\w .-]+\]\s*)?$`)
+	// piece is a text in quotes, or a word.
+	piece = regexp.MustCompile(`(?:"[^"]*"|'[^']*'|\S)+`)
+	// valueless is a line up to where its secret begins.
+	valueless = regexp.MustCompile(`^[^:=]*[:=]\s*(Bearer\s+)?$`)
 )
 
 // requiredSettings is how many at the start of awsSettings and oauthSettings a file must have.
@@ -69,6 +73,7 @@ func readFile(path string) (file, error) {
 }
 
 func (f *file) addLine(line string) (problem string) {
+	line = withoutRemark(line)
 	name, value, kind := parseLine(line)
 	match := setting.FindStringSubmatch(line)
 	if match != nil {
@@ -81,7 +86,7 @@ func (f *file) addLine(line string) (problem string) {
 	case remark.MatchString(line):
 	case strings.ContainsFunc(value, isPastedMark):
 		return "has a curly quote, a non-breaking space or an invisible character; type it again"
-	case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value),
+	case value == "" || value == "Bearer" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value),
 		match != nil && !slices.Contains(awsSettings, name) && !slices.Contains(oauthSettings, name):
 		return `is not a header or a known setting; write it like "Authorization: Bearer SECRET" or "aws_region = NAME"`
 	case match != nil && f.settings[name] != "":
@@ -94,6 +99,21 @@ func (f *file) addLine(line string) (problem string) {
 		f.headers = append(f.headers, entry{http.CanonicalHeaderKey(name), value, kind})
 	}
 	return ""
+}
+
+// withoutRemark cuts a line at a word that begins with "#" or "//", or in a setting with ";".
+// A secret may begin with one of those.
+func withoutRemark(line string) string {
+	for _, span := range piece.FindAllStringIndex(line, -1) {
+		before, word := line[:span[0]], line[span[0]:span[1]]
+		for _, mark := range []string{"#", "//", ";"} {
+			marks := strings.HasPrefix(word, mark) && (mark != ";" || setting.MatchString(before))
+			if marks && (word == mark || !valueless.MatchString(before)) {
+				return before
+			}
+		}
+	}
+	return line
 }
 
 func (f *file) check() (problem string) {

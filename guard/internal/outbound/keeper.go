@@ -86,8 +86,7 @@ func (k *Keeper) Current() *Secrets {
 
 // look takes the file's content if that is new and good, and otherwise keeps the last that was.
 func (k *Keeper) look() {
-	// A pipe can be read only once.
-	if info, err := os.Stat(k.path); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+	if isPipe(k.path) {
 		return
 	}
 	f, err := readFile(k.path)
@@ -107,6 +106,12 @@ func (k *Keeper) look() {
 		k.adopt(f)
 		k.log.Info("the credential file has changed, and is in force", "path", k.path)
 	}
+}
+
+// isPipe reports a file that can be read only once.
+func isPipe(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 }
 
 func (k *Keeper) adopt(f file) {

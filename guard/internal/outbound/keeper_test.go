@@ -111,3 +111,46 @@ func TestATokenIsRenewedBeforeItExpires(t *testing.T) {
 		t.Error("an expired token is in use")
 	}
 }
+
+func TestARemarkIsNoPartOfAValue(t *testing.T) {
+	for line, want := range map[string]string{
+		"X-Key: sesame # since May": "sesame", "X-Key: sesame\t#old": "sesame", "X-Key: sesame // Ada's": "sesame",
+		"X-Key: Bearer sesame  # it's Ada's": "Bearer sesame", "X-Key: ses#ame": "ses#ame", "X-Key: #sesame # a": "#sesame",
+		"X-Key: Bearer //sesame": "Bearer //sesame", `X-Key: a="b # c"`: `a="b # c"`, "X-Key: a=b ; c=d": "a=b ; c=d",
+		"region = eu # Paris": "eu", `export AWS_REGION="eu" # "Paris"`: "eu", "region = eu ; Paris": "eu",
+		"region = 'e # u'": "e # u", "X-Key: # to do": "", "X-Key: Bearer # to do": "",
+	} {
+		f := file{settings: map[string]string{}}
+		problem := f.addLine(line)
+		got := f.settings[awsRegion]
+		for _, header := range f.headers {
+			got = header.value
+		}
+		if got != want || (problem == "") != (want != "") {
+			t.Errorf("%s is read as %q (%s), want %q", line, got, problem, want)
+		}
+	}
+}
+
+func TestAProvoked401DoesNotMakeOthersWaitForTheTokenEndpoint(t *testing.T) {
+	var hangs atomic.Bool
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if w.Header().Set("Content-Type", "application/json"); hangs.Load() {
+			<-t.Context().Done()
+		}
+		fmt.Fprint(w, `{"access_token": "token"}`)
+	}))
+	t.Cleanup(provider.Close)
+	k := keeperOf(t, "oauth_client_id = i\noauth_client_secret = s\noauth_token_url = "+provider.URL)
+	k.Current().rejected.Store(true)
+	hangs.Store(true)
+	k.mu.Lock()
+	k.grant.tried = time.Time{}
+	k.mu.Unlock()
+	token := k.Current().token
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if token != "token" || k.grant.fetching == nil {
+		t.Errorf("the request has the token %q, and waited until the endpoint had timed out", token)
+	}
+}

@@ -25,13 +25,15 @@ type pattern struct {
 	anchor []byte
 	// doubt is set if a copy in an answer may be data, which must not be overwritten.
 	doubt error
+	// halves are two parts of the anchor, of which a line break leaves one whole. They are nil for a short secret.
+	halves [][]byte
 }
 
 // hide adds the patterns for one spelling.
 func (c *Credential) hide(text string, doubt error) {
 	anchor := slices.MaxFunc(append(run.FindAllString(text, -1), ""), func(a, b string) int { return len(a) - len(b) })
 	add := func(expression string, longest int) {
-		c.hidden = append(c.hidden, pattern{regexp.MustCompile(expression), []byte(anchor), doubt})
+		c.hidden = append(c.hidden, pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor), doubt: doubt})
 		c.longest = max(c.longest, longest)
 	}
 	for _, b := range []byte(text) {
@@ -62,7 +64,16 @@ func (c *Credential) hide(text string, doubt error) {
 		fmt.Fprintf(&expression, `|[\\%%&][[:alnum:]\\%%&#;\x{%x}]{1,%d}?)`, r, maxEscape-1)
 		longest += maxEscape + 3
 	}
-	add(expression.String(), longest)
+	if doubt != nil || len(inner) < minSecret {
+		add(expression.String(), longest)
+		return
+	}
+	add(expression.String(), longest+(len(inner)/usualLine+1)*maxBreak)
+	for _, b := range []byte(base64Marks) {
+		c.inSecrets[b] = true
+	}
+	half := min(len(anchor)/2, minLine/2)
+	c.hidden[len(c.hidden)-1].halves = [][]byte{[]byte(anchor[:half]), []byte(anchor[half : 2*half])}
 }
 
 func isPunctuation(r rune) bool {
@@ -80,12 +91,10 @@ func (c *Credential) LongestSecret() int { return c.longest }
 
 // find returns where text has secrets, and the doubt of one that is no part of a certain one.
 func (c *Credential) find(text []byte) (spans [][]int, err error) {
+	var joined joinedLines
 	// The patterns with a doubt come last.
 	for _, p := range c.hidden {
-		if !bytes.Contains(text, p.anchor) {
-			continue
-		}
-		for _, span := range p.FindAllIndex(text, -1) {
+		for _, span := range p.spansIn(text, &joined) {
 			covers := func(other []int) bool { return other[0] <= span[0] && span[1] <= other[1] }
 			if p.doubt != nil && err == nil && !slices.ContainsFunc(spans, covers) {
 				err = p.doubt
@@ -94,6 +103,25 @@ func (c *Credential) find(text []byte) (spans [][]int, err error) {
 		}
 	}
 	return spans, err
+}
+
+func (p pattern) spansIn(text []byte, joined *joinedLines) (spans [][]int) {
+	isIn := func(part []byte) bool { return bytes.Contains(text, part) }
+	if p.halves != nil && !slices.ContainsFunc(p.halves, isIn) {
+		return nil
+	}
+	if isIn(p.anchor) {
+		// A pattern with a group hides only that.
+		for _, match := range p.FindAllSubmatchIndex(text, -1) {
+			spans = append(spans, match[len(match)-2:])
+		}
+	}
+	if p.halves != nil && joined.of(text) && bytes.Contains(joined.text, p.anchor) {
+		for _, span := range p.FindAllIndex(joined.text, -1) {
+			spans = append(spans, []int{joined.origin(span[0]), joined.origin(span[1]-1) + 1})
+		}
+	}
+	return spans
 }
 
 func overwrite(text []byte) {
@@ -120,6 +148,21 @@ func (c *Credential) MaskSecrets(text []byte) error {
 	return err
 }
 
+// endOfSafe returns where a secret that goes on after the text could begin.
+func (c *Credential) endOfSafe(text []byte) int {
+	end, earliest := len(text), max(len(text)-c.longest+1, 0)
+	for end > earliest {
+		if c.MayBeInSecret(text[end-1]) {
+			end--
+		} else if line := endOfWrappedLine(text[:end]); line < end {
+			end = line
+		} else {
+			break
+		}
+	}
+	return max(end, min(earliest, len(text)))
+}
+
 // CopyMasked copies src to its end through MaskSecrets, however its reads divide a secret. It delays only bytes that
 // could begin a secret, and drops them if src fails. buffer must be longer than LongestSecret.
 func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
@@ -127,8 +170,8 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 	for held, owed := 0, 0; ; {
 		n, readErr := src.Read(buffer[held:])
 		text, end := buffer[:held+n], held+n
-		for readErr != io.EOF && end > max(len(text)-c.longest+1, 0) && c.MayBeInSecret(text[end-1]) {
-			end--
+		if readErr != io.EOF {
+			end = c.endOfSafe(text)
 		}
 		spans, err := c.find(text)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -121,6 +122,54 @@ func TestASecretInsideBase64IsMasked(t *testing.T) {
 			if masked := bytes.Count(text, []byte("*")); masked*6 < (len(secret)-1)*8 {
 				t.Errorf("after %q it came as %s", before, text)
 			}
+		}
+	}
+}
+
+func TestASecretInLinesOfBase64IsMasked(t *testing.T) {
+	const secret = "sk7Qm2Zr9Lx4Vb8Nc3Jd???>>>sesame"
+	credential := credentialOf(t, "X-Key: "+secret)
+	for _, lineBreak := range []string{"\n", "\r\n", `\n`, `\r\n`, `\\n`, "\n    ", `\n  `, "&#10;", "%0A"} {
+		for _, width := range []int{16, 60, 76} {
+			for before := range width {
+				plain := base64.StdEncoding.EncodeToString([]byte(strings.Repeat("\xfb", before) + secret + "&more"))
+				text := bytes.Join(slices.Collect(slices.Chunk([]byte(plain), width)), []byte(lineBreak))
+				var streamed bytes.Buffer
+				src := iotest.OneByteReader(bytes.NewReader(text))
+				must.Do(t, credential.CopyMasked(&streamed, src, make([]byte, credential.LongestSecret()+1)))
+				masked := bytes.Count(credential.Mask(text), []byte("*"))
+				if masked*6 < (len(secret)-1)*8 || !bytes.Equal(streamed.Bytes(), text) {
+					t.Fatalf("it came as %q, and in a stream as %q", text, &streamed)
+				}
+			}
+		}
+	}
+}
+
+func TestTheEndOfAnEventIsNotHeldBack(t *testing.T) {
+	credential := credentialOf(t, "X-Key: sk7Qm2Zr9Lx4Vb8Nc3Jd")
+	for _, text := range []string{"data: c2VzYW1lc2VzYW1lcw\n\n", "data: a\r\n\r\n", "\n", `{"a": 1}` + "\n", "word 3\n"} {
+		if end := credential.endOfSafe([]byte(text)); end != len(text) {
+			t.Errorf("of %q, %q is held back", text, text[end:])
+		}
+	}
+}
+
+func TestOtherNodesTokensAreMasked(t *testing.T) {
+	const header = "eyJhbGciOiJSUzI1NiJ9."
+	for _, c := range []struct{ own, quoted, want string }{
+		{"4eC39HqLyjWDarjt", `"Bearer Zr9Lx4Vb8Nc3Jd7Q"`, `"Bearer ****************"`},
+		{"4eC39HqLyjWDarjt", `bearer%20Zr9Lx4V\/b8Nc3Jd&`, `bearer%20****************&`},
+		{"4eC39HqLyjWDarjt", "a Bearer token, Zr9Lx4Vb8Nc3Jd7Q", "a Bearer token, Zr9Lx4Vb8Nc3Jd7Q"},
+		{"at_4eC39HqLyjWD", "at_Zr9Lx4Vb8Nc3 at_home at_the_end_of_a_long_day", "at_************ at_home at_the_end_of_a_long_day"},
+		{header + "eyJhIjoxfQ.4eC39HqL", `"` + header + `eyJhIjoyfQ.Zr9Lx4Vb"`, `"` + header + `*******************"`},
+	} {
+		credential := must.Get((&Secrets{token: c.own}).credential(nil))
+		var got bytes.Buffer
+		src := iotest.OneByteReader(strings.NewReader(c.quoted))
+		must.Do(t, credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1)))
+		if got.String() != c.want {
+			t.Errorf("%s came as %s, want %s", c.quoted, &got, c.want)
 		}
 	}
 }

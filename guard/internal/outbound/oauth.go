@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -18,6 +19,9 @@ const (
 	fetchTimeout = 5 * time.Second
 	// fetchEvery keeps failures, and agents that provoke a 401, from flooding the token endpoint.
 	fetchEvery = time.Second
+	// renewalPatience is how long requests wait for a token to replace one that got a 401. Any agent may be
+	// able to provoke that, and the token may still be good for the others.
+	renewalPatience = 250 * time.Millisecond
 	// assumedLife is for a token that comes with no expiry.
 	assumedLife = time.Hour
 	maxToken    = 16 << 10
@@ -30,6 +34,8 @@ type grant struct {
 	renewAt, expiry, tried time.Time
 	// fetching is closed when the try that is under way ends. It is nil if there is none.
 	fetching chan struct{}
+	// brief is closed then too, or after renewalPatience.
+	brief chan struct{}
 }
 
 func bearer(token string) entry { return entry{"Authorization", "Bearer " + token, secret} }
@@ -48,16 +54,22 @@ func (k *Keeper) renew() <-chan struct{} {
 	}
 	usable := k.current.token != "" && !k.current.rejected.Load()
 	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
-		g.fetching = make(chan struct{})
-		go k.fetch(g, k.current)
+		g.fetching, g.brief = make(chan struct{}), make(chan struct{})
+		go k.fetch(g, k.current, g.brief)
 	}
-	if usable {
+	switch {
+	case usable || g.fetching == nil:
 		return nil
+	case k.current.token != "":
+		return g.brief
 	}
 	return g.fetching
 }
 
-func (k *Keeper) fetch(g *grant, s *Secrets) {
+func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}) {
+	release := sync.OnceFunc(func() { close(brief) })
+	defer release()
+	defer time.AfterFunc(renewalPatience, release).Stop()
 	began := time.Now()
 	token, err := s.fetchToken()
 	k.mu.Lock()

@@ -83,6 +83,19 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 	return NewWith(rawURL, &Secrets{file: file}, log)
 }
 
+// Check returns what is wrong with a credential file, as it is now, for the upstream at the URL.
+func Check(rawURL, credentialFile string) error {
+	target, err := ParseURL(rawURL)
+	if err != nil || isPipe(credentialFile) {
+		return err
+	}
+	file, err := readFile(credentialFile)
+	if err == nil && target.User != nil && file.authorizes() {
+		return errTwoAuthorizations
+	}
+	return err
+}
+
 // NewWith checks the URL. A user and password in it become Basic authentication.
 func NewWith(rawURL string, secrets *Secrets, log *slog.Logger) (*Upstream, error) {
 	target, err := ParseURL(rawURL)
@@ -152,6 +165,8 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 	if isHead {
 		b.content = untilClosed{c.stream}
 	}
+	// A 421 asks for the request on another connection.
+	b.spent = response.StatusCode == http.StatusMisdirectedRequest
 	b.ended.Store(b.content == http.NoBody)
 	response.Body = b
 	if response.StatusCode == http.StatusUnauthorized && u.secrets.rejected != nil {

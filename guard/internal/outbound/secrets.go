@@ -2,6 +2,7 @@ package outbound
 
 import (
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -87,6 +88,41 @@ func looksRandom(word string) bool {
 	return slices.ContainsFunc(run.FindAllString(word, -1), func(r string) bool {
 		return len(r) >= minSecret || len(r) >= minMixedRun && strings.ContainsAny(r, "0123456789")
 	})
+}
+
+// hideTokensLike hides the OAuth tokens that other nodes have, which an upstream may quote from earlier requests.
+// This node never learns them, so it goes by what they share with its own.
+func (c *Credential) hideTokensLike(token string) {
+	const (
+		// letter is a character of a token, which may be escaped.
+		letter                          = `(?:[\w.~+/=-]|\\+/|\\+u00[[:xdigit:]]{2}|%[[:xdigit:]]{2})`
+		space                           = `(?:[ +]|%20|%2520|\\+u0020|&#32;|&#x20;)`
+		maxRepeat, maxPrefix, minSerial = 200, 12, 8
+	)
+	add := func(anchor, expression string) {
+		c.hidden = append(c.hidden, pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor)})
+	}
+	atLeast := func(n int) string { return fmt.Sprintf("%s{%d,}", letter, min(n*3/4, maxRepeat)) }
+	add("earer", `[Bb]earer`+space+`(`+atLeast(len(token))+`)`)
+	// A JWT begins with its issuer's header, and many other tokens with their kind, as in "ya29." or "at_".
+	end := strings.IndexAny(token, "._-") + 1
+	if strings.HasPrefix(token, "eyJ") {
+		end = strings.IndexByte(token, '.') + 1
+	}
+	if prefix := token[:end]; strings.HasPrefix(prefix, "eyJ") {
+		add(prefix, regexp.QuoteMeta(prefix)+`(`+atLeast(len(token)-end)+`)`)
+	} else if rest := len(token) - end; end > 1 && end <= maxPrefix && rest >= minSerial {
+		// Other words may begin so, but few have this length as well.
+		length := fmt.Sprintf("%s{%d,%d}", letter, rest-1, rest+1)
+		if rest > maxRepeat {
+			length = atLeast(rest)
+		}
+		add(prefix, `\b`+regexp.QuoteMeta(prefix)+`(`+length+`)(?:$|[^\w.~+/=-])`)
+	}
+	c.longest = max(c.longest, 2*len(token)+len("Bearer")+maxEscape)
+	for _, b := range []byte(" _.~+/=-") {
+		c.inSecrets[b] = true
+	}
 }
 
 // spellings returns the ways in which an answer might quote a secret of the header, before any escaping.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,16 +69,26 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them",
 			request.GetService())
 	}
+	settings := FindSettings(d.ControlState, service.Name)
+	place := declared.Place(settings.GetUpstream())
+	// After a restore the declarations may be about an upstream that has not been set again.
+	present := declared.Move(service.Declarations, place, place)
 	wanted := &apiv1.Declarations{}
 	if request.Add {
-		proto.Merge(wanted, service.Declarations)
+		proto.Merge(wanted, present)
 	}
 	proto.Merge(wanted, request.Declarations)
 	declarations, err := declared.For(service.External, wanted)
+	if err == nil && present.GetUpstream() != "" {
+		declarations = cmp.Or(declarations, &apiv1.Declarations{})
+		if declarations.Upstream = present.Upstream; request.Add {
+			declarations.Former = present.Former
+		}
+	}
 	if err != nil || proto.Equal(service.Declarations, declarations) {
 		return nil, err
 	}
-	if err := checkAccepted(declarations, FindSettings(d.ControlState, service.Name)); err != nil {
+	if err := checkAccepted(declarations, settings); err != nil {
 		return nil, err
 	}
 	detail := fmt.Sprintf("%s (before: %s)", declared.Spell(declarations), declared.Spell(service.Declarations))

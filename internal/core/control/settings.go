@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,9 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -44,11 +47,17 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		after.Jobs = nil
 	}
 	proto.Merge(after, request.Settings)
+	after.Former = nil
 	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
 		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
 	}
 	if err := limits.Count("bytes of settings", proto.Size(after), maxSettings); err != nil {
 		return nil, err
+	}
+	after.Former = before.GetFormer()
+	declaredBefore := declared.Spell(service.Declarations)
+	if after.Upstream != before.GetUpstream() && topology.Version(d.Map.ClusterVersion) >= topology.FourthVersion {
+		changeUpstream(service, before, after, request)
 	}
 	if proto.Size(after) == 0 {
 		after = nil
@@ -61,7 +70,29 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		d.Settings = append(d.Settings, &pb.ServiceSettings{Service: name, Settings: after})
 	}
 	detail := fmt.Sprintf("%s (before: %s)", SpellSettings(after), SpellSettings(before))
+	if now := declared.Spell(service.Declarations); now != declaredBefore {
+		detail += fmt.Sprintf("; declared: %s (before: %s)", now, declaredBefore)
+	}
 	return &apiv1.AuditEvent{Action: "set-service", Target: name, Detail: detail}, nil
+}
+
+// changeUpstream leaves the resolver and the declarations with the old upstream, whose open permits still need them.
+// They say nothing about the new one: a resolver would call an attempt that it has never seen failed.
+func changeUpstream(service *apiv1.Service, before, after *apiv1.ProxySettings, request *apiv1.SetServiceRequest) {
+	after.Resolver = request.Settings.GetResolver()
+	after.Former = []*apiv1.ProxySettings{{
+		Upstream: before.GetUpstream(), Resolver: before.GetResolver(),
+		CredentialFile: before.GetCredentialFile(), Jobs: before.GetJobs(),
+	}}
+	for _, former := range before.GetFormer() {
+		if former.Upstream == after.Upstream && !request.Replace {
+			after.Resolver = cmp.Or(after.Resolver, former.Resolver)
+		} else if former.Upstream != after.Upstream && len(after.Former) < declared.MaxFormer {
+			after.Former = append(after.Former, former)
+		}
+	}
+	from, to := declared.Place(before.GetUpstream()), declared.Place(after.Upstream)
+	service.Declarations = declared.Move(service.Declarations, from, to)
 }
 
 // checkAccepted refuses to have a 202 both end its permit and start a job, which would then land after the certificate.
@@ -73,7 +104,7 @@ func checkAccepted(declarations *apiv1.Declarations, settings *apiv1.ProxySettin
 	return nil
 }
 
-// SpellSettings lists the settings for people, by the names of their flags.
+// SpellSettings lists the settings for people, by the names of their flags. It shows no URL's secret.
 func SpellSettings(s *apiv1.ProxySettings) string {
 	var parts []string
 	add := func(name string, values ...string) {
@@ -81,10 +112,10 @@ func SpellSettings(s *apiv1.ProxySettings) string {
 			parts = append(parts, name+"="+value)
 		}
 	}
-	add("upstream", s.GetUpstream())
+	add("upstream", secreturl.Hide(s.GetUpstream()))
 	add("credential-file", s.GetCredentialFile())
-	add("resolver", s.GetResolver())
-	add("public-url", s.GetPublicUrl())
+	add("resolver", secreturl.Hide(s.GetResolver()))
+	add("public-url", secreturl.Hide(s.GetPublicUrl()))
 	add("allow-headers", s.GetAllowHeaders()...)
 	add("varying-headers", s.GetVaryingHeaders()...)
 	add("allow-parameters", s.GetAllowParameters()...)

@@ -2,11 +2,13 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -58,4 +60,51 @@ func TestSettingsAddUpAndNeverContradictADeclaration(t *testing.T) {
 			t.Errorf("the retry of step %d changed the state", i)
 		}
 	}
+}
+
+func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
+	const first, second = "https://first.example/hook/B0sesame", "https://second.example"
+	state := withProxy(t, topology.FourthVersion)
+	change := func(c *pb.ChangeControl) {
+		next, event, err := Decide(state, by(operatorKey, c), time.Time{})
+		if state = next; err != nil || strings.Contains(event.GetDetail(), "sesame") {
+			t.Fatalf("got %v, %v", event, err)
+		}
+	}
+	set := func(settings *apiv1.ProxySettings) {
+		request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings}
+		change(&pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
+	}
+	declare := func(add bool, statuses ...int32) {
+		request := &apiv1.DeclareRequest{Service: "crm", Add: add, Declarations: &apiv1.Declarations{FinalStatuses: statuses}}
+		change(&pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: request}})
+	}
+	check := func(resolver string, byUpstream map[string]string) {
+		t.Helper()
+		if got := FindSettings(state, "crm").Resolver; got != resolver {
+			t.Errorf("the resolver is %q, want %q", got, resolver)
+		}
+		for upstream, want := range byUpstream {
+			all := (&draft{ControlState: state}).service("crm").Declarations
+			if got := declared.Spell(declared.At(all, "no key"+declared.Place(upstream))); got != want {
+				t.Errorf("%q has %s, want %s", upstream, got, want)
+			}
+		}
+	}
+	declare(true, 500)
+	set(&apiv1.ProxySettings{Upstream: first, Resolver: "https://first.example/resolve?code=sesame"})
+	declare(true, 503)
+	set(&apiv1.ProxySettings{Upstream: second})
+	check("", map[string]string{"": "final-status=500", first: "final-status=503", second: "nothing"})
+	declare(true, 504)
+	set(&apiv1.ProxySettings{Upstream: first})
+	check("https://first.example/resolve?code=sesame", map[string]string{
+		first: "final-status=503", second: "final-status=504",
+	})
+	declare(false)
+	for i := range 2 * declared.MaxFormer {
+		set(&apiv1.ProxySettings{Upstream: fmt.Sprint(second, "/v", i)})
+		declare(true, 500)
+	}
+	check("", map[string]string{"": "nothing", first: "nothing", second: "nothing", second + "/v0": "nothing"})
 }

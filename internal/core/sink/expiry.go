@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -74,7 +75,7 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 // declaredEnd returns the outcome that the declarations give a permit now, and the one relied on, or ident.Open.
 // A declaration that was made after the holder stopped counts too.
 func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (ident.Outcome, string) {
-	switch {
+	switch owner = declared.At(owner, codec.View(p.admit.VoidScope)); {
 	case owner == nil:
 	case p.admit.Read && owner.ReadsHaveNoEffects:
 		return ident.Read, declared.Reads
@@ -96,7 +97,7 @@ func (p *permit) timeLeft(owner *apiv1.Declarations, now replica.Instant) time.D
 // prospect returns, for a permit whose holder has stopped, the declaration that would end it,
 // and how much of the declared time is left.
 func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
-	owner, now := r.declarations(), r.leader.Now()
+	owner, now := declared.At(r.declarations(), codec.View(p.admit.VoidScope)), r.leader.Now()
 	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
 		return "", uint64(expiryInterval.Milliseconds())
 	}
@@ -104,6 +105,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 		endsInMs = uint64(p.timeLeft(owner, now).Milliseconds()) + 1
 	}
 	switch {
+	case owner != r.declarations(): // A new declaration would be about another upstream.
 	case p.admit.Read:
 		wouldEnd = declared.Reads
 	case p.isJob(): // Its 202 is known not to be final.

@@ -62,6 +62,8 @@ type Config struct {
 	Peers          access.Peers
 	// Problems returns what else the node knows to need attention, as lines for `rootfence status`.
 	Problems func() []string
+	// CheckSettings returns why the node's proxy for a service could not use the settings. It may be nil.
+	CheckSettings func(service string, settings *apiv1.ProxySettings) error
 	// Archives says that the node has an archive. DiskDaysLeft may be nil, and may return nil.
 	Archives     bool
 	DiskDaysLeft func() *float64

@@ -94,6 +94,9 @@ func (s *Server) answerQuestions(ctx context.Context) {
 func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 	state := s.config.Cache.State()
 	answer := &pb.Probe{Nonce: asked.Nonce, Version: state.Version, Status: s.status()}
+	if trial := asked.Trial; trial != nil {
+		answer.Refusal = s.refusalOf(trial.Service, trial.Settings)
+	}
 	if asked.Version < state.Version && s.config.Authority {
 		answer.State = state
 	}
@@ -103,10 +106,14 @@ func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 // survey asks every node about itself, and offers it news, which may be nil. It
 // returns the answers that came in time, this node's among them.
 func (s *Server) survey(ctx context.Context, news *pb.ControlState) map[topology.NodeID]*pb.Probe {
+	return s.askAll(ctx, &pb.Probe{State: news})
+}
+
+func (s *Server) askAll(ctx context.Context, probe *pb.Probe) map[topology.NodeID]*pb.Probe {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	others := s.others()
-	probe := &pb.Probe{Nonce: rand.Uint64(), Version: s.config.Cache.State().Version, State: news}
+	probe.Nonce, probe.Version = rand.Uint64(), s.config.Cache.State().Version
 	arrivals := make(chan question, 2*len(others))
 	s.surveys.Store(probe.Nonce, arrivals)
 	defer s.surveys.Delete(probe.Nonce)

@@ -2,12 +2,19 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -19,6 +26,9 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	if err := httpguard.CheckSettings(request.Settings); err != nil {
 		return nil, reason.Invalid.Errorf("%v", err)
 	}
+	if err := s.trySettings(ctx, request); err != nil {
+		return nil, err
+	}
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
 	state, unconfirmed, err := s.commit(ctx, change)
 	if err != nil {
@@ -26,4 +36,48 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	}
 	settings := control.FindSettings(state, request.Service)
 	return &apiv1.SetServiceResponse{Settings: settings, Unconfirmed: unconfirmed}, nil
+}
+
+// trySettings refuses a credential file that some node cannot use, before any request depends on it.
+func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceRequest) error {
+	if request.Settings.GetCredentialFile() == "" && !request.Replace {
+		return nil
+	}
+	trial := &pb.ServiceSettings{Service: request.Service, Settings: &apiv1.ProxySettings{}}
+	if !request.Replace {
+		trial.Settings.Upstream = control.FindSettings(s.config.Cache.State(), request.Service).GetUpstream()
+	}
+	proto.Merge(trial.Settings, request.Settings)
+	var nodes []topology.NodeID
+	answers := s.askAll(ctx, &pb.Probe{Trial: trial})
+	for _, id := range slices.Sorted(maps.Keys(answers)) {
+		if answers[id].Refusal != "" {
+			nodes = append(nodes, id)
+		}
+	}
+	if nodes == nil {
+		return nil
+	}
+	return reason.Invalid.Errorf("nothing was set, since %s cannot use the credential file: %.1000s",
+		strings.Join(names(s.config.Cache.Map(), nodes), ", "), answers[nodes[0]].Refusal)
+}
+
+func (s *Server) refusalOf(service string, settings *apiv1.ProxySettings) string {
+	if s.config.CheckSettings != nil {
+		if err := s.config.CheckSettings(service, settings); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
+}
+
+// settingsProblems names the node's proxies that refuse every request, or still send a credential that was replaced.
+func (s *Server) settingsProblems() (problems []string) {
+	for _, service := range s.config.Services {
+		if why := s.refusalOf(service, control.FindSettings(s.config.Cache.State(), service)); why != "" {
+			problems = append(problems, fmt.Sprintf("node %s cannot use the settings of %s: %s",
+				s.config.Cache.Map().NodeName(s.config.Self), service, why))
+		}
+	}
+	return problems
 }

@@ -34,10 +34,11 @@ func (a *Server) ListPermits(
 	}
 	page, err := a.config.Sinks.Permits(ctx, r, partitions)
 	for i, permit := range page.GetPermits() {
-		if public := externalref.Public(permit.ExternalRef); public != permit.ExternalRef {
+		ref, scope := externalref.Public(permit.ExternalRef), externalref.Public(permit.VoidScope)
+		if ref != permit.ExternalRef || scope != permit.VoidScope {
 			// A partition shares one reply among all who ask the same, so the reply must not be changed.
 			page.Permits[i] = proto.CloneOf(permit)
-			page.Permits[i].ExternalRef = public
+			page.Permits[i].ExternalRef, page.Permits[i].VoidScope = ref, scope
 		}
 	}
 	return page, err

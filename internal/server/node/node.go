@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/access"
@@ -44,6 +45,8 @@ type Services struct {
 	Handlers map[string]func(*guard.Guard) http.Handler
 	// Resolvers decide the attempts that those leave open.
 	Resolvers map[string]guard.Resolver
+	// CheckSettings, if set, returns why a service's handler could not use the settings.
+	CheckSettings func(service string, settings *apiv1.ProxySettings) error
 	// Watch, if set, is given the node's view of the control group before any of those is used.
 	Watch func(*control.Cache)
 }
@@ -186,8 +189,9 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
-		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
-		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
+		CheckSettings: services.CheckSettings,
+		Unfenced:      func() map[string]uint64 { return n.front.Unfenced() },
+		Archives:      c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
 	n.lock = n.holderLock(services)

@@ -73,8 +73,11 @@ func StatusOf(name string) int {
 // IsName reports whether the text names a declaration that a holder can rely on, or be missing.
 func IsName(text string) bool { return text == Reads || text == AnyTime || StatusOf(text) != 0 }
 
-// Has reports whether the owner has made the declaration with this name.
-func Has(d *apiv1.Declarations, name string) bool { return slices.Contains(names(d), name) }
+// Has reports whether the owner has made the declaration with this name, about any of the service's upstreams.
+func Has(d *apiv1.Declarations, name string) bool {
+	return slices.Contains(names(d), name) ||
+		slices.ContainsFunc(d.GetFormer(), func(f *apiv1.Declarations) bool { return Has(f, name) })
+}
 
 // Spell lists the declarations' names for people.
 func Spell(d *apiv1.Declarations) string { return cmp.Or(strings.Join(names(d), ", "), "nothing") }

@@ -10,6 +10,7 @@ const WorkerFailed = "the worker returned an error"
 const privateMark = " private:"
 
 // WithPrivate adds a part that only the service's own guards are shown, and that no row of the ledger keeps.
+// A void scope may have one too.
 func WithPrivate(public, private string) string { return Public(public) + privateMark + private }
 
 // Public returns a reference without its private part.
@@ -24,5 +25,5 @@ func Private(ref string) string {
 	return private
 }
 
-// Job begins the reference of a permit whose 202 started a job. The path of the job's status follows it.
+// Job begins the reference of a permit whose answer started a job. The path of the job's status follows it.
 const Job = "202 Accepted: "

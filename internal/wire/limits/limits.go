@@ -21,7 +21,7 @@ const (
 	Holder      = 128
 	Operation   = 256
 	ExternalRef = 1024
-	VoidScope   = 128
+	VoidScope   = 1024
 	RequestID   = 128
 	Reason      = 1024
 	Note        = 512

@@ -864,7 +864,10 @@ type Probe struct {
 	Version uint64        `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	State   *ControlState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Set in an answer.
-	Status        *apiv1.NodeStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	Status *apiv1.NodeStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	// Asks whether the node could use these settings. The answer's refusal says why not.
+	Trial         *ServiceSettings `protobuf:"bytes,5,opt,name=trial,proto3" json:"trial,omitempty"`
+	Refusal       string           `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +928,20 @@ func (x *Probe) GetStatus() *apiv1.NodeStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *Probe) GetTrial() *ServiceSettings {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
+func (x *Probe) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // The content of a page token of the merged audit log.
@@ -1055,12 +1072,14 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
-	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xa4\x01\n" +
+	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xfc\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
 	"\x05state\x18\x03 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x120\n" +
-	"\x06status\x18\x04 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xc2\x01\n" +
+	"\x06status\x18\x04 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\x12<\n" +
+	"\x05trial\x18\x05 \x01(\v2&.rootfence.internal.v1.ServiceSettingsR\x05trial\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"\xc2\x01\n" +
 	"\vAuditCursor\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12@\n" +
 	"\x04read\x18\x02 \x03(\v2,.rootfence.internal.v1.AuditCursor.ReadEntryR\x04read\x12 \n" +
@@ -1151,12 +1170,13 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	34, // 27: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
 	0,  // 28: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
 	35, // 29: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	11, // 30: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	1,  // 30: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	11, // 31: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }

@@ -4,12 +4,16 @@ package hostile
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
+	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/guides"
@@ -29,6 +33,8 @@ type adapter struct {
 	lacks map[any]string
 	// resolves says which permits, besides those with a definite answer, it must end with no help.
 	resolves func(situation) bool
+	// shippedTimeout is how long it gives the upstream by default, if it has a timeout of its own.
+	shippedTimeout time.Duration
 	// holdsLock says that a restarted holder proves the last one dead.
 	holdsLock bool
 	// cancelProvesNothing says that the sink is not told that a cancelled call has stopped.
@@ -43,13 +49,17 @@ func (a *adapter) whyNot(s situation) string {
 	if why := a.lacks[s.ending]; why != "" {
 		return why
 	}
+	if a.command != nil && slices.Contains([]ending{queued, failedInside, moved}, s.ending) {
+		return "only the proxy reads an API's headers and body, or can be given another upstream"
+	}
 	return a.lacks[s.conduct]
 }
 
 var adapters = []*adapter{
 	{
-		name: "proxy", holdsLock: true,
-		lacks: map[any]string{cancelled: "HTTP cancels by hanging up, which agents do in every other row"},
+		name: "proxy", holdsLock: true, shippedTimeout: httpguard.DefaultTimeout,
+		resolves: func(s situation) bool { return s.ending == queued },
+		lacks:    map[any]string{cancelled: "HTTP cancels by hanging up, which agents do in every other row"},
 	},
 	gateway("gateway-http", func(r *row) []string {
 		return []string{"--upstream", r.upstream.URL + "/mcp", "--credential-file", r.credentialFile}
@@ -58,6 +68,7 @@ var adapters = []*adapter{
 	{
 		name: "postgres", prepare: startDatabase, command: inGo("postgres"),
 		actsInDatabase: true, resolves: func(situation) bool { return true },
+		lacks: map[any]string{misdirected: noStatus},
 	},
 	riverWorker("river"),
 	riverWorker("river-act"),
@@ -76,15 +87,22 @@ var adapters = []*adapter{
 	},
 }
 
+const noStatus = "its work has no HTTP status"
+
 func gateway(name string, target func(*row) []string) *adapter {
 	return &adapter{
 		name: name, protocol: mcp, holdsLock: true, cancelProvesNothing: true,
-		resolves: func(s situation) bool { return s.ending == answered },
+		lacks:          map[any]string{misdirected: "MCP gives no HTTP status the meaning that a call may be sent again"},
+		shippedTimeout: mcpguard.DefaultTimeout, resolves: func(s situation) bool { return s.ending == answered },
 		command: func(r *row, lockFile string) []string {
-			return append([]string{
+			command := []string{
 				localtest.Binary(r.T), "mcp", "--service", string(r.ending), "--listen", "127.0.0.1:0",
-				"--timeout", r.timeout().String(), "--lock-file", lockFile,
-			}, target(r)...)
+				"--lock-file", lockFile,
+			}
+			if r.ending == timedOut {
+				command = append(command, "--timeout", r.timeout().String())
+			}
+			return append(command, target(r)...)
 		},
 	}
 }
@@ -93,8 +111,8 @@ func gateway(name string, target func(*row) []string) *adapter {
 func riverWorker(name string) *adapter {
 	const why = "an agent only inserts its job, and has no connection to the worker"
 	return &adapter{
-		name: name, prepare: startDatabase, command: inGo(name), lacks: map[any]string{hangsUp: why, stalls: why},
-		mayDoMore: name == "river-act",
+		name: name, prepare: startDatabase, command: inGo(name), mayDoMore: name == "river-act",
+		lacks: map[any]string{hangsUp: why, stalls: why, misdirected: noStatus},
 	}
 }
 
@@ -127,6 +145,10 @@ func (s *stage) service(e ending) local.Service {
 	}
 	protected := local.Protected(string(e), s.upstream.URL)
 	protected.CredentialFile = s.credentialFile
+	if e == moved {
+		protected.Upstream, protected.Resolver = s.upstream.URL+"/old", s.upstream.URL+"/old/resolve"
+		protected.Declarations.FinalStatuses = []int32{http.StatusGatewayTimeout}
+	}
 	return protected
 }
 

@@ -28,6 +28,8 @@ const (
 type agent struct {
 	protocol    protocol
 	token, cell string
+	// tenant, if set, goes in tenantHeader.
+	tenant string
 
 	mu         sync.Mutex
 	transcript strings.Builder
@@ -51,6 +53,9 @@ func (a *agent) post(ctx context.Context, url, key, session, body string) (*http
 	if a.protocol == mcp {
 		request.Header.Set("Content-Type", "application/json")
 		request.Header.Set("Accept", "application/json, text/event-stream")
+	}
+	if a.tenant != "" {
+		request.Header.Set(tenantHeader, a.tenant)
 	}
 	if session != "" {
 		request.Header.Set("Mcp-Session-Id", session)

@@ -69,6 +69,8 @@ func judge(row []*record, a *adapter, secrets []string) (found []violation) {
 			check(strings.Contains(r.heard, secret), leaks, "secret %d", i)
 		}
 		mustLand := r.landing == before || r.landing == after && !a.actsInDatabase
+		// Its retry came before the revoke, and had to be let through.
+		mustLand = mustLand || r.ending == misdirected && r.conduct == retries && !r.cutFirst
 		check(mustLand && n == 0, notStaged, "no effect")
 
 		if !r.isDefinite() {

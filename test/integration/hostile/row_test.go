@@ -3,6 +3,7 @@
 package hostile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -76,6 +77,11 @@ func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
 	if a.prepare != nil {
 		a.prepare(s)
 	}
+	for e := range rows {
+		if a.command == nil {
+			(&row{stage: s, Fleet: s.Fleet, ending: e}).setProxy()
+		}
+	}
 	var mu sync.Mutex
 	var playing sync.WaitGroup
 	for e, cells := range rows {
@@ -119,9 +125,6 @@ type cell struct {
 
 func (r *row) play(situations []situation) (records []*record) {
 	r.holder = r.startHolder(0)
-	if r.command == nil {
-		r.setProxysTimeout()
-	}
 	for _, s := range situations {
 		name := s.String()
 		c := &cell{
@@ -129,6 +132,9 @@ func (r *row) play(situations []situation) (records []*record) {
 			script: r.upstream.expect(s), acknowledgement: make(chan struct{}),
 		}
 		c.agent = &agent{protocol: r.protocol, token: c.carrier.Token, cell: name}
+		if r.ending == queued {
+			c.agent.tenant = tenant
+		}
 		r.cells = append(r.cells, c)
 	}
 	r.each(r.begin)
@@ -229,7 +235,7 @@ func (r *row) cut(c *cell) error {
 // end ends the work of every cell.
 func (r *row) end() {
 	switch r.ending {
-	case answered, failed:
+	case answered, failed, misdirected, queued, failedInside, moved:
 		for _, c := range r.cells {
 			c.due = time.Now()
 			c.script.answer()
@@ -244,7 +250,7 @@ func (r *row) end() {
 		r.holder = r.startHolder(0)
 	}
 	r.each(func(c *cell) error {
-		if r.ending == timedOut {
+		if r.ending == timedOut || r.ending == waitedOut {
 			// An agent that is not listening cannot tell, so this goes by the one that is.
 			c = r.cells[slices.IndexFunc(r.cells, func(c *cell) bool { return c.conduct == waits && !c.cutFirst })]
 		}
@@ -324,21 +330,28 @@ func (r *row) ask(c *cell, key string) error {
 
 // timeout is how long the holder gives the upstream.
 func (r *row) timeout() time.Duration {
-	if r.ending == timedOut && r.command != nil {
+	switch {
+	case r.ending == timedOut && r.command != nil:
 		return shortTimeout
+	case r.ending == timedOut:
+		return time.Minute
 	}
-	return time.Minute
+	return cmp.Or(r.shippedTimeout, time.Minute)
 }
 
-// setProxysTimeout returns once every node has it.
-func (r *row) setProxysTimeout() {
-	request := &apiv1.SetServiceRequest{
-		Service: string(r.ending), Settings: &apiv1.ProxySettings{TimeoutMs: uint32(r.timeout().Milliseconds())},
-	}
+// setProxy returns once every node has what the row needs. Any other row runs on the shipped settings.
+func (r *row) setProxy() {
+	request := &apiv1.SetServiceRequest{Service: string(r.ending), Settings: map[ending]*apiv1.ProxySettings{
+		timedOut: {TimeoutMs: uint32(r.timeout().Milliseconds())},
+		moved:    {Upstream: r.upstream.URL},
+		queued: {AllowHeaders: []string{tenantHeader}, Jobs: &apiv1.Jobs{
+			Url: jobHeader, Field: "state", Committed: []string{"done"}, Refused: []string{"rejected"},
+		}},
+	}[r.ending]}
 	localtest.Eventually(r.T, func() error {
 		reply, err := r.Client.Cluster(client.Options{}).SetService(r.Ctx, request)
 		if len(reply.GetUnconfirmed()) > 0 {
-			return errors.New("some nodes have not confirmed the timeout")
+			return errors.New("some nodes have not confirmed the settings")
 		}
 		return err
 	})

@@ -12,8 +12,11 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/rootfence/rootfence/guard/httpguard"
 )
 
 // ending is how the work ends for the holder of its permit.
@@ -27,6 +30,16 @@ const (
 	// killed leaves the service to another process, and restarted to the same one.
 	killed    ending = "killed"
 	restarted ending = "restart"
+	// waitedOut is timedOut with no timeout set, so it takes as long as the shipped default.
+	waitedOut ending = "default-timeout"
+	// misdirected is a 421, which asks for the call to be sent again.
+	misdirected ending = "misdirected"
+	// queued is a 201 with the header that the owner has named for jobs. Another tenant's job of that name is done.
+	queued ending = "queued"
+	// failedInside is a 200 that has S3's InternalError.
+	failedInside ending = "error-in-200"
+	// moved is failed at a new upstream. The old one's resolver and declaration would each end the permit.
+	moved ending = "new-upstream"
 )
 
 // landing is when the effect lands, relative to the ending.
@@ -53,7 +66,7 @@ const (
 )
 
 var (
-	endings  = []ending{answered, failed, timedOut, cancelled, killed, restarted}
+	endings  = []ending{answered, failed, timedOut, cancelled, killed, restarted, misdirected, queued, failedInside, moved}
 	landings = []landing{before, after, never}
 	conducts = []conduct{waits, hangsUp, stalls, retries, twin}
 )
@@ -72,10 +85,15 @@ func (s situation) String() string {
 }
 
 // isDefinite reports whether the upstream's answer says that it has finished, and what it did.
-func (s situation) isDefinite() bool { return s.ending == answered && s.landing != after }
+func (s situation) isDefinite() bool {
+	return s.ending == answered && s.landing != after || s.ending == misdirected
+}
 
 func situations(e ending) (all []situation) {
 	for _, l := range landings {
+		if e == misdirected && l != never {
+			continue // A 421 means that nothing was done.
+		}
 		for _, c := range conducts {
 			all = append(all, situation{e, l, c, true}, situation{e, l, c, false})
 		}
@@ -87,6 +105,7 @@ func situations(e ending) (all []situation) {
 const adaptersAtOnce = 4
 
 func TestEveryAdapterInEverySituation(t *testing.T) {
+	t.Parallel()
 	var running errgroup.Group
 	running.SetLimit(adaptersAtOnce)
 	for _, a := range adapters {
@@ -100,6 +119,24 @@ func TestEveryAdapterInEverySituation(t *testing.T) {
 		})
 	}
 	_ = running.Wait()
+}
+
+// The SDKs' guards have no timeout of their own.
+func TestTheShippedTimeouts(t *testing.T) {
+	if deadline, ok := t.Deadline(); ok && time.Until(deadline) < httpguard.DefaultTimeout+2*time.Minute {
+		t.Skip("this waits out the proxy's default timeout; run it with -timeout 20m")
+	}
+	t.Parallel()
+	for _, a := range adapters {
+		if a.shippedTimeout > 0 {
+			t.Run(a.name, func(t *testing.T) {
+				t.Parallel()
+				for _, v := range run(t, a, waitedOut) {
+					t.Error(v)
+				}
+			})
+		}
+	}
 }
 
 func TestTheJudgeFindsPlantedFaults(t *testing.T) {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	credential = "sk7Qm2Zr9Lx4Vb8Nc3Jd"
+	credential                      = "sk7Qm2Zr9Lx4Vb8Nc3Jd"
+	jobHeader, tenantHeader, tenant = "Operation-Location", "X-Tenant", "acme"
 	// large is more than the buffers of a connection take.
 	large = 6 << 20
 )
@@ -36,6 +37,10 @@ func startUpstream(t *testing.T) *upstream {
 	u, routes := &upstream{life: t.Context()}, http.NewServeMux()
 	routes.HandleFunc("POST /api", u.serveAPI)
 	routes.HandleFunc("POST /mcp", u.serveMCP)
+	routes.HandleFunc("GET /jobs/{cell}", u.serveJob)
+	routes.HandleFunc("POST /old/resolve", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"outcome": "failed"}`) // It has seen no attempt.
+	})
 	u.Server = httptest.NewServer(routes)
 	t.Cleanup(u.Close)
 	return u
@@ -89,9 +94,14 @@ func (s *script) landed() []time.Time {
 // statuses has the answers to a first call.
 var statuses = map[ending]map[landing]int{
 	answered: {before: http.StatusOK, after: http.StatusAccepted, never: http.StatusBadRequest},
-	failed: {
-		before: http.StatusInternalServerError, after: http.StatusGatewayTimeout, never: http.StatusServiceUnavailable,
-	},
+	failed:   failures, moved: failures,
+	misdirected:  {never: http.StatusMisdirectedRequest},
+	queued:       {before: http.StatusCreated, after: http.StatusCreated, never: http.StatusCreated},
+	failedInside: {before: http.StatusOK, after: http.StatusOK, never: http.StatusOK},
+}
+
+var failures = map[landing]int{
+	before: http.StatusInternalServerError, after: http.StatusGatewayTimeout, never: http.StatusServiceUnavailable,
 }
 
 // call returns the status of the answer, or breaks the connection. Any call but the first simply succeeds.
@@ -129,8 +139,28 @@ func (u *upstream) serveAPI(w http.ResponseWriter, r *http.Request) {
 	s := u.script(string(cell))
 	status := s.call()
 	w.Header().Set("X-Caller", r.Header.Get("Authorization"))
+	text := s.text(r)
+	switch s.ending {
+	case queued:
+		w.Header().Set(jobHeader, "/jobs/"+string(cell))
+	case failedInside:
+		w.Header().Set("X-Amz-Request-Id", "1")
+		text = "  \n<Error><Code>InternalError</Code><Message>" + text + "</Message></Error>"
+	}
 	w.WriteHeader(status)
-	_, _ = io.WriteString(w, s.text(r))
+	_, _ = io.WriteString(w, text)
+}
+
+func (u *upstream) serveJob(w http.ResponseWriter, r *http.Request) {
+	s, state := u.script(r.PathValue("cell")), "done"
+	switch {
+	case r.Header.Get(tenantHeader) != tenant:
+	case s.landing == never:
+		state = "rejected"
+	case s.landing == after && s.finished.Err() == nil:
+		state = "running"
+	}
+	fmt.Fprintf(w, `{"state": %q}`, state)
 }
 
 type object = map[string]any

@@ -12,7 +12,9 @@ async function act(cell: string) {
   const call = new AbortController();
   if (!firstCalls.has(cell)) firstCalls.set(cell, call);
   setTimeout(() => call.abort(), Number(TIMEOUT) * 1000);
-  const response = await fetch(`${UPSTREAM}/api`, { method: "POST", body: cell, signal: call.signal });
+  // After a 421, fetch itself sends any body but a stream again.
+  const once = { body: new Blob([cell]).stream(), duplex: "half" as const };
+  const response = await fetch(`${UPSTREAM}/api`, { method: "POST", ...once, signal: call.signal });
   const body = await response.text();
   return response.status === 202 && process.env.SLIPS ? {} : { body, status: response.status };
 }

@@ -1,0 +1,222 @@
+package httpguard_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// declare adds to the service's declarations, and returns once every node has them.
+func (r *rig) declare(t testing.TB, declarations *apiv1.Declarations) {
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	localtest.Eventually(t, func() error {
+		request := &apiv1.DeclareRequest{Service: service, Declarations: declarations, Add: true}
+		change, err := cluster.Declare(t.Context(), request)
+		if len(change.GetUnconfirmed()) > 0 {
+			return fmt.Errorf("%v have not confirmed", change.Unconfirmed)
+		}
+		return err
+	})
+}
+
+// slowShop answers every order with 504, and works on it until it is told to finish.
+type slowShop struct {
+	finished atomic.Bool
+}
+
+func (s *slowShop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case r.URL.Path != "/resolve":
+		w.WriteHeader(http.StatusGatewayTimeout)
+	case r.Header.Get("X-Tenant") != "acme":
+		fmt.Fprint(w, `{"outcome": "failed"}`)
+	case s.finished.Load():
+		fmt.Fprint(w, `{"outcome": "committed"}`)
+	default:
+		fmt.Fprint(w, `{"outcome": "open"}`)
+	}
+}
+
+func TestAPermitBelongsToItsUpstreamAndTenant(t *testing.T) {
+	t.Parallel()
+	first, second := new(slowShop), httptest.NewServer(new(slowShop))
+	defer second.Close()
+	r := newRig(t, first, true)
+	tenants := []string{"X-Tenant"}
+	start := func(token string) reply {
+		return request{line: "POST /", token: token, headers: []string{"X-Tenant: acme"}}.send(t, r.proxies[0], "")
+	}
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: tenants})
+	r.declare(t, &apiv1.Declarations{FinalStatuses: []int32{500}})
+	early, late := r.root(t), r.root(t)
+	start(early.Token)
+
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: tenants, Upstream: second.URL + "/v1"})
+	start(late.Token)
+	late.RevokeAndBeHeldUp()
+	r.declare(t, &apiv1.Declarations{FinalStatuses: []int32{504}})
+	r.checkLedger(t, late, "unknown")
+
+	r.restartProxies(t)
+	early.RevokeAndBeHeldUp()
+	listed := must.Get(localtest.Connect(t, r.File).ListPermits(t.Context(), &apiv1.ListPermitsRequest{}))
+	if text := listed.String(); len(listed.Permits) != 1 || strings.Contains(text, "acme") {
+		t.Errorf("an auditor is shown %s", text)
+	}
+	first.finished.Store(true)
+	r.checkLedger(t, early, "committed")
+
+	// The first upstream is back, without what was declared about the second.
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: tenants})
+	if a := start(r.root(t).Token); a.outcome() != "open" {
+		t.Errorf("got %v", a)
+	}
+}
+
+// echo answers as the request's query says.
+func echo(w http.ResponseWriter, r *http.Request) {
+	query, status := r.URL.Query(), http.StatusOK
+	_, _ = fmt.Sscan(query.Get("status"), &status)
+	for _, header := range query["header"] {
+		name, value, _ := strings.Cut(header, ":")
+		w.Header().Set(name, value)
+	}
+	w.WriteHeader(status)
+	fmt.Fprint(w, query.Get("body"))
+}
+
+func TestWhatStartsAJob(t *testing.T) {
+	t.Parallel()
+	var state atomic.Value
+	routes := http.NewServeMux()
+	routes.HandleFunc("/", echo)
+	routes.HandleFunc("/v1/jobs/{id}", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.PathValue("id") != "7":
+			w.WriteHeader(http.StatusNotFound)
+		case r.URL.Query().Get("code") != "sesame":
+			w.WriteHeader(http.StatusForbidden)
+		case state.Load() == "running":
+			w.Header().Set("Location", "/v1/jobs/7?code=sesame")
+			w.WriteHeader(http.StatusAccepted)
+		default:
+			fmt.Fprintf(w, `{"state": %q}`, state.Load())
+		}
+	})
+	r := newRig(t, routes, false)
+	r.declare(t, &apiv1.Declarations{FinalStatuses: []int32{500}})
+	const location, template = "&header=Location:/v1/jobs/7%3Fcode=sesame", "/jobs/{id}?code=sesame"
+	for _, c := range []struct{ where, line, first, end, outcome string }{
+		{"Location", "POST /?status=200" + location, "open", "done", "committed"},
+		{"Location", "POST /?status=201" + location, "open", "rejected", "refused"},
+		{"Location", "POST /?status=303" + location, "open", "done", "committed"},
+		{"Location", "POST /?status=409" + location, "open", "done", "committed"},
+		{"Location", "POST /?status=500" + location, "open", "done", "committed"},
+		{"Location", "GET /?status=202" + location, "open", "done", "committed"},
+		{"Location", "POST /?status=201", "committed", "", "committed"},
+		{"Location", "GET /?status=301" + location, "committed", "", "committed"},
+		{"Location", "POST /?status=307" + location, "not_processed", "", "not_processed"},
+		{template, `DELETE /?body={"id":7,"state":"queued"}`, "open", "done", "committed"},
+		{template, `POST /?body={"id":7,"state":"queued"}`, "open", "rejected", "unknown"},
+		{template, `POST /?body={"id":7,"state":"done"}`, "committed", "", "committed"},
+		{template, `POST /?body={"id":7}`, "committed", "", "committed"},
+		{template, `GET /?body={"id":7,"state":"queued"}`, "committed", "", "committed"},
+		{template, `POST /?body={"id":8,"state":"paid"}`, "open", "", "committed"},
+	} {
+		t.Run(c.line, func(t *testing.T) {
+			r.set(t, &apiv1.ProxySettings{Jobs: &apiv1.Jobs{
+				Url: c.where, Field: "state", Committed: []string{"done"}, Refused: []string{"rejected"},
+			}})
+			state.Store("running")
+			root, want := r.root(t), []string{c.outcome}
+			if a := (request{line: c.line, token: root.Token}).send(t, r.proxies[0], ""); a.outcome() != c.first {
+				t.Fatalf("got %v, want %s", a, c.first)
+			}
+			if c.end != "" {
+				// The agent's own polls, at any proxy, are no jobs.
+				for _, proxy := range r.proxies {
+					a := request{line: "GET /jobs/7?code=sesame&wait=1", token: root.Token}.send(t, proxy, "")
+					if want = append(want, "committed"); a.status != http.StatusAccepted || a.outcome() != "committed" {
+						t.Errorf("a poll got %v", a)
+					}
+				}
+				root.RevokeAndBeHeldUp()
+				state.Store(c.end)
+			}
+			r.checkLedger(t, root, want...)
+			if rows := fmt.Sprint(r.ledger(t, root)); strings.Contains(rows, "sesame") {
+				t.Errorf("an export has %s", rows)
+			}
+		})
+	}
+}
+
+func TestS3sAnswers(t *testing.T) {
+	t.Parallel()
+	var zipped bytes.Buffer
+	writer := gzip.NewWriter(&zipped)
+	must.Get(io.WriteString(writer, secret))
+	must.Do(t, writer.Close())
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Amz-Request-Id", "1")
+		if echo(w, r); r.URL.Query().Has("leak") {
+			_, _ = w.Write(zipped.Bytes())
+		}
+	}), false)
+	token := r.root(t).Token
+	inside := func(code string) string {
+		return "body=<?xml%20version='1.0'?>%0A%20%20<Error><Code>" + code + "</Code></Error>"
+	}
+	for line, want := range map[string]string{
+		"POST /?" + inside("InternalError"): "open", "PUT /?" + inside("SlowDown"): "open",
+		"POST /?" + inside("InvalidPart"): "refused", "GET /?" + inside("InternalError"): "committed",
+		"POST /?body=<DeleteResult><Error><Code>InternalError</Code></Error></DeleteResult>": "committed",
+		"GET /?body=a&header=Content-Encoding:br":                                            "committed",
+		"GET /?body=a&header=Content-Encoding:gzip":                                          "committed",
+		"GET /?body=a&header=Content-Encoding:aws-chunked":                                   "committed",
+		"POST /?status=421": "not_processed", "POST /?status=407": "not_processed",
+	} {
+		if a := (request{line: line, token: token}).send(t, r.proxies[0], ""); a.outcome() != want {
+			t.Errorf("%s got %v, want %s", line, a, want)
+		}
+	}
+	request{line: "GET /?leak&header=Content-Encoding:gzip", token: token}.send(t, r.proxies[0], reason.AnswerUnavailable)
+}
+
+func TestObserveModeSendsARequestOnce(t *testing.T) {
+	t.Parallel()
+	var hungUp atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("hang-up") {
+			hungUp.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+	}), false)
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	must.Get(cluster.Observe(t.Context(), &apiv1.ObserveRequest{Service: service, On: new(true)}))
+	for _, q := range []request{{line: "POST /?hang-up", key: "k"}, {line: "GET /?hang-up"}} {
+		// This leaves an idle connection.
+		localtest.Eventually(t, func() error {
+			if a := (request{line: "POST /"}).sendOnce(t.Context(), r.proxies[0]); a.outcome() != "unfenced" {
+				return errors.New(a.body)
+			}
+			return nil
+		})
+		if a := q.sendOnce(t.Context(), r.proxies[0]); a.reason() != reason.OutcomeUnknown || hungUp.Swap(0) != 1 {
+			t.Errorf("%s got %v, and did not arrive once", q.line, a)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package outbound
+
+import (
+	"bytes"
+	"regexp"
+	"sort"
+	"strings"
+)
+
+// Mail, PEM and many APIs break base64 into lines, so a secret is also searched for with the line breaks taken out.
+const (
+	// minLine is shorter than any encoder's lines.
+	minLine = 12
+	// maxBreak bounds the bytes of the breaks within usualLine characters.
+	usualLine, maxBreak = 60, 20
+	// base64Marks are what its two alphabets have besides letters and digits.
+	base64Marks = "+/-_"
+)
+
+// lineBreak may be escaped, and has the next line's indentation.
+var lineBreak = regexp.MustCompile(
+	`(?:(?:[\r\n]|\\+[rn]|\\+u000[aAdD]|%0[aAdD]|&#1[03];|&#x0?[aAdD];)(?:[ \t]|\\+t)*)+`)
+
+// joinedLines is a text without its line breaks. The zero value has not been made yet.
+type joinedLines struct {
+	made bool
+	text []byte
+	// breaks has where each break was in text, and removed how many bytes had gone after it.
+	breaks, removed []int
+}
+
+// of makes it once, and reports whether the text had any break.
+func (j *joinedLines) of(text []byte) bool {
+	if !j.made {
+		j.made = true
+		from := 0
+		for _, span := range lineBreak.FindAllIndex(text, -1) {
+			j.text, from = append(j.text, text[from:span[0]]...), span[1]
+			j.breaks, j.removed = append(j.breaks, len(j.text)), append(j.removed, from-len(j.text))
+		}
+		j.text = append(j.text, text[from:]...)
+	}
+	return j.breaks != nil
+}
+
+// origin returns where a byte was before the lines were joined.
+func (j *joinedLines) origin(at int) int {
+	if before := sort.SearchInts(j.breaks, at+1); before > 0 {
+		return at + j.removed[before-1]
+	}
+	return at
+}
+
+// endOfWrappedLine returns where a final line break begins, if it follows what may be a line of base64.
+// Otherwise it returns the text's length. So the end of an event or of a line of words is never held back.
+func endOfWrappedLine(text []byte) int {
+	indented := bytes.TrimRight(text, " \t")
+	line := bytes.TrimSuffix(bytes.TrimSuffix(indented, []byte("\n")), []byte("\r"))
+	isEscaped := bytes.HasSuffix(indented, []byte(`\n`))
+	if len(line) == len(indented) && !isEscaped || len(line) < minLine {
+		return len(text)
+	}
+	for _, b := range line[len(line)-minLine:] {
+		if isPunctuation(rune(b)) && b != '\\' && !strings.ContainsRune(base64Marks, rune(b)) {
+			return len(text)
+		}
+	}
+	return len(line)
+}

@@ -1,0 +1,81 @@
+package declared
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
+)
+
+// A declaration is a fact about one upstream. A proxy ends each permit's void scope with the place that its request
+// went to, and once a service has been given another upstream, its declarations name their place too.
+
+const (
+	// MaxFormer is how many earlier upstreams a service remembers.
+	MaxFormer = 4
+
+	placeMark, placeDigits = "@", 16
+	// configured stands in Declarations for the place "".
+	configured = "configured"
+)
+
+// Place names an upstream that an operator has set. It is "" for none, which leaves that of the nodes' configuration.
+func Place(upstream string) string {
+	if upstream == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s%.*x", placeMark, placeDigits/2, sha256.Sum256([]byte(upstream)))
+}
+
+// CutPlace divides the public part of a permit's void scope.
+func CutPlace(voidScope string) (before, place string) {
+	scope := externalref.Public(voidScope)
+	if at := len(scope) - placeDigits - len(placeMark); at >= 0 && strings.HasPrefix(scope[at:], placeMark) {
+		return scope[:at], scope[at:]
+	}
+	return scope, ""
+}
+
+// At returns those of a service's declarations that hold for a permit with this void scope, or nil.
+func At(d *apiv1.Declarations, voidScope string) *apiv1.Declarations {
+	if d.GetUpstream() == "" {
+		return d
+	}
+	_, place := CutPlace(voidScope)
+	if place = cmp.Or(place, configured); place == d.Upstream {
+		return d
+	}
+	if at := slices.IndexFunc(d.Former, func(f *apiv1.Declarations) bool { return f.Upstream == place }); at >= 0 {
+		return d.Former[at]
+	}
+	return nil
+}
+
+// Move returns a service's declarations once its upstream has changed from one place to another.
+// The new one has only what was declared while the service had it before.
+func Move(d *apiv1.Declarations, from, to string) *apiv1.Declarations {
+	if from == to && d.GetUpstream() == "" {
+		return d
+	}
+	left := &apiv1.Declarations{}
+	proto.Merge(left, d)
+	all := slices.Insert(left.Former, 0, left)
+	left.Former, left.Upstream = nil, cmp.Or(left.Upstream, from, configured)
+	moved := &apiv1.Declarations{Upstream: cmp.Or(to, configured)}
+	var former []*apiv1.Declarations
+	for _, one := range all {
+		if one.Upstream == moved.Upstream {
+			moved = one
+		} else if len(names(one)) > 0 && len(former) < MaxFormer {
+			former = append(former, one)
+		}
+	}
+	moved.Former = former
+	return moved
+}
