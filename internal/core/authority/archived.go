@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -202,7 +203,11 @@ func (m *machine) bury(root ident.Root, record *pb.RootRecord) {
 	for _, named := range m.childrenOf(root, record) {
 		m.children.Delete(string(named.Key))
 	}
-	m.save(root, tombstoneOf(record))
+	tombstone := tombstoneOf(record)
+	if m.version >= topology.FourthVersion && root.Epoch() == 1 && m.newestEpoch(root.Name()) > 1 {
+		tombstone.Issuer = record.Issuer // For creatorOf.
+	}
+	m.save(root, tombstone)
 }
 
 // childrenOf returns what the root's carriers have in the table of children.

@@ -28,13 +28,23 @@ func (m *machine) mayUse(c caller, root ident.Root, record *pb.RootRecord) error
 	if m.version == topology.FirstVersion || c.GetRights().GetOperator() || actsFor(record.Issuer) {
 		return nil
 	}
-	first := ident.NewRoot(root.Name(), 1)
-	if err := m.checkHere(first, m.root(first)); err != nil || actsFor(m.root(first).Issuer) {
+	if creator, err := m.creatorOf(root); err != nil || actsFor(creator) {
 		return err
 	}
 	return reason.Forbidden.Errorf(
 		"root %q belongs to the key %q; use another root, or a key with the role %s or %s",
 		root.Name(), record.Issuer, access.IssuerFor(record.Issuer), access.Operator)
+}
+
+// creatorOf returns the key that created the first epoch. Its tombstone has that too, if it was made when the root
+// had later epochs, so that their renewals never wait for the archive.
+func (m *machine) creatorOf(root ident.Root) (string, error) {
+	first := ident.NewRoot(root.Name(), 1)
+	record := m.root(first)
+	if record.Issuer != "" {
+		return record.Issuer, nil
+	}
+	return "", m.checkHere(first, record)
 }
 
 // issuedBy reports that the key created the epoch, got its token, or rebound a carrier to it.

@@ -124,6 +124,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		record.Layouts = previous.Layouts
 		record.TtlMs = previous.TtlMs
 		record.ScopedKeys = previous.ScopedKeys
+		_, _ = m.creatorOf(root) // This recalls a tombstone that lacks the key, before a renewal needs it.
 	}
 	if m.version > topology.FirstVersion {
 		record.Version = uint32(m.version)
