@@ -23,7 +23,7 @@ const waitMs = 60_000
 func TestEachReleaseIsTakenOver(t *testing.T) {
 	t.Parallel()
 	// Of a root's three old rows, a certificate covers all fields only since version 2.
-	for release, partlyChecked := range map[string]uint64{"378a15c": 3, "0c5f1f9": 0} {
+	for release, partlyChecked := range map[string]uint64{"378a15c": 3, "0c5f1f9": 0, "6d30ab2": 0} {
 		for _, end := range []string{"stopped", "killed"} {
 			t.Run(release+"-"+end, func(t *testing.T) {
 				takeOver(t, "testdata/"+release+"-"+end+".tar.gz", partlyChecked)
@@ -280,7 +280,7 @@ func (s *site) finishSecondEpoch(root string, round upgrade.Round) {
 	reauthorize.Key = round.IssuerKey
 	spawned := s.do(upgrade.Spawn(upgrade.Text(s.do(reauthorize), "token"), "worker"))
 	worker := upgrade.Text(spawned, "carriers", 0, "token")
-	if must.Get(token.Parse(worker)).ScopedKeys {
+	if must.Get(token.Parse(worker)).ScopedKeys != must.Get(token.Parse(round.Returned)).ScopedKeys {
 		s.t.Errorf("a new epoch of %s has other upstream keys than the release sent", root)
 	}
 	s.pay(worker, "new", 1, 202)

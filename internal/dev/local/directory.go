@@ -122,7 +122,7 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 	} else {
 		plan, err = c.layOutByRelease(ctx, description)
 	}
-	if err == nil {
+	if err == nil && c.spec.Release == "" { // Another release's init has claimed it.
 		err = claimArchive()
 	}
 	if err != nil {

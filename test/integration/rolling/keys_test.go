@@ -20,16 +20,23 @@ import (
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
-	"github.com/rootfence/rootfence/token"
 )
 
+// secondRelease is the last whose roots had one upstream key for all services.
+const secondRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
+
 func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
+	t.Run("from the last release, one node at a time", func(t *testing.T) { keepsUpstreamKeys(t, lastRelease) })
+	t.Run("from version 2, all nodes at once", func(t *testing.T) { keepsUpstreamKeys(t, secondRelease) })
+}
+
+func keepsUpstreamKeys(t *testing.T, release string) {
 	var lastKey atomic.Value
 	api := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		lastKey.Store(r.Header.Get("Idempotency-Key"))
 	}))
 	defer api.Close()
-	f := fleet.Start(t, local.Spec{Release: buildLastRelease(t), Shards: 2, Services: []local.Service{
+	f := fleet.Start(t, local.Spec{Release: buildRelease(t, release), Shards: 2, Services: []local.Service{
 		local.Protected("eu", api.URL+"/eu"), local.Protected("us", api.URL+"/us"),
 	}})
 	spawn := func(parent string) (child *apiv1.SpawnedCarrier) {
@@ -68,19 +75,19 @@ func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 			t.Errorf("%s pays with the key %q, and the first payment had %q", who, got, want)
 		}
 	}
-	for _, node := range f.Cluster.File.Nodes {
-		f.Must(f.Cluster.Terminate(node.Name))
-		f.Must(f.Cluster.Upgrade(node.Name))
-		f.Must(f.Cluster.WaitReady(f.Ctx))
-		same("after the upgrade of "+node.Name+", a sibling", old[0].Token, first)
+	if nodes := slices.Concat(f.Nodes("authority"), f.Nodes("eu"), f.Nodes("us")); release == lastRelease {
+		for _, node := range nodes {
+			f.Must(f.Cluster.Upgrade(node))
+			f.Must(f.Cluster.WaitReady(f.Ctx))
+			same("after the upgrade of "+node+", a sibling", old[0].Token, first)
+		}
+	} else {
+		f.Each(f.Cluster.Terminate, nodes...)
+		f.Each(f.Cluster.Upgrade, nodes...)
 	}
-	var young *apiv1.SpawnedCarrier
-	var youngRoot string
-	f.Until("the version has risen", func() bool {
-		youngRoot = rand.Text()
-		young = f.Root(youngRoot, 1, "eu", "us")[0]
-		return must.Get(token.Parse(young.Token)).ScopedKeys
-	})
+	awaitNewVersion(f)
+	const youngRoot = "young"
+	young := f.Root(youngRoot, 1, "eu", "us")[0]
 	same("at the new version, a sibling", old[0].Token, first)
 	for i, want := range []reason.Reason{"", reason.InProgress} {
 		f.Until("twins of the old root are admitted one at a time", func() bool {

@@ -3,44 +3,55 @@
 package rolling
 
 import (
-	"strings"
+	"os"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 )
 
-// The authority's nodes are new, and a sink's old ones hold the version back.
-func TestSuspendingWaitsForTheVersion(t *testing.T) {
-	f := fleet.Start(t, local.Spec{Release: buildLastRelease(t), Shards: 1, Services: fleet.StandIns("payments")})
-	carrier := f.Root("old", 1, "payments")[0]
-	upgrade := func(nodes []string) {
-		for _, node := range nodes {
-			f.Must(f.Cluster.Upgrade(node))
-			f.Must(f.Cluster.WaitReady(f.Ctx))
-		}
-	}
-	upgrade(f.Nodes("authority"))
-	old := []*apiv1.RootEpoch{fleet.First("old")}
-	var errs [4]error
-	_, errs[0] = f.Client.Suspend(f.Ctx, &apiv1.SuspendRequest{Roots: old})
-	_, errs[1] = f.Client.CreateRoot(f.Ctx,
-		&apiv1.CreateRootRequest{Root: "new", Services: []string{"payments"}, TtlMs: 1})
-	_, errs[2] = f.Client.Revoke(f.Ctx, &apiv1.RevokeRequest{Labels: map[string]string{"user": "ada"}, Block: true})
-	_, errs[3] = f.Client.Finish(f.Ctx, &apiv1.FinishRequest{Token: carrier.Token})
-	for i, err := range errs {
-		if err == nil || !strings.Contains(err.Error(), "needs cluster version 3") {
-			t.Errorf("call %d got %v", i, err)
-		}
-	}
+func clusterVersion(f *fleet.Fleet) topology.Version {
+	health, err := f.Client.Cluster(client.Options{}).GetHealth(f.Ctx, &apiv1.GetHealthRequest{})
+	f.Must(err)
+	return topology.Version(health.ClusterVersion)
+}
 
-	upgrade(f.Nodes("payments"))
-	f.Until("a root of the last release is suspended", func() bool {
-		_, err := f.Client.Suspend(f.Ctx, &apiv1.SuspendRequest{Roots: old})
-		return err == nil
+func awaitNewVersion(f *fleet.Fleet) {
+	f.Until("the version has risen", func() bool { return clusterVersion(f) == topology.HighestVersion })
+	f.Must(f.Cluster.WaitReady(f.Ctx))
+}
+
+// A sink's old nodes hold the version back. The store is down throughout, which an upgrade must not wait for.
+func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) {
+	archive := t.TempDir()
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, lastRelease), Shards: 1, Services: fleet.StandIns("payments"), Archive: archive,
 	})
-	_, err := f.Client.Commit(f.Ctx, "payments", &apiv1.CommitRequest{Token: carrier.Token, Key: "k"})
-	f.Want(err, reason.Suspended)
+	var carriers []*apiv1.SpawnedCarrier
+	suspendOneMore := func(root string) {
+		carriers = append(carriers, f.Root(root, 1, "payments")[0])
+		f.Commit("payments", fleet.Effect(carriers[len(carriers)-1], "before"))
+		_, err := f.Client.Suspend(f.Ctx, &apiv1.SuspendRequest{Roots: []*apiv1.RootEpoch{fleet.First(root)}})
+		f.Must(err)
+		for _, carrier := range carriers {
+			_, err := f.Client.Commit(f.Ctx, "payments", fleet.Effect(carrier, "after"))
+			f.Want(err, reason.Suspended)
+		}
+	}
+	suspendOneMore("old")
+	f.Must(os.Rename(archive, archive+".away"))
+	for _, node := range append(f.Nodes("authority"), f.Nodes("payments")...) {
+		if version := clusterVersion(f); version != topology.HighestVersion-1 {
+			t.Fatalf("the cluster is at version %d, and %s is not upgraded", version, node)
+		}
+		f.Must(f.Cluster.Upgrade(node))
+		f.Must(f.Cluster.WaitReady(f.Ctx))
+		suspendOneMore(node)
+	}
+	awaitNewVersion(f)
+	suspendOneMore("new")
 }

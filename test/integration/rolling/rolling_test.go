@@ -14,8 +14,8 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
-// lastRelease is the commit that was released as version 2.
-const lastRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
+// lastRelease is the commit that was released as version 3.
+const lastRelease = "6d30ab2fda43c042e534d952045ce48b4ba59df7"
 
 func run(t *testing.T, dir string, argv ...string) {
 	t.Helper()
@@ -26,15 +26,15 @@ func run(t *testing.T, dir string, argv ...string) {
 	}
 }
 
-func buildLastRelease(t *testing.T) (program string) {
+func buildRelease(t *testing.T, commit string) (program string) {
 	t.Helper()
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease+"^{commit}").Run(); err != nil {
-		t.Fatalf("this test builds the last release from commit %s, and git does not have that here (%v); "+
-			"run it in a full clone, or run `git fetch --unshallow`", lastRelease, err)
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		t.Fatalf("this test builds a release from commit %s, and git does not have that here (%v); "+
+			"run it in a full clone, or run `git fetch --unshallow`", commit, err)
 	}
 	source := t.TempDir()
 	archive, program := filepath.Join(t.TempDir(), "source.tar"), filepath.Join(t.TempDir(), "rootfence")
-	run(t, "../../..", "git", "archive", "--output", archive, lastRelease)
+	run(t, "../../..", "git", "archive", "--output", archive, commit)
 	run(t, source, "tar", "-xf", archive)
 	run(t, source, "go", "build", "-trimpath", "-buildvcs=false", "-o", program, "./cmd/rootfence")
 	return program
@@ -42,7 +42,7 @@ func buildLastRelease(t *testing.T) (program string) {
 
 // Every kind of traffic and of revoke goes on before the upgrade, through it, and after the version has risen.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	old := buildLastRelease(t)
+	old := buildRelease(t, lastRelease)
 	for name, test := range map[string]struct {
 		seed    int64
 		options drill.Options
