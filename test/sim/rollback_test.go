@@ -23,6 +23,8 @@ func TestRollbackScripts(t *testing.T) {
 	runScriptsOn(t, plan, []script{
 		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
 		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
+		{"the store comes back, and garbles what it reads", three, newestBatchIsUnreadable},
+		{"an operator vouches for old disks", three, wrongVouch},
 		{"a partition is rolled back while the store is down", three, partitionIsRolledBack},
 		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
 		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
@@ -74,28 +76,57 @@ func (w *world) keepPaying(carrier *history.Carrier) {
 	}
 }
 
-// The nodes must stop, and a client that reaches them must get nothing, also before the store is back.
+var everyNode = nodes(1, 2, 3, 4, 5, 6, 7)
+
+// afterALostRevoke rolls every disk back to before a carrier's revoke. By the story's end, its shard must have stopped.
+func (w *world) afterALostRevoke(storeIsDown bool, story func(*history.Carrier)) {
+	root, carrier := w.agent()
+	w.sleep(time.Second)
+	old := w.restartAll(everyNode, nil)
+	w.archive(root)
+	w.storeIsDown(storeIsDown)
+	w.onOldDisks(everyNode, old, func() {
+		if story(carrier); !w.refusals[6] {
+			history.Violate(history.P1, "the shard of %s serves from a disk that lacks its revoke", root)
+		}
+	})
+}
+
+// A client that reaches the nodes must get nothing, also before the store is back.
 func everyDiskIsRolledBack(storeIsDown bool) func(*world) {
 	return func(w *world) {
-		root, carrier := w.agent()
-		w.sleep(time.Second)
-		all := nodes(1, 2, 3, 4, 5, 6, 7)
-		old := w.restartAll(all, nil)
-		w.archive(root)
-		w.storeIsDown(storeIsDown)
-		w.onOldDisks(all, old, func() {
+		w.afterALostRevoke(storeIsDown, func(carrier *history.Carrier) {
 			if storeIsDown {
 				w.keepPaying(carrier)
 				w.storeIsDown(false)
 				w.sleep(6 * time.Second)
-				w.restartAll(all, nil)
+				w.restartAll(everyNode, nil)
 			}
 			w.keepPaying(carrier)
-			if !w.refusals[6] {
-				history.Violate(history.P1, "the shard of %s serves from a disk that lacks its revoke", root)
-			}
 		})
 	}
+}
+
+// The old disks have had the time to seal as many batches as they have lost.
+func newestBatchIsUnreadable(w *world) {
+	w.afterALostRevoke(true, func(carrier *history.Carrier) {
+		w.sleep(time.Minute)
+		w.objects.fault = "damaged"
+		w.keepPaying(carrier)
+		w.storeIsDown(false)
+		w.sleep(time.Second)
+	})
+}
+
+// Its next upload shows the shard what it has lost.
+func wrongVouch(w *world) {
+	w.afterALostRevoke(true, func(*history.Carrier) {
+		w.sleep(time.Second)
+		_ = w.node(6).process.Vouch(w.layout.Shards[0].ID) // If it refuses, the store stops the node all the same.
+		w.sleep(time.Second)
+		w.storeIsDown(false)
+		w.sleep(7 * time.Second)
+	})
 }
 
 // It has forgotten rows, so its word for a fence is worthless. The newest disks must still get that fence.

@@ -59,6 +59,8 @@ type Config struct {
 	SweepBytes uint64
 	// Go runs a job that may wait for the store, beside the groups.
 	Go func(job func())
+	// Together runs n parts of such a job at once, and waits for them. Without it they take turns.
+	Together func(n int, do func(i int))
 	// Stop ends the node, because its history is not the archive's.
 	Stop func(error)
 }

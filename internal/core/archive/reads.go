@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -19,7 +21,7 @@ const (
 	// A leader has up to maxRunningReads at the store, and maxWaitingReads in all.
 	maxRunningReads = 32
 	maxWaitingReads = 8192
-	// cachedBytes bounds the items that a leader keeps. It keeps up to twice as much.
+	// cachedBytes bounds the items that a leader keeps. It keeps up to twice as much, and two items more.
 	cachedBytes = 4 << 20
 )
 
@@ -51,56 +53,83 @@ type reads struct {
 	// waiting is oldest first, and its first started have been begun. It also has some that are answered.
 	waiting          []*read
 	started, running int
-	// byDigest has those that wait for each item that is being read.
-	byDigest map[string][]func([]byte, error)
-	// The cache has two generations, by digest.
+	// byKey has those that wait for each item that is being read.
+	byKey map[string][]*read
+	// The cache has two generations, by key.
 	recent, older map[string][]byte
 	recentBytes   int
 }
 
 type read struct {
 	until replica.Instant
-	work  func(Folder) error
+	key   string
+	work  func(Folder) ([]byte, error)
 	// done is nil once it has been called.
-	done func(error)
+	done func([]byte, error)
 }
 
-func (r *read) answer(err error) {
+func (r *read) answer(item []byte, err error) {
 	if done := r.done; done != nil {
 		r.done = nil
-		done(err)
+		done(item, err)
 	}
 }
 
-// Run does work that reads the archive, off the group's goroutine, and calls done once. After an error, which has
-// a reason, the work may still be running, so its results must be left alone. Done may run before Run returns.
-func (w *Worker) Run(work func(Folder) error, done func(error)) {
-	switch {
+// Fetch does work that reads the archive, off the group's goroutine, and calls done once, perhaps before it returns.
+// An error has a reason. The key must determine the item, which must not be changed.
+//
+// Callers with one key share a read, and a cache. A read goes on when its callers have given up, so however slow
+// the store is, one who asks again gets the item in the end.
+func (w *Worker) Fetch(key string, work func(Folder) ([]byte, error), done func(item []byte, err error)) {
+	switch item, cached := w.reads.cached(key); {
+	case cached:
+		done(item, nil)
 	case w.config == nil:
-		done(unavailable(errNoArchive))
+		done(nil, unavailable(errNoArchive))
 	case len(w.reads.waiting) >= maxWaitingReads:
-		done(errBusy)
+		done(nil, errBusy)
 	default:
-		w.reads.waiting = append(w.reads.waiting, &read{w.host.Leader.Now() + readPatience, work, done})
+		w.reads.waiting = append(w.reads.waiting, &read{w.host.Leader.Now() + readPatience, key, work, done})
 		w.startReads()
 	}
 }
 
 func (w *Worker) startReads() {
-	rs, folder := &w.reads, w.folder
-	for ; rs.started < len(rs.waiting) && rs.running < maxRunningReads; rs.started++ {
+	for rs := &w.reads; rs.started < len(rs.waiting) && rs.running < maxRunningReads; {
 		r := rs.waiting[rs.started]
-		rs.running++
-		var err error
-		w.start(readPoll, func() { err = r.work(folder) }, func() {
-			rs.running--
-			if err != nil {
-				err = unavailable(err)
-			}
-			r.answer(err)
-			w.startReads()
-		})
+		rs.started++
+		if item, cached := rs.cached(r.key); cached {
+			r.answer(item, nil)
+		} else if sharing := rs.byKey[r.key]; sharing != nil {
+			rs.byKey[r.key] = append(sharing, r)
+		} else {
+			w.startRead(r)
+		}
 	}
+}
+
+func (w *Worker) startRead(r *read) {
+	rs, folder := &w.reads, w.folder
+	if rs.byKey == nil {
+		rs.byKey = map[string][]*read{}
+	}
+	rs.byKey[r.key] = []*read{r}
+	rs.running++
+	var item []byte
+	var err error
+	w.start(readPoll, func() { item, err = r.work(folder) }, func() {
+		sharing := rs.byKey[r.key]
+		delete(rs.byKey, r.key)
+		if rs.running--; err != nil {
+			item, err = nil, unavailable(err)
+		} else {
+			rs.remember(r.key, item)
+		}
+		for _, r := range sharing {
+			r.answer(item, err)
+		}
+		w.startReads()
+	})
 }
 
 // expireReads answers those that have waited too long, and returns when the next one has.
@@ -111,58 +140,60 @@ func (w *Worker) expireReads(now replica.Instant) replica.Instant {
 			return first.until
 		}
 		rs.waiting[0], rs.waiting, rs.started = nil, rs.waiting[1:], max(rs.started-1, 0)
-		first.answer(unavailable(errSlow))
+		if sharing := rs.byKey[first.key]; len(sharing) > 1 && sharing[0].done == nil {
+			rs.byKey[first.key] = sharing[1:]
+		}
+		first.answer(nil, unavailable(errSlow))
 	}
 	return replica.Never
 }
 
-// Read is Run for one item, which must not be changed. Callers who want the same item share a read, and a cache.
+// Read is Fetch for an item of a pack.
 func (w *Worker) Read(at *pb.Location, done func(item []byte, err error)) {
-	rs, digest := &w.reads, string(at.Digest)
-	for _, cache := range []map[string][]byte{rs.recent, rs.older} {
-		if item, cached := cache[digest]; cached {
-			done(item, nil)
+	w.Fetch(string(at.Digest), func(f Folder) ([]byte, error) { return f.Read(at) }, done)
+}
+
+// ReadMessage is Read for an item that is a message.
+func (w *Worker) ReadMessage(at *pb.Location, into proto.Message, done func(error)) {
+	w.Read(at, func(item []byte, err error) {
+		if err != nil {
+			done(err)
 			return
 		}
-	}
-	if rs.byDigest == nil {
-		rs.byDigest = map[string][]func([]byte, error){}
-	}
-	others := len(rs.byDigest[digest])
-	if others >= maxWaitingReads {
-		done(nil, errBusy)
-		return
-	}
-	if rs.byDigest[digest] = append(rs.byDigest[digest], done); others > 0 {
-		return
-	}
-	var fetched []byte
-	w.Run(func(f Folder) (err error) {
-		fetched, err = f.Read(at)
-		return err
-	}, func(err error) {
-		var item []byte
-		if err == nil {
-			item = fetched
-			rs.remember(digest, item)
-		}
-		waiting := rs.byDigest[digest]
-		delete(rs.byDigest, digest)
-		for _, done := range waiting {
-			done(item, err)
-		}
+		w.host.Leader.Offload(replica.Normal, func() {
+			if err = proto.Unmarshal(item, into); err != nil {
+				err = unavailable(ErrDamaged)
+			}
+		}, func() { done(err) })
 	})
 }
 
-func (rs *reads) remember(digest string, item []byte) {
-	const overhead = 128
-	if len(item) > cachedBytes {
-		return
+// Together is for a Fetch's work. It does n things at once, and returns their errors.
+func (w *Worker) Together(n int, do func(i int) error) error {
+	failures := make([]error, n)
+	if together := w.config.Together; together != nil {
+		together(n, func(i int) { failures[i] = do(i) })
+	} else {
+		for i := range n {
+			failures[i] = do(i)
+		}
 	}
+	return errors.Join(failures...)
+}
+
+func (rs *reads) cached(key string) (item []byte, found bool) {
+	if item, found = rs.recent[key]; !found {
+		item, found = rs.older[key]
+	}
+	return item, found
+}
+
+func (rs *reads) remember(key string, item []byte) {
+	const overhead = 128
 	if rs.recent == nil || rs.recentBytes > cachedBytes {
 		rs.older, rs.recent, rs.recentBytes = rs.recent, map[string][]byte{}, 0
 	}
-	rs.recent[digest], rs.recentBytes = item, rs.recentBytes+overhead+len(item)
+	rs.recent[key], rs.recentBytes = item, rs.recentBytes+overhead+len(item)
 }
 
 // FindRows is Read for an extent's rows of one carrier and key. They include the key's failures and amendment.

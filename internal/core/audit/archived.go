@@ -84,7 +84,7 @@ func (l *Log) Read(from *archive.Worker, request *pb.ListAudit, reply replica.An
 		panic(&store.ReadError{Err: err})
 	}
 	l.counts.Trim()
-	from.Run(func(f archive.Folder) error { return f.ReadMessage(at, block) }, func(err error) {
+	from.ReadMessage(at, block, func(err error) {
 		if err != nil {
 			reply(nil, err)
 			return

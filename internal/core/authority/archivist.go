@@ -141,6 +141,10 @@ func ReadEpoch(f archive.Folder, at *pb.Location) (*pb.ArchivedEpoch, error) {
 	if err := f.ReadMessage(at, epoch); err != nil {
 		return nil, err
 	}
+	return completeEpoch(epoch)
+}
+
+func completeEpoch(epoch *pb.ArchivedEpoch) (*pb.ArchivedEpoch, error) {
 	if epoch.Record == nil || epoch.Detail.GetRoot() == nil || !archive.IsRoot(epoch.Root) {
 		return nil, archive.ErrDamaged
 	}
@@ -150,16 +154,12 @@ func ReadEpoch(f archive.Folder, at *pb.Location) (*pb.ArchivedEpoch, error) {
 
 // read calls done with an epoch that has left the shard.
 func (a *archivist) read(record *pb.RootRecord, done func(*pb.ArchivedEpoch, error)) {
-	var epoch *pb.ArchivedEpoch
-	at := record.Archive
-	a.Run(func(f archive.Folder) (err error) {
-		epoch, err = ReadEpoch(f, at)
-		return err
-	}, func(err error) {
+	epoch := &pb.ArchivedEpoch{}
+	a.ReadMessage(record.Archive, epoch, func(err error) {
 		if err != nil {
 			done(nil, err)
 		} else {
-			done(epoch, nil)
+			done(completeEpoch(epoch))
 		}
 	})
 }

@@ -17,7 +17,7 @@ const (
 	// detailReads is how many archived epochs one call reads at a time.
 	detailReads = 16
 	// maxRestoredReads bounds the work for one page of a lost epoch, whose rows are scattered over a stream.
-	maxRestoredReads = 64
+	maxRestoredReads = 16
 )
 
 // completeStates replaces each brief state with the whole one, from the archive.

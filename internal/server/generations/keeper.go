@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
@@ -45,7 +46,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	k.groups = &archive.Config{
 		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust,
 		Signers: map[string]certificate.Signer{},
-		Go:      func(job func()) { go job() }, Stop: k.stop,
+		Go:      func(job func()) { go job() }, Together: together, Stop: k.stop,
 	}
 	for owner := range c.Keys.Signing {
 		signers, active := c.Keys.Signers(owner)
@@ -58,6 +59,14 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	default:
 		return k, nil
 	}
+}
+
+func together(n int, do func(i int)) {
+	var parts sync.WaitGroup
+	for i := range n {
+		parts.Go(func() { do(i) })
+	}
+	parts.Wait()
 }
 
 // survey stops the node if the store says in time that the archive is not its own.
