@@ -54,7 +54,8 @@ func (c *Client) Spawn(ctx context.Context, request *apiv1.SpawnRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	return spawned(g.await(spawn))
+	answer, err := g.await(spawn)
+	return spawned(answer, err, firstScoped(request))
 }
 
 // SpawnFunc is Spawn with a callback, under the rules of CommitFunc.
@@ -63,7 +64,8 @@ func (c *Client) SpawnFunc(
 ) {
 	g, spawn, err := c.spawnCall(ctx, request)
 	if err == nil {
-		spawn.options, spawn.done = options, func(answer any, err error) { done(spawned(answer, err)) }
+		scoped := firstScoped(request)
+		spawn.options, spawn.done = options, func(answer any, err error) { done(spawned(answer, err, scoped)) }
 		err = g.submit(spawn)
 	}
 	if err != nil {
@@ -71,7 +73,10 @@ func (c *Client) SpawnFunc(
 	}
 }
 
-func spawned(answer any, err error) (*apiv1.SpawnResponse, error) {
+func spawned(answer any, err error, scoped int) (*apiv1.SpawnResponse, error) {
+	if err == nil {
+		err = checkScoped(answer.(*apiv1.SpawnAnswer).Carriers, scoped)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -175,6 +175,7 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
 		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
 		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope, Exclusive: request.Exclusive,
+		Call: request.Call,
 	})
 	if err != nil {
 		return nil, err

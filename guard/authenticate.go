@@ -18,7 +18,11 @@ func (g *Guard) Authenticate(ctx context.Context, text string) error {
 		return err
 	}
 	// A sink verifies the token first, and then refuses an admission that has no digest.
-	_, err = g.sink.Admit(ctx, &apiv1.AdmitRequest{Token: text, Key: "authenticate"})
+	request := &apiv1.AdmitRequest{Token: text, Key: "authenticate"}
+	if parsed.Caveats != "" {
+		request.Call = token.NoCall
+	}
+	_, err = g.sink.Admit(ctx, request)
 	switch reason.Of(err) {
 	case reason.Invalid:
 		identifyCaller(ctx, parsed.Carrier)

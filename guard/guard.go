@@ -67,6 +67,8 @@ type Effect struct {
 	Payload []byte
 	// Operation is an optional label for the ledger, such as "POST /charges".
 	Operation string
+	// Call is what a carrier's scope is checked against: "METHOD /path" or "tool:NAME". By default it is Operation.
+	Call string
 	// PayloadDigest, if set, is the SHA-256 of a payload that is too large to hold. Payload is then not digested.
 	PayloadDigest []byte
 	// Voidable says that the service's Resolver can decide the attempt, even while this process is paused.
@@ -127,6 +129,9 @@ func (t *task) prepare(effect Effect, upstream Upstream, sink permitSink) error 
 		return err
 	}
 	effect.PayloadDigest = effect.digest()
+	if parsed.Caveats == "" {
+		effect.Call = "" // Nodes before the fourth version may refuse the field.
+	}
 	*t = task{effect: effect.For(upstream), carrier: parsed.Carrier, upstream: upstream, sink: sink}
 	t.keyScope = scopeFor(parsed, &t.effect)
 	return nil
@@ -137,6 +142,7 @@ func (t *task) admission(lock *Lock) *apiv1.AdmitRequest {
 	return &apiv1.AdmitRequest{
 		Token: e.Token, Key: e.Key, PayloadDigest: e.PayloadDigest, Holder: lock.newHolder(t.keyScope),
 		Operation: e.Operation, Voidable: e.Voidable, Read: e.Read, VoidScope: e.VoidScope, Exclusive: !e.Distinct,
+		Call: e.Call,
 	}
 }
 

@@ -87,10 +87,11 @@ func (k *Keyring) appendMAC(b []byte, s *signer, audience string, layout ident.L
 	return b
 }
 
-// Birth is what a token says of its carrier's birth root.
+// Birth is what a token says of its carrier's birth root, and the limits that the carrier was born with.
 type Birth struct {
 	Layouts    ident.Layouts
 	ScopedKeys bool
+	Caveats    Caveats
 }
 
 // Mint is MintIn with the zero Birth.
@@ -106,6 +107,7 @@ func (k *Keyring) MintIn(birth Birth, carrier ident.Carrier, services []string) 
 	}
 	s := k.signer(Claims{
 		Cluster: k.Cluster, Generation: k.Generation, KeyID: k.Active, Carrier: carrier, ScopedKeys: birth.ScopedKeys,
+		Caveats: birth.Caveats,
 	})
 	defer k.signers.Put(s)
 	size := len(Prefix) + encoding.EncodedLen(len(s.claims)) + len(Authority) + (1+len(services))*(2+macChars) +
@@ -122,17 +124,11 @@ func (k *Keyring) MintIn(birth Birth, carrier ident.Carrier, services []string) 
 }
 
 // Verify checks that the token was minted by this cluster for every one of the audiences.
-// Its error is UNAUTHENTICATED, or FORBIDDEN for an audience that the token lacks, or CheckKey's.
+// Its error is UNAUTHENTICATED, or FORBIDDEN for an audience that the token lacks or an unknown caveat,
+// or CheckKey's. Whoever admits a call must also ask the Caveats.
 func (k *Keyring) Verify(t Token, audiences ...string) error {
-	if t.Cluster != k.Cluster || t.Generation != k.Generation {
-		return reason.Unauthenticated.Errorf(
-			"the token is from cluster %x, generation %d, and this is %x, generation %d; send it to its own cluster",
-			t.Cluster, t.Generation, k.Cluster, k.Generation)
-	}
-	if k.CheckKey != nil {
-		if err := k.CheckKey(t.KeyID); err != nil {
-			return err
-		}
+	if err := k.checkClaims(t.Claims); err != nil {
+		return err
 	}
 	s := k.signer(t.Claims)
 	defer k.signers.Put(s)
@@ -151,4 +147,21 @@ func (k *Keyring) Verify(t Token, audiences ...string) error {
 		}
 	}
 	return nil
+}
+
+func (k *Keyring) checkClaims(c Claims) error {
+	if c.Cluster != k.Cluster || c.Generation != k.Generation {
+		return reason.Unauthenticated.Errorf(
+			"the token is from cluster %x, generation %d, and this is %x, generation %d; send it to its own cluster",
+			c.Cluster, c.Generation, k.Cluster, k.Generation)
+	}
+	if k.CheckKey != nil {
+		if err := k.CheckKey(c.KeyID); err != nil {
+			return err
+		}
+	}
+	if c.Caveats == "" {
+		return nil
+	}
+	return c.Caveats.checkKnown()
 }

@@ -59,6 +59,8 @@ type Claims struct {
 	// ScopedKeys says that the id of the carrier's birth root was first created at cluster version 3 or later.
 	// It decides how a guard derives upstream keys. In binary it is the top bit of Generation.
 	ScopedKeys bool
+	// Caveats is empty unless the carrier has a scope. A program that knows nothing of them finds the token damaged.
+	Caveats Caveats
 }
 
 func (c Claims) append(b []byte) []byte {
@@ -66,7 +68,29 @@ func (c Claims) append(b []byte) []byte {
 		c.Generation |= scopedKeys
 	}
 	b = binary.BigEndian.AppendUint16(append(b, c.Cluster[:]...), c.Generation)
-	return c.Carrier.AppendKey(binary.BigEndian.AppendUint16(b, c.KeyID))
+	return append(c.Carrier.AppendKey(binary.BigEndian.AppendUint16(b, c.KeyID)), c.Caveats...)
+}
+
+// decode reports whether the text is well-formed claims.
+func (c *Claims) decode(encoded string) bool {
+	var onStack [claimsBytes]byte
+	b := onStack[:]
+	if size := encoding.DecodedLen(len(encoded)); size > len(b) {
+		b = make([]byte, size)
+	}
+	n, err := encoding.Decode(b, codec.BytesOf(encoded))
+	if err != nil || n < headerBytes {
+		return false
+	}
+	c.Cluster = [8]byte(b[:8])
+	c.Generation, c.KeyID = binary.BigEndian.Uint16(b[8:]), binary.BigEndian.Uint16(b[10:])
+	c.Generation, c.ScopedKeys = c.Generation&^scopedKeys, c.Generation&scopedKeys != 0
+	end := min(headerBytes+ident.RootLen(b[headerBytes:n])+4, n)
+	c.Carrier = ident.CarrierFromKey(b[headerBytes:end])
+	if end < n {
+		c.Caveats = Caveats(b[end:n])
+	}
+	return c.Carrier.Birth != "" && (end == n || c.Caveats.isWellFormed())
 }
 
 // Token is a well-formed token. Nothing in it is verified.
@@ -92,21 +116,8 @@ func Parse(text string) (Token, error) {
 	if dot < 0 || text[len(body):] != string(appendChecksum(trailer[:0], body)) {
 		return Token{}, errDamaged
 	}
-	var buf [claimsBytes]byte
-	encoded := body[len(Prefix):dot]
-	if encoding.DecodedLen(len(encoded)) > len(buf) {
-		return Token{}, errDamaged
-	}
-	n, err := encoding.Decode(buf[:], codec.BytesOf(encoded))
-	if err != nil || n < headerBytes {
-		return Token{}, errDamaged
-	}
 	t := Token{head: body[:dot], macs: body[dot:]}
-	t.Cluster = [8]byte(buf[:8])
-	t.Generation, t.KeyID = binary.BigEndian.Uint16(buf[8:]), binary.BigEndian.Uint16(buf[10:])
-	t.Generation, t.ScopedKeys = t.Generation&^scopedKeys, t.Generation&scopedKeys != 0
-	t.Carrier = ident.CarrierFromKey(buf[headerBytes:n])
-	if t.Carrier.Birth == "" {
+	if !t.decode(body[len(Prefix):dot]) {
 		return Token{}, errDamaged
 	}
 	return t, nil

@@ -211,7 +211,10 @@ type CarrierSpec struct {
 	// "task", "job", "callback", "reservation" or "call".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// A subset of the parent's, and not empty.
-	Services      []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	Services []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	// The only calls that the carrier's token and its descendants' may make, such as "POST /v1/mail/*" or
+	// "tool:read_*". They must lie within the parent's scope, which is the default.
+	Allow         []string `protobuf:"bytes,320,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +266,13 @@ func (x *CarrierSpec) GetKind() string {
 func (x *CarrierSpec) GetServices() []string {
 	if x != nil {
 		return x.Services
+	}
+	return nil
+}
+
+func (x *CarrierSpec) GetAllow() []string {
+	if x != nil {
+		return x.Allow
 	}
 	return nil
 }
@@ -2162,11 +2172,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\tRootGrant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"Q\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"h\n" +
 	"\vCarrierSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
-	"\bservices\x18\x03 \x03(\tR\bservices\"[\n" +
+	"\bservices\x18\x03 \x03(\tR\bservices\x12\x15\n" +
+	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"[\n" +
 	"\fSpawnRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x125\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bcarriers\"6\n" +

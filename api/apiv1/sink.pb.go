@@ -153,7 +153,9 @@ type AdmitRequest struct {
 	VoidScope string `protobuf:"bytes,9,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
 	// The upstream gets one idempotency key for every carrier of the birth root's id that has this key and payload.
 	// So refuse with IN_PROGRESS while another exclusive attempt of theirs is open and has no answer.
-	Exclusive     bool `protobuf:"varint,30,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Exclusive bool `protobuf:"varint,30,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// What a token's scope is checked against, if that is not the operation: "METHOD /path" or "tool:NAME".
+	Call          string `protobuf:"bytes,320,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *AdmitRequest) GetExclusive() bool {
 		return x.Exclusive
 	}
 	return false
+}
+
+func (x *AdmitRequest) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
 }
 
 // Either a permit and its attempt id, or a receipt.
@@ -586,6 +595,94 @@ func (x *SettleResponse) GetReceipt() *commonv1.Receipt {
 	return nil
 }
 
+type OpenTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sealed        string                 `protobuf:"bytes,1,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenTokenRequest) Reset() {
+	*x = OpenTokenRequest{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenTokenRequest) ProtoMessage() {}
+
+func (x *OpenTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenTokenRequest.ProtoReflect.Descriptor instead.
+func (*OpenTokenRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OpenTokenRequest) GetSealed() string {
+	if x != nil {
+		return x.Sealed
+	}
+	return ""
+}
+
+type OpenTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenTokenResponse) Reset() {
+	*x = OpenTokenResponse{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenTokenResponse) ProtoMessage() {}
+
+func (x *OpenTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenTokenResponse.ProtoReflect.Descriptor instead.
+func (*OpenTokenResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OpenTokenResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type PassUnfencedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request has been counted already.
@@ -596,7 +693,7 @@ type PassUnfencedRequest struct {
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +705,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[8]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +718,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -640,7 +737,7 @@ type PassUnfencedResponse struct {
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +749,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[9]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +762,7 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
@@ -689,7 +786,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +798,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +811,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -762,7 +859,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +871,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +884,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -822,7 +919,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +931,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +944,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -924,7 +1021,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1033,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1046,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -977,7 +1074,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\"]\n" +
 	"\x0eCommitResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"\x99\x02\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xae\x02\n" +
 	"\fAdmitRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
@@ -989,7 +1086,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x04read\x18\b \x01(\bR\x04read\x12\x1d\n" +
 	"\n" +
 	"void_scope\x18\t \x01(\tR\tvoidScope\x12\x1c\n" +
-	"\texclusive\x18\x1e \x01(\bR\texclusive\"\xed\x01\n" +
+	"\texclusive\x18\x1e \x01(\bR\texclusive\x12\x13\n" +
+	"\x04call\x18\xc0\x02 \x01(\tR\x04call\"\xed\x01\n" +
 	"\rAdmitResponse\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1012,7 +1110,11 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12 \n" +
 	"\vdeclaration\x18\x06 \x01(\tR\vdeclaration\"A\n" +
 	"\x0eSettleResponse\x12/\n" +
-	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"+\n" +
+	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"*\n" +
+	"\x10OpenTokenRequest\x12\x16\n" +
+	"\x06sealed\x18\x01 \x01(\tR\x06sealed\")\n" +
+	"\x11OpenTokenResponse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"+\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\"*\n" +
 	"\x14PassUnfencedResponse\x12\x12\n" +
@@ -1043,14 +1145,15 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\aleaders\x18\x02 \x03(\v2&.rootfence.v1.SinkAnswers.LeadersEntryR\aleaders\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x93\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xe1\x04\n" +
 	"\x04Sink\x12C\n" +
 	"\x06Commit\x12\x1b.rootfence.v1.CommitRequest\x1a\x1c.rootfence.v1.CommitResponse\x12@\n" +
 	"\x05Admit\x12\x1a.rootfence.v1.AdmitRequest\x1a\x1b.rootfence.v1.AdmitResponse\x12R\n" +
 	"\vCheckPermit\x12 .rootfence.v1.CheckPermitRequest\x1a!.rootfence.v1.CheckPermitResponse\x12C\n" +
 	"\x06Settle\x12\x1b.rootfence.v1.SettleRequest\x1a\x1c.rootfence.v1.SettleResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12U\n" +
-	"\fPassUnfenced\x12!.rootfence.v1.PassUnfencedRequest\x1a\".rootfence.v1.PassUnfencedResponse\x12@\n" +
+	"\fPassUnfenced\x12!.rootfence.v1.PassUnfencedRequest\x1a\".rootfence.v1.PassUnfencedResponse\x12L\n" +
+	"\tOpenToken\x12\x1e.rootfence.v1.OpenTokenRequest\x1a\x1f.rootfence.v1.OpenTokenResponse\x12@\n" +
 	"\x06Stream\x12\x17.rootfence.v1.SinkBatch\x1a\x19.rootfence.v1.SinkAnswers(\x010\x01B*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
@@ -1065,7 +1168,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1075,50 +1178,54 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CheckPermitResponse)(nil),          // 5: rootfence.v1.CheckPermitResponse
 	(*SettleRequest)(nil),                // 6: rootfence.v1.SettleRequest
 	(*SettleResponse)(nil),               // 7: rootfence.v1.SettleResponse
-	(*PassUnfencedRequest)(nil),          // 8: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 9: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 10: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 11: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 12: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 13: rootfence.v1.SinkAnswers
-	nil,                                  // 14: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 15: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 16: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 17: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 18: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 19: rootfence.v1.ListPermitsResponse
+	(*OpenTokenRequest)(nil),             // 8: rootfence.v1.OpenTokenRequest
+	(*OpenTokenResponse)(nil),            // 9: rootfence.v1.OpenTokenResponse
+	(*PassUnfencedRequest)(nil),          // 10: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 11: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 12: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 13: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 14: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 15: rootfence.v1.SinkAnswers
+	nil,                                  // 16: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 17: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 18: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 19: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 20: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 21: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	15, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	15, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	16, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	15, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	17, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	17, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	18, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	17, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
 	0,  // 4: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
 	2,  // 5: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
 	4,  // 6: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
 	6,  // 7: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	10, // 8: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	17, // 9: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	15, // 10: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	16, // 11: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	12, // 12: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	14, // 13: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	12, // 8: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	19, // 9: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	17, // 10: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	18, // 11: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	14, // 12: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	16, // 13: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
 	0,  // 14: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
 	2,  // 15: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
 	4,  // 16: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
 	6,  // 17: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	18, // 18: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	8,  // 19: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	11, // 20: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 21: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 22: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 23: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 24: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	19, // 25: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	9,  // 26: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	13, // 27: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	20, // 18: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	10, // 19: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 20: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	13, // 21: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 22: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 23: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 24: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 25: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	21, // 26: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	11, // 27: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 28: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	15, // 29: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1135,7 +1242,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Sink_Settle_FullMethodName       = "/rootfence.v1.Sink/Settle"
 	Sink_ListPermits_FullMethodName  = "/rootfence.v1.Sink/ListPermits"
 	Sink_PassUnfenced_FullMethodName = "/rootfence.v1.Sink/PassUnfenced"
+	Sink_OpenToken_FullMethodName    = "/rootfence.v1.Sink/OpenToken"
 	Sink_Stream_FullMethodName       = "/rootfence.v1.Sink/Stream"
 )
 
@@ -46,6 +47,8 @@ type SinkClient interface {
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Says whether a request without a token may go on, because the service is in observe mode, and counts it.
 	PassUnfenced(ctx context.Context, in *PassUnfencedRequest, opts ...grpc.CallOption) (*PassUnfencedResponse, error)
+	// Returns a token that its holder has sealed for this service, so that it could be stored where others read.
+	OpenToken(ctx context.Context, in *OpenTokenRequest, opts ...grpc.CallOption) (*OpenTokenResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error)
 }
@@ -118,6 +121,16 @@ func (c *sinkClient) PassUnfenced(ctx context.Context, in *PassUnfencedRequest, 
 	return out, nil
 }
 
+func (c *sinkClient) OpenToken(ctx context.Context, in *OpenTokenRequest, opts ...grpc.CallOption) (*OpenTokenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenTokenResponse)
+	err := c.cc.Invoke(ctx, Sink_OpenToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sinkClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Sink_ServiceDesc.Streams[0], Sink_Stream_FullMethodName, cOpts...)
@@ -148,6 +161,8 @@ type SinkServer interface {
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Says whether a request without a token may go on, because the service is in observe mode, and counts it.
 	PassUnfenced(context.Context, *PassUnfencedRequest) (*PassUnfencedResponse, error)
+	// Returns a token that its holder has sealed for this service, so that it could be stored where others read.
+	OpenToken(context.Context, *OpenTokenRequest) (*OpenTokenResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error
 	mustEmbedUnimplementedSinkServer()
@@ -177,6 +192,9 @@ func (UnimplementedSinkServer) ListPermits(context.Context, *commonv1.ListPermit
 }
 func (UnimplementedSinkServer) PassUnfenced(context.Context, *PassUnfencedRequest) (*PassUnfencedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PassUnfenced not implemented")
+}
+func (UnimplementedSinkServer) OpenToken(context.Context, *OpenTokenRequest) (*OpenTokenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenToken not implemented")
 }
 func (UnimplementedSinkServer) Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -310,6 +328,24 @@ func _Sink_PassUnfenced_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sink_OpenToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OpenTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SinkServer).OpenToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sink_OpenToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SinkServer).OpenToken(ctx, req.(*OpenTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Sink_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(SinkServer).Stream(&grpc.GenericServerStream[SinkBatch, SinkAnswers]{ServerStream: stream})
 }
@@ -347,6 +383,10 @@ var Sink_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PassUnfenced",
 			Handler:    _Sink_PassUnfenced_Handler,
+		},
+		{
+			MethodName: "OpenToken",
+			Handler:    _Sink_OpenToken_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

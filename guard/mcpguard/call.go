@@ -13,8 +13,10 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // The gateway's names in _meta.
@@ -52,13 +54,15 @@ type method struct {
 	cacheable bool
 	// aboutTask means that it names a task. If it only reads, it is no effect: the task's own permit covers the work.
 	aboutTask bool
+	// anyScope means that a carrier that is limited to some tools may send it too.
+	anyScope bool
 	// empty means that its result has no members, not even _meta.
 	empty bool
 }
 
 var methods = map[string]method{
 	callTool:                   {},
-	"tools/list":               {read: true, cacheable: true},
+	"tools/list":               {anyScope: true, read: true, cacheable: true},
 	"prompts/list":             {read: true, cacheable: true},
 	"prompts/get":              {read: true},
 	"resources/list":           {read: true, cacheable: true},
@@ -67,7 +71,7 @@ var methods = map[string]method{
 	"completion/complete":      {read: true},
 	"resources/subscribe":      {read: true, ownSession: true, empty: true},
 	"resources/unsubscribe":    {read: true, ownSession: true, empty: true},
-	"logging/setLevel":         {read: true, ownSession: true, empty: true},
+	"logging/setLevel":         {anyScope: true, read: true, ownSession: true, empty: true},
 	"tasks/list":               {read: true},
 	"tasks/get":                {read: true, aboutTask: true},
 	"tasks/result":             {read: true, aboutTask: true},
@@ -281,6 +285,9 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	effect = guard.Effect{
 		Token: q.token, Key: q.meta.Text(metaKey), Operation: q.method, Read: methods[q.method].read, Distinct: true,
 	}
+	if m := methods[q.method]; m.anyScope || m.aboutTask {
+		effect.Call = token.NoCall
+	}
 	// A call that is sent again with the input that the server asked for is the same effect.
 	rest := q.params.With(nil)
 	for _, name := range []string{"_meta", "inputResponses", "requestState", "task"} {
@@ -299,7 +306,7 @@ func (q *request) effect() (effect guard.Effect, err error) {
 		return effect, reason.Invalid.Errorf("the arguments are not a JSON object; send one")
 	}
 	// Any tool may answer with a task, which the resolver can find.
-	effect.Operation, effect.Voidable = name, true
+	effect.Operation, effect.Call, effect.Voidable = name, callpattern.ToolPrefix+name, true
 	effect.Payload = append([]byte(name+"\n"), canonical(arguments)...)
 	delete(rest, "name")
 	delete(rest, "arguments")

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 const (
@@ -65,8 +66,7 @@ func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertP
 		// Metadata that was copied from another job says nothing about this one's carrier.
 		delete(metadata[i], usedKeysKey)
 		delete(metadata[i], ReceiptKey)
-		metadata[i][CarrierKey], err = json.Marshal(carrier{metadataVersion, carriers[i].Id, carriers[i].Token})
-		if err != nil {
+		if metadata[i][CarrierKey], err = m.encode(carriers[i]); err != nil {
 			return nil, err
 		}
 		if job.Metadata, err = json.Marshal(metadata[i]); err != nil {
@@ -80,6 +80,18 @@ func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertP
 		}
 	}
 	return insert(ctx)
+}
+
+func (m *Middleware) encode(spawned *apiv1.SpawnedCarrier) (json.RawMessage, error) {
+	parsed, err := token.Parse(spawned.Token)
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := parsed.Seal(m.Service)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(carrier{Version: sealedVersion, ID: spawned.Id, Sealed: sealed})
 }
 
 // describe checks all the jobs before any is spawned, and returns their carriers' specifications and their metadata.

@@ -24,7 +24,7 @@ import (
 
 // Keys of a job's metadata.
 const (
-	// CarrierKey has {"version", "id", "token"}, from the insert on.
+	// CarrierKey has {"version", "id", "sealed"}, from the insert on.
 	CarrierKey = "rootfence_carrier"
 	// ReceiptKey has the receipt as the JSON API spells it, once the job has one.
 	ReceiptKey = "rootfence_receipt"
@@ -32,7 +32,13 @@ const (
 	usedKeysKey = "rootfence_used_keys"
 )
 
-const metadataVersion = 1
+// The versions of a job's carrier.
+const (
+	// plainVersion has the token itself. Releases before 0.4.0 wrote it.
+	plainVersion = 1
+	// sealedVersion has it sealed for the service, since River shows metadata to all who can see its jobs.
+	sealedVersion = 2
+)
 
 // Middleware goes last in river.Config.Middleware, of every client that inserts or works jobs.
 type Middleware struct {
@@ -62,7 +68,8 @@ func (m *Middleware) exempts(kind string) bool { return slices.Contains(m.Exempt
 type carrier struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
-	Token   string `json:"token"`
+	Token   string `json:"token,omitempty"`
+	Sealed  string `json:"sealed,omitempty"`
 }
 
 func parseMetadata(metadata []byte) (map[string]json.RawMessage, error) {
@@ -82,9 +89,9 @@ func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error)
 		return c, 0, fmt.Errorf("job %d has no carrier; insert it through riverguard.Middleware, or exempt the kind %q",
 			job.ID, job.Kind)
 	}
-	if err := json.Unmarshal(fields[CarrierKey], &c); err != nil || c.Version != metadataVersion {
+	if err := json.Unmarshal(fields[CarrierKey], &c); err != nil || c.Version != plainVersion && c.Version != sealedVersion {
 		return c, 0, fmt.Errorf("job %d has a carrier in another format than version %d; upgrade this worker",
-			job.ID, metadataVersion)
+			job.ID, sealedVersion)
 	}
 	if err := json.Unmarshal(fields[usedKeysKey], &usedKeys); err != nil {
 		return c, 0, nil //nolint:nilerr // Starting from the first key is always right.

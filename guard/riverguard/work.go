@@ -15,6 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -52,7 +53,14 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 	if err != nil {
 		return err
 	}
-	effect := guard.Effect{Token: c.Token, Payload: job.EncodedArgs, Operation: job.Kind, Distinct: true}
+	if c.Version == sealedVersion {
+		if c.Token, err = m.Guard.OpenToken(ctx, c.Sealed); err != nil {
+			return refused(err)
+		}
+	}
+	effect := guard.Effect{
+		Token: c.Token, Payload: job.EncodedArgs, Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind, Distinct: true,
+	}
 	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}}
 	defer func() {
 		if d.keys.used > usedKeys {

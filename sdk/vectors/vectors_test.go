@@ -44,6 +44,7 @@ type claims struct {
 	Cluster, Carrier, Root string
 	Epoch, Ordinal         uint32
 	Audiences              []string
+	Allow                  [][]string
 }
 
 type tokenVectors struct {
@@ -68,6 +69,7 @@ func TestTokens(t *testing.T) {
 		c := parsed.Carrier
 		got := claims{
 			hex.EncodeToString(parsed.Cluster[:]), c.String(), c.Birth.Name(), c.Birth.Epoch(), c.Ordinal, nil,
+			append([][]string{}, parsed.Caveats.Allowed()...),
 		}
 		for audience := range parsed.Audiences() {
 			got.Audiences = append(got.Audiences, audience)

@@ -35,11 +35,12 @@ func NewRoot(t testing.TB, cluster *local.Cluster, name, service string) *Root {
 	}
 }
 
-// Child returns the token of a new carrier below the first, which reaches the service.
-func (r *Root) Child(name, service string) string {
+// Child returns the token of a new carrier below the first, which reaches the service with the calls that allow names.
+func (r *Root) Child(name, service string, allow ...string) string {
 	r.t.Helper()
 	spawned, err := r.operator.Spawn(r.t.Context(), &apiv1.SpawnRequest{
-		Token: r.Token, Carriers: []*apiv1.CarrierSpec{{Name: name, Kind: "task", Services: []string{service}}},
+		Token:    r.Token,
+		Carriers: []*apiv1.CarrierSpec{{Name: name, Kind: "task", Services: []string{service}, Allow: allow}},
 	})
 	if err != nil {
 		r.t.Fatal(err)

@@ -5,6 +5,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -74,6 +75,7 @@ func (g *Gate) Do(request context.Context, effect guard.Effect, act guard.Func) 
 		ctx, cancel = context.WithTimeout(ctx, g.timeout)
 	}
 	defer cancel()
+	effect.Call = cmp.Or(effect.Call, effect.Operation)
 	effect.Operation = strings.ToValidUTF8(effect.Operation[:min(len(effect.Operation), limits.Operation)], "")
 	answered := false
 	watched := func(ctx context.Context, attempt guard.Attempt, payload []byte) (guard.Result, error) {

@@ -30,7 +30,9 @@ type spawn struct {
 	caller   *spawnCaller
 	parent   token.Token
 	children []*apiv1.CarrierSpec
-	answer   apiv1.SpawnAnswer
+	// caveats has those of the children that narrow the parent's, by their places.
+	caveats map[int]token.Caveats
+	answer  apiv1.SpawnAnswer
 }
 
 // spawnCaller is a stream, or a single call.
@@ -202,7 +204,7 @@ func (c *spawnCheck) of(s *spawn) error {
 	if s.caller.ctx.Err() != nil {
 		return errCallerGone
 	}
-	if err := c.children(s.children); err != nil || s.parent.Carrier.Ordinal == 0 {
+	if err := cmp.Or(c.children(s.children), s.takeCaveats(c.Map)); err != nil || s.parent.Carrier.Ordinal == 0 {
 		return err
 	}
 	// The shard knows the parent's services, but not that this token was narrowed to fewer.
@@ -276,6 +278,7 @@ func (a *Server) mint(spawns []*spawn, replies []*pb.SpawnReply, call *relay.Cal
 			carrier := ident.CarrierFromKey(codec.View(keys[j]))
 			layouts := authority.LayoutsOf(replies[i].Layouts, carrier.Birth)
 			birth := token.Birth{Layouts: layouts, ScopedKeys: authority.HasScopedKeys(replies[i], j)}
+			birth.Caveats = s.caveatsOf(j)
 			out.Id, out.Token = carrier.String(), a.config.Keyring.MintIn(birth, carrier, s.children[j].Services)
 		}
 	}

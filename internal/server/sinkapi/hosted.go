@@ -89,8 +89,8 @@ func errAtomic(service string) error {
 	return reason.Invalid.Errorf("the service %q commits atomically and has no permits; use Commit", service)
 }
 
-// identify starts an operation for the token's carrier.
-func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error {
+// identify starts an operation for the token's carrier, whose scope must cover the call.
+func (h *hosted) identify(kind sink.OpKind, text, key, call string, op *sink.Op) error {
 	t, err := token.Parse(text)
 	if err != nil {
 		return err
@@ -107,12 +107,17 @@ func (h *hosted) identify(kind sink.OpKind, text, key string, op *sink.Op) error
 			return err
 		}
 	}
+	if t.Caveats != "" && !h.verified {
+		if err := cmp.Or(limits.OptionalText("call", call, limits.Call), t.Caveats.Check(call)); err != nil {
+			return err
+		}
+	}
 	*op = sink.Op{Kind: kind, Carrier: t.Carrier, Layout: t.Layout(h.name), Key: codec.BytesOf(key)}
 	return limits.Text("key", key, limits.Key)
 }
 
 func (h *hosted) prepareCommit(r *apiv1.CommitRequest, op *sink.Op) error {
-	if err := h.identify(sink.Commit, r.Token, r.Key, op); err != nil {
+	if err := h.identify(sink.Commit, r.Token, r.Key, "", op); err != nil {
 		return err
 	}
 	op.Payload = r.Payload
@@ -120,11 +125,11 @@ func (h *hosted) prepareCommit(r *apiv1.CommitRequest, op *sink.Op) error {
 }
 
 func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
-	kind := sink.Admit
+	kind, call := sink.Admit, cmp.Or(r.Call, r.Operation)
 	if r.GiveUp {
-		kind = sink.GiveUp
+		kind, call = sink.GiveUp, token.NoCall
 	}
-	if err := h.identify(kind, r.Token, r.Key, op); err != nil {
+	if err := h.identify(kind, r.Token, r.Key, call, op); err != nil {
 		return err
 	}
 	if len(r.PayloadDigest) != sha256.Size {
@@ -145,7 +150,7 @@ func (h *hosted) prepareTokenCheck(r *apiv1.CheckPermitRequest, op *sink.Op) err
 	if r.Permit != "" {
 		return reason.Invalid.Errorf("the check has both a permit and a token; send one of them")
 	}
-	return h.identify(sink.Check, r.Token, "token", op)
+	return h.identify(sink.Check, r.Token, "token", token.NoCall, op)
 }
 
 func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error {

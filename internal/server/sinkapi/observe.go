@@ -10,17 +10,21 @@ import (
 
 // PassUnfenced implements apiv1.SinkServer.
 func (s *Server) PassUnfenced(ctx context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {
+	h, err := s.namedService(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return h.PassUnfenced(ctx, r)
+}
+
+// namedService is for a call that needs the service's key, and has no token or permit to tell the service by.
+func (s *Server) namedService(ctx context.Context) (*hosted, error) {
 	g := s.gate(rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader))
 	if g.fixed == nil && g.err == nil {
 		return nil, reason.Invalid.Errorf("this node hosts several services; name one in the %s header",
 			rpc.ServiceHeader)
 	}
-	// It needs the key that a check needs.
-	h, err := g.pass(&apiv1.SinkCall{Check: &apiv1.CheckPermitRequest{}})
-	if err != nil {
-		return nil, err
-	}
-	return h.PassUnfenced(ctx, r)
+	return g.pass(&apiv1.SinkCall{Check: &apiv1.CheckPermitRequest{}})
 }
 
 // PassUnfenced implements guard.ObservingSink.

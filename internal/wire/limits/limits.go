@@ -20,6 +20,7 @@ const (
 	Key         = 256
 	Holder      = 128
 	Operation   = 256
+	Call        = 16 << 10
 	ExternalRef = 1024
 	VoidScope   = 1024
 	RequestID   = 128

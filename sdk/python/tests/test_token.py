@@ -12,6 +12,7 @@ class TokenTest(unittest.TestCase):
         for v in tokens["parse"]:
             parsed = parse_token(v["token"])
             got = dataclasses.asdict(parsed) | {"carrier": parsed.carrier, "audiences": list(parsed.audiences)}
+            got["allow"] = [list(patterns) for patterns in parsed.allow]
             self.assertEqual(got, v["want"], v["name"])
         for v in tokens["narrow"]:
             self.assertEqual(told(narrow, v["token"], *v["services"]), v["want"], v["name"])

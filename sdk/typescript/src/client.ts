@@ -53,6 +53,11 @@ export interface CarrierSpec {
   services: readonly string[];
   /** The default is "task". */
   kind?: "task" | "job" | "callback" | "reservation" | "call";
+  /**
+   * The only calls that it and its descendants may make, such as "POST /v1/mail/*" or "tool:read_*".
+   * By default it has its parent's scope.
+   */
+  allow?: readonly string[];
 }
 
 export interface Carrier {
@@ -81,7 +86,13 @@ export class Client {
     options: CallOptions = {},
   ): Promise<{ -readonly [Index in keyof Specs]: Carrier }> {
     parseToken(token);
-    const carriers = specs.map(({ name, services, kind = "task" }) => ({ name, kind, services: [...services] }));
+    const carriers = specs.map(({ name, services, kind = "task", allow = [] }) => ({
+      name,
+      kind,
+      services: [...services],
+      // A node before version 4 refuses the field.
+      ...(allow.length > 0 && { allow: [allow].flat() }),
+    }));
     const read = (reply: Json) => {
       if (!Array.isArray(reply.carriers) || reply.carriers.length !== carriers.length) throw unreadable("carriers");
       return reply.carriers as { -readonly [Index in keyof Specs]: Carrier };

@@ -29,7 +29,7 @@ export class ResultLost extends Error {
 }
 
 export interface GuardedEffect extends Effect {
-  /** A label for the ledger, such as "POST /charges". */
+  /** A label for the ledger. A carrier with a scope needs it to match, as "METHOD /path" or "tool:NAME". */
   operation?: string;
   /** The request only reads. That counts if the service declares that reads have no effects. */
   read?: boolean;

@@ -9,6 +9,7 @@ const maxRoot = 128;
 // Cluster, generation, key id and slot come before the length of the root's id.
 const generationAt = 8;
 const rootLengthAt = generationAt + 2 + 2 + 2;
+const caveatsForm = /^([ -~\t\n]{0,2047}\n)?$/;
 const form = /^(rft1_([\w-]+)(\.[!-~]*))\.([0-9a-f]{8})$/;
 
 /** What a well-formed token says. Nothing in it is verified, and nothing in it is secret. */
@@ -22,6 +23,8 @@ export interface Token {
   ordinal: number;
   /** Its services, and "authority" if it can spawn. */
   audiences: string[];
+  /** Its scope, and its ancestors'. A call must match a pattern of each. */
+  allow: string[][];
 }
 
 /** Checks a token's form and checksum. The error is UNAUTHENTICATED or TOO_LARGE. */
@@ -79,10 +82,12 @@ function split(token: string): { parsed: Token; head: string; macs: Map<string, 
     throw new RootfenceError("UNAUTHENTICATED", message);
   }
   const [, body = "", encoded = "", parts = "", sum] = form.exec(token) ?? [];
-  const claims = Buffer.from(encoded, "base64url");
-  const rootLength = claims.length - rootLengthAt - 1 - 8;
-  const whole = sum === checksum(body) && claims.toString("base64url") === encoded;
-  if (!whole || rootLength !== claims[rootLengthAt] || rootLength > maxRoot) {
+  const bytes = Buffer.from(encoded, "base64url");
+  const rootLength = bytes[rootLengthAt] ?? 0;
+  const end = rootLengthAt + 1 + rootLength + 8;
+  const [claims, caveats] = [bytes.subarray(0, end), bytes.toString("latin1", end)];
+  const whole = sum === checksum(body) && bytes.toString("base64url") === encoded;
+  if (!whole || claims.length < end || rootLength > maxRoot || !caveatsForm.test(caveats)) {
     throw new RootfenceError("UNAUTHENTICATED", "the token is cut short or altered; send it whole, as it was issued");
   }
   const macs = new Map<string, string>();
@@ -94,7 +99,10 @@ function split(token: string): { parsed: Token; head: string; macs: Map<string, 
   const epoch = claims.readUInt32BE(claims.length - 8);
   const ordinal = claims.readUInt32BE(claims.length - 4);
   const cluster = claims.toString("hex", 0, 8);
-  const parsed = { cluster, carrier: `${root}/${epoch}/${ordinal}`, root, epoch, ordinal, audiences: [...macs.keys()] };
+  const lines = caveats.split("\n").map((line) => line.split("\t"));
+  const allow = lines.filter(([kind]) => kind === "allow").map((words) => words.slice(1));
+  const carrier = `${root}/${epoch}/${ordinal}`;
+  const parsed = { cluster, carrier, root, epoch, ordinal, audiences: [...macs.keys()], allow };
   return { parsed, head: prefix + encoded, macs };
 }
 

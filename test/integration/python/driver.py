@@ -62,7 +62,13 @@ def guard_answer(request: Any) -> dict[str, object]:
         return Result("the answer", status=request["status"])
 
     receipt = guard.run(
-        request["token"], request["key"], "", respond, read=request["read"], voidable=request["voidable"]
+        request["token"],
+        request["key"],
+        "",
+        respond,
+        operation=request["operation"],
+        read=request["read"],
+        voidable=request["voidable"],
     )
     upstream_key = attempts[0].upstream_key if attempts else ""
     return {**vars(receipt), "id": request["id"], "result": receipt.result.decode(), "upstreamKey": upstream_key}
@@ -140,7 +146,7 @@ def perform(request: Any) -> dict[str, object]:
 
 def perform_as_agent(op: str, token: str, service: str, key: str, times: int) -> dict[str, object]:
     if op == "spawn":
-        return {"token": client.spawn(token, CarrierSpec(key, [service]))[0].token}
+        return {"token": client.spawn(token, CarrierSpec(key, [service], allow=request.get("allow", ())))[0].token}
     if op == "headers":
         return {"headers": protected_headers(token, service, key)}
     if op == "resolve":

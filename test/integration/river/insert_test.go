@@ -58,7 +58,7 @@ func TestEveryJobOfALargeBatchHasItsOwnCarrier(t *testing.T) {
 		batch(2500),
 	)
 	r.Must(err)
-	r.pg.Want("2500", "SELECT count(DISTINCT metadata #>> '{rootfence_carrier,token}') FROM river_job")
+	r.pg.Want("2500", "SELECT count(DISTINCT metadata #>> '{rootfence_carrier,id}') FROM river_job")
 }
 
 func TestABadInsertInsertsAndSpawnsNothing(t *testing.T) {
@@ -103,7 +103,7 @@ func TestOnlyAnExemptKindRunsWithoutACarrier(t *testing.T) {
 	r.Must(err)
 	fenced := r.plainWorker(succeed)
 	for metadata, advice := range map[string]string{
-		`{}`: "has no carrier", `{"rootfence_carrier": {"version": 2}}`: "upgrade this worker",
+		`{}`: "has no carrier", `{"rootfence_carrier": {"version": 3}}`: "upgrade this worker",
 	} {
 		inserted, err := unfenced.Insert(r.Ctx, invoice{"acme"}, &river.InsertOpts{Metadata: []byte(metadata)})
 		r.Must(err)

@@ -44,6 +44,10 @@ type request struct {
 	// Times repeats the call in a row, with new keys and an act that does nothing.
 	Times int `json:"times"`
 
+	// Allow is a spawned carrier's scope, and Operation the call that "answer" names.
+	Allow     []string `json:"allow,omitempty"`
+	Operation string   `json:"operation"`
+
 	Proxy    string   `json:"proxy"`
 	Status   int      `json:"status"`
 	Read     bool     `json:"read"`

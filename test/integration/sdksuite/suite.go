@@ -30,6 +30,7 @@ func Run(t *testing.T, driver Driver) {
 	run("killed after its effect", small, killedAfterItsEffect)
 	run("slow but alive", small, slowButAlive)
 	run("a sibling waits for its upstream key", small, siblingWaits)
+	run("scopes", small, scopes)
 	run("outside answers", small, outsideAnswers)
 	run("answers of other types", small, foreignAnswers)
 	run("the token goes only to the proxy", small, tokenOnlyToTheProxy)

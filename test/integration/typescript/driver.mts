@@ -28,6 +28,8 @@ interface Request {
   carriers: string[];
   once: boolean;
   proxy: string;
+  allow?: string[];
+  operation: string;
 }
 
 const [url, upstream, caFile] = process.argv.slice(2);
@@ -46,13 +48,16 @@ async function act(attempt: Attempt) {
   return { body: "done" };
 }
 
-async function guardAnswer({ token, key, status, read, voidable }: Request): Promise<object> {
+async function guardAnswer({ token, key, status, read, voidable, operation }: Request): Promise<object> {
   let upstreamKey = "";
-  const { outcome, replayed, declaration, result } = await guard.run({ token, key, read, voidable }, (attempt) => {
-    upstreamKey = attempt.upstreamKey;
-    if (!status) throw new Error("a timeout");
-    return { body: "the answer", status };
-  });
+  const { outcome, replayed, declaration, result } = await guard.run(
+    { token, key, read, voidable, operation },
+    (attempt) => {
+      upstreamKey = attempt.upstreamKey;
+      if (!status) throw new Error("a timeout");
+      return { body: "the answer", status };
+    },
+  );
   return { outcome, replayed, declaration, upstreamKey, result: new TextDecoder().decode(result) };
 }
 
@@ -126,8 +131,9 @@ async function perform(request: Request): Promise<object> {
   return performAsAgent(request);
 }
 
-async function performAsAgent({ op, token, service, key, times }: Request): Promise<object> {
-  if (op === "spawn") return { token: (await client.spawn(token, [{ name: key, services: [service] }]))[0].token };
+async function performAsAgent({ op, token, service, key, times, allow }: Request): Promise<object> {
+  if (op === "spawn")
+    return { token: (await client.spawn(token, [{ name: key, services: [service], allow }]))[0].token };
   if (op === "headers") return { headers: protectedHeaders(token, service, key) };
   if (op === "resolve") {
     void guard.runResolver((attempt) => ask("/resolve", attempt), new AbortController().signal);

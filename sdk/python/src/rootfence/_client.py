@@ -62,6 +62,15 @@ class CarrierSpec:
     """Unique under its parent. Spawning it again gives the same carrier."""
     services: Sequence[str]
     kind: Literal["task", "job", "callback", "reservation", "call"] = "task"
+    allow: Sequence[str] = ()
+    """The only calls that it and its descendants may make, such as "POST /v1/mail/*" or "tool:read_*".
+    By default it has its parent's scope."""
+
+
+def _spell(spec: CarrierSpec) -> Json:
+    allow = [spec.allow] if isinstance(spec.allow, str) else list(spec.allow)
+    # A node before version 4 refuses the field.
+    return {"name": spec.name, "kind": spec.kind, "services": list(spec.services)} | ({"allow": allow} if allow else {})
 
 
 @dataclass(frozen=True)
@@ -85,7 +94,7 @@ class Client:
     def spawn(self, token: str, *carriers: CarrierSpec, retry_for: float = _RETRY_FOR) -> list[Carrier]:
         """Create all of the carriers under the token's, or none. They come back in the same order."""
         parse_token(token)
-        specs = [{"name": c.name, "kind": c.kind, "services": list(c.services)} for c in carriers]
+        specs = [_spell(c) for c in carriers]
         request = {"token": token, "carriers": specs}
 
         def read(reply: Json) -> list[Carrier]:

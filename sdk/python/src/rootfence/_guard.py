@@ -78,6 +78,7 @@ class Guard:
         Any other but ResultLost gives OUTCOME_UNKNOWN, and leaves the permit open. So does any value but a Result
         or None.
 
+        `operation` labels the ledger's row. A carrier with a scope needs it to match, as "METHOD /path" or "tool:NAME".
         `read` says that the request only reads, which counts if the service declares that reads have no effects.
         `voidable` says whether the service's resolver can stop the attempt. By default it can only if run_resolver has
         been called on this guard. `void_scope` tells the resolver where to void the attempt, in at most 128 bytes.

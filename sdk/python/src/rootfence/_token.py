@@ -14,6 +14,7 @@ _MAX_ROOT = 128
 # Cluster, generation, key id and slot come before the length of the root's id.
 _GENERATION_AT = 8
 _ROOT_LENGTH_AT = _GENERATION_AT + 2 + 2 + 2
+_CAVEATS = re.compile(rb"([ -~\t\n]{0,2047}\n)?")
 _FORM = re.compile(r"(rft1_([\w-]+)(\.[!-~]*))\.([0-9a-f]{8})", re.ASCII)
 
 
@@ -28,6 +29,8 @@ class Token:
     """0 for a root's own token."""
     audiences: tuple[str, ...]
     """Its services, and "authority" if it can spawn."""
+    allow: tuple[tuple[str, ...], ...] = ()
+    """Its scope, and its ancestors'. A call must match a pattern of each."""
 
     @property
     def carrier(self) -> str:
@@ -78,8 +81,10 @@ def _split(token: str) -> tuple[Token, str, dict[str, str]]:
         raise Error("UNAUTHENTICATED", f'the token is missing or does not start with "{_PREFIX}"; use one from spawn')
     form = _FORM.fullmatch(token)
     claims = _decode(form[2]) if form and form[4] == _checksum(form[1]) else b""
-    root = claims[_ROOT_LENGTH_AT + 1 : -8]
-    if not form or len(claims) < _ROOT_LENGTH_AT + 9 or len(root) != claims[_ROOT_LENGTH_AT] or len(root) > _MAX_ROOT:
+    root_length = int.from_bytes(claims[_ROOT_LENGTH_AT : _ROOT_LENGTH_AT + 1])
+    end = _ROOT_LENGTH_AT + 1 + root_length + 8
+    claims, caveats = claims[:end], claims[end:]
+    if not form or len(claims) < end or root_length > _MAX_ROOT or not _CAVEATS.fullmatch(caveats):
         raise Error("UNAUTHENTICATED", "the token is cut short or altered; send it whole, as it was issued")
     macs: dict[str, str] = {}
     for part in form[3].split("."):
@@ -87,7 +92,10 @@ def _split(token: str) -> tuple[Token, str, dict[str, str]]:
         if tilde:
             macs.setdefault(audience, mac)
     epoch, ordinal = int.from_bytes(claims[-8:-4]), int.from_bytes(claims[-4:])
-    return Token(claims[:8].hex(), root.decode(errors="replace"), epoch, ordinal, tuple(macs)), _PREFIX + form[2], macs
+    root = claims[_ROOT_LENGTH_AT + 1 : -8].decode(errors="replace")
+    lines = (line.split("\t") for line in caveats.decode().split("\n"))
+    allow = tuple(tuple(patterns) for kind, *patterns in lines if kind == "allow")
+    return Token(claims[:8].hex(), root, epoch, ordinal, tuple(macs), allow), _PREFIX + form[2], macs
 
 
 def _decode(text: str) -> bytes:

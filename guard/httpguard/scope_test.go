@@ -1,0 +1,53 @@
+package httpguard_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/guard/httpguard"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestACarriersScope(t *testing.T) {
+	t.Parallel()
+	var reached atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Add(1) }), false)
+	for _, proxy := range []string{r.proxies[0], r.embed(t, httpguard.Config{})} {
+		reached.Store(0)
+		root := r.root(t)
+		parent := *root
+		parent.Token = root.Child("mailer", service, "POST /mail/*/send", "GET /status")
+		heir, reader := parent.Child("heir", service), parent.Child("reader", service, "GET /status")
+		// The ledger keeps only the start of a long path, and the scope is checked against all of it.
+		long := "POST /mail/" + strings.Repeat("a", 300)
+		for _, c := range []struct {
+			token, line string
+			want        reason.Reason
+		}{
+			{parent.Token, "POST /mail/1/send?now=1", ""},
+			{parent.Token, long + "/send", ""},
+			{heir, "POST /mail/2/send", ""},
+			{reader, "GET /status", ""},
+			{parent.Token, "DELETE /mail/1/send", reason.Forbidden},
+			{parent.Token, "POST /mail/1/delete?/send", reason.Forbidden},
+			{parent.Token, "POST /mail/1%2Fdelete/send", reason.Forbidden},
+			{parent.Token, "POST /mail/" + strings.Repeat("a", 240) + "/send/more", reason.Forbidden},
+			{heir, "POST /keys", reason.Forbidden},
+			{reader, "POST /mail/1/send", reason.Forbidden},
+		} {
+			// A large body has its token checked before it is read.
+			for _, body := range []string{"", strings.Repeat("x", 2<<20)} {
+				got := request{line: c.line, token: c.token, body: body}.send(t, proxy, c.want)
+				if c.want != "" && got.status != http.StatusForbidden {
+					t.Errorf("%.80s got the status %d", c.line, got.status)
+				}
+			}
+		}
+		root.Revoke()
+		if rows := len(r.ledger(t, root)); reached.Load() != 8 || rows != 8 {
+			t.Errorf("%d requests reached the upstream, and the ledger has %d; want 8", reached.Load(), rows)
+		}
+	}
+}
