@@ -24,11 +24,14 @@ const (
 	Revoker  Role = "revoker"
 	Auditor  Role = "auditor"
 	Operator Role = "operator"
+	// LimitedRevoker stands for every role revoker:KEY. A call that accepts it must keep to Authorizer.RevokesOnly.
+	LimitedRevoker Role = revokerPrefix + "KEY"
 )
 
 const (
 	servicePrefix = "service:"
 	issuerPrefix  = "issuer:"
+	revokerPrefix = "revoker:"
 )
 
 // IssuerFor returns the role of an issuer that may also use the roots of the named key, as its successor does.
@@ -37,10 +40,14 @@ func IssuerFor(key string) Role { return Role(issuerPrefix + key) }
 // IssuerFor returns the key whose roots the role may use, if there is one.
 func (r Role) IssuerFor() (key string, ok bool) { return strings.CutPrefix(string(r), issuerPrefix) }
 
+// RevokerFor returns the key whose roots the role may stop, if it is limited to those.
+func (r Role) RevokerFor() (key string, ok bool) { return strings.CutPrefix(string(r), revokerPrefix) }
+
 // includes reports whether a key with this role may make the calls of the other.
 func (r Role) includes(other Role) bool {
 	_, succeeds := r.IssuerFor()
-	return r == other || succeeds && other == Issuer
+	_, limited := r.RevokerFor()
+	return r == other || succeeds && other == Issuer || limited && other == LimitedRevoker
 }
 
 // Service returns the role that admits and settles the effects of one service.
@@ -56,6 +63,9 @@ type Authorizer interface {
 	Authorize(key string, anyOf ...Role) (actor string, err error)
 	// Rights says whose roots a key that Authorize has accepted may use, besides its own.
 	Rights(key string) *pb.Rights
+	// RevokesOnly returns the issuers to whose roots such a key is limited, as a revoker.
+	// It is nil if the key has no such role, or is also an operator, a revoker or one of lifting.
+	RevokesOnly(key string, lifting ...Role) []string
 }
 
 // Prefix starts every secret, so that a scanner can find one that has leaked.
@@ -138,10 +148,24 @@ func (keys Keys) Rights(secret string) *pb.Rights {
 	return rights
 }
 
+// RevokesOnly implements Authorizer.
+func (keys Keys) RevokesOnly(secret string, lifting ...Role) (issuers []string) {
+	for _, text := range keys[Hash(secret)].GetKey().GetRoles() {
+		role := Role(text)
+		if role == Operator || role == Revoker || slices.Contains(lifting, role) {
+			return nil
+		}
+		if name, ok := role.RevokerFor(); ok {
+			issuers = append(issuers, name)
+		}
+	}
+	return issuers
+}
+
 func alternatives(roles []Role) string {
 	var text strings.Builder
 	for _, role := range roles {
-		if role != Operator {
+		if role != Operator && role != LimitedRevoker {
 			text.WriteString(string(role) + " or ")
 		}
 	}

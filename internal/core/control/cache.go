@@ -165,6 +165,11 @@ func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err e
 	return c.AuthorizeLastKnown(key, anyOf...)
 }
 
+// RevokesOnly implements access.Authorizer.
+func (c *Cache) RevokesOnly(key string, lifting ...access.Role) []string {
+	return c.snapshot.Load().keys.RevokesOnly(key, lifting...)
+}
+
 // Rights implements access.Authorizer.
 func (c *Cache) Rights(key string) *pb.Rights { return c.snapshot.Load().keys.Rights(key) }
 

@@ -56,7 +56,7 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 
 // checkRoles returns the roles, sorted and distinct.
 func (d *draft) checkRoles(roles []string) ([]string, error) {
-	const choices = "operator, issuer, issuer:KEY, revoker, auditor or service:NAME"
+	const choices = "operator, issuer, issuer:KEY, revoker, revoker:KEY, auditor or service:NAME"
 	if len(roles) == 0 {
 		return nil, reason.Invalid.Errorf("the key has no role; give it %s", choices)
 	}
@@ -67,7 +67,12 @@ func (d *draft) checkRoles(roles []string) ([]string, error) {
 		switch role := access.Role(text); role {
 		case access.Operator, access.Issuer, access.Revoker, access.Auditor:
 		default:
-			if name, ok := role.IssuerFor(); ok {
+			name, namesKey := role.IssuerFor()
+			// Before the fourth version this role is unknown, as it is to the replicas that have not been upgraded.
+			if issuer, ok := role.RevokerFor(); ok && d.version >= topology.FourthVersion {
+				name, namesKey = issuer, true
+			}
+			if namesKey {
 				if FindKey(d.ControlState, name) == nil {
 					return nil, noSuchKey(name)
 				}

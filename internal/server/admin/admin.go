@@ -126,7 +126,7 @@ func (s *Server) GetMap(context.Context, *apiv1.GetMapRequest) (*apiv1.GetMapRes
 
 // authorizeStatus authorizes a call that only describes nodes and groups.
 func (s *Server) authorizeStatus(ctx context.Context) error {
-	_, err := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker)
+	_, err := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker, access.LimitedRevoker)
 	return err
 }
 

@@ -16,8 +16,9 @@ func (s *Server) GetNodeStatus(ctx context.Context, _ *apiv1.GetNodeStatusReques
 		return nil, err
 	}
 	status := s.status()
-	status.Caller, _ = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker)
-	_, refusal := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Revoker)
+	status.Caller, _ = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx),
+		access.Auditor, access.Revoker, access.LimitedRevoker)
+	_, refusal := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Revoker, access.LimitedRevoker)
 	status.CallerMayRevoke = refusal == nil
 	return status, nil
 }

@@ -25,7 +25,7 @@ import (
 func (a *Server) ListPermits(
 	ctx context.Context, r *apiv1.ListPermitsRequest,
 ) (*apiv1.ListPermitsResponse, error) {
-	if err := a.authorizeRead(ctx); err != nil {
+	if err := a.mayRead(ctx, &apiv1.RootEpoch{Root: r.Root}); err != nil {
 		return nil, err
 	}
 	partitions, err := sinkapi.ExternalPartitions(a.config.Caller.Map(), r.Service)

@@ -26,6 +26,9 @@ func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, act
 	if !r.Block {
 		return a.targets(ctx, r)
 	}
+	if limit := a.reachOf(ctx); limit != nil {
+		return nil, limit.refuse("a block, which holds for every issuer,")
+	}
 	if len(r.Labels) == 0 || r.Issuer != "" {
 		return nil, reason.Invalid.Errorf(
 			"a block goes by labels alone, so nothing was revoked; send labels, and neither roots nor an issuer")

@@ -32,7 +32,7 @@ type evidence struct {
 // GetBundle implements apiv1.AuthorityServer.
 func (a *Server) GetBundle(ctx context.Context, r *apiv1.SignIndexRequest) (*apiv1.GetBundleResponse, error) {
 	if len(r.Roots) > rootsPerBundle {
-		return nil, cmp.Or[error](a.authorizeRead(ctx), errBundleTooLarge)
+		return nil, cmp.Or[error](a.mayRead(ctx, r.Roots...), errBundleTooLarge)
 	}
 	index, roots, err := a.beginIndex(ctx, r)
 	if err != nil {

@@ -31,7 +31,7 @@ const (
 func (a *Server) StreamCertificates(
 	r *apiv1.StreamCertificatesRequest, s apiv1.Authority_StreamCertificatesServer,
 ) error {
-	if err := cmp.Or(a.authorizeRead(s.Context()), checkEpochs(r.Roots)); err != nil {
+	if err := cmp.Or(a.mayRead(s.Context(), r.Roots...), checkEpochs(r.Roots)); err != nil {
 		return err
 	}
 	if !allHaveEpochs(r.Roots) {

@@ -18,7 +18,7 @@ import (
 
 // GetRevocation implements apiv1.AuthorityServer.
 func (a *Server) GetRevocation(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Revocation, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(r.Root)); err != nil {
+	if err := cmp.Or(a.mayRead(ctx, r), checkRoot(r.Root)); err != nil {
 		return nil, err
 	}
 	states, err := a.await(ctx, a.shardOf(r.Root), []*apiv1.RootEpoch{r}, 0)

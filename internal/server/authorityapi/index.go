@@ -11,7 +11,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -37,7 +36,7 @@ func (a *Server) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*api
 func (a *Server) beginIndex(
 	ctx context.Context, r *apiv1.SignIndexRequest,
 ) (index certificate.Index, roots []ident.Root, err error) {
-	actor, err := a.authorize(ctx, access.Auditor, access.Revoker)
+	actor, err := a.authorizeReadOf(ctx, r.Roots...)
 	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
 	if err != nil {
 		return index, nil, err

@@ -38,7 +38,7 @@ const (
 
 // Revoke implements apiv1.AuthorityServer.
 func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
-	actor, err := a.authorize(ctx, access.Revoker)
+	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, checkRevoke(r)); err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func (a *Server) shardOf(name string) *topology.Group {
 
 // inspect reads one epoch for a caller who may read.
 func (a *Server) inspect(ctx context.Context, request *pb.Inspect) (*pb.RootDetail, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), checkRoot(request.Root.Root)); err != nil {
+	if err := cmp.Or(a.mayRead(ctx, request.Root), checkRoot(request.Root.Root)); err != nil {
 		return nil, err
 	}
 	return a.read(ctx, request)
@@ -113,7 +113,8 @@ func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.L
 
 // ListRoots implements apiv1.AuthorityServer.
 func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), checkFilter(r)); err != nil {
+	_, err := a.authorize(ctx, access.Auditor, access.Revoker, access.LimitedRevoker)
+	if err := cmp.Or(err, checkFilter(r)); err != nil {
 		return nil, err
 	}
 	filter := func(size int) *apiv1.ListRootsRequest {
@@ -138,6 +139,9 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.Key}
 		call := &relay.Call{To: shards[0], Urgent: beforeRevoke, Background: !beforeRevoke}
 		page, err := relay.Ask(ctx, a.config.Caller, request, call)
+		if err == nil {
+			page.Roots, err = a.visibleRoots(ctx, page.Roots)
+		}
 		if err != nil {
 			return nil, err
 		}

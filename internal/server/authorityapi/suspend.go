@@ -53,7 +53,7 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 }
 
 func (a *Server) authorizeSuspension(ctx context.Context, s *apiv1.RevokeRequest, needsID bool) (string, error) {
-	actor, err := a.authorize(ctx, access.Revoker)
+	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	err = cmp.Or(err, checkEpochs(s.Roots), checkSelector(s.Labels, s.Issuer),
 		limits.OptionalText("requestId", s.RequestId, limits.RequestID), a.checkThirdVersion())
 	switch selects := len(s.Labels) > 0 || s.Issuer != ""; {
@@ -132,6 +132,9 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 			return nil, err
 		}
 	}
+	if err := a.checkReach(ctx, a.reachOf(ctx), roots); err != nil {
+		return nil, err
+	}
 	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
 		request := &pb.Resume{Roots: keysOf(c.items), Actor: actor}
 		if a.config.Caller.Map().ClusterVersion() >= topology.FourthVersion {
@@ -176,9 +179,14 @@ func (a *Server) findSuspensions(
 	ctx context.Context, s *apiv1.RevokeRequest, roots []ident.Root, owner string,
 ) (keys []ident.Root, err error) {
 	if len(s.Roots) == 0 {
-		if roots, err = a.match(ctx, s.Labels, s.Issuer); err != nil {
-			return nil, err
+		if roots, err = a.match(ctx, s.Labels, s.Issuer); err == nil {
+			roots, err = a.withinReach(ctx, a.reachOf(ctx), roots)
 		}
+	} else {
+		err = a.checkReach(ctx, a.reachOf(ctx), roots)
+	}
+	if err != nil {
+		return nil, err
 	}
 	states, err := a.look(ctx, roots)
 	if err != nil {

@@ -61,9 +61,9 @@ func allHaveEpochs(roots []*apiv1.RootEpoch) bool {
 	return len(roots) > 0 && !slices.ContainsFunc(roots, func(root *apiv1.RootEpoch) bool { return root.Epoch == 0 })
 }
 
-// targets returns the epochs that a revoke means, distinct. They all exist,
+// allTargets returns the epochs that a revoke means, distinct. They all exist,
 // unless one Cut takes them all, which then refuses them together.
-func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
+func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
 	named := distinct(rootsOf(r.Roots))
 	if allHaveEpochs(r.Roots) {
 		if r.DryRun || a.fitOneCut(named) {

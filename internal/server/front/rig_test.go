@@ -69,6 +69,7 @@ func (r *rig) Call(to topology.GroupID, request proto.Message, _ replica.CallOpt
 }
 
 func (*rig) Authorize(string, ...access.Role) (string, error) { return "tester", nil }
+func (*rig) RevokesOnly(string, ...access.Role) []string      { return nil }
 func (*rig) Rights(string) *pb.Rights                         { return nil }
 
 func rigMap(t testing.TB) *topology.Map {
