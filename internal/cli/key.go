@@ -30,6 +30,7 @@ func newKeyCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comm
   issuer        creates roots, reauthorizes its own, and rebinds carriers between them
   issuer:KEY    is an issuer that may also use the roots of KEY, which it replaces
   revoker       revokes roots
+  revoker:KEY   revokes, suspends and reads only the roots that KEY issued
   auditor       reads roots, certificates, the ledger and the audit log
   service:NAME  admits and settles the effects of one service
   operator      does all of that, and changes the cluster and its keys`,

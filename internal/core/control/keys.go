@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -30,7 +31,7 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 	if err := limits.Name("the key's name", name); err != nil {
 		return nil, err
 	}
-	roles, err := d.checkRoles(wanted.Key.Roles)
+	roles, err := d.checkRoles(name, wanted.Key.Roles)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +55,8 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 	return &apiv1.AuditEvent{Action: "create-key", Target: name, Detail: strings.Join(roles, ", ")}, nil
 }
 
-// checkRoles returns the roles, sorted and distinct.
-func (d *draft) checkRoles(roles []string) ([]string, error) {
+// checkRoles returns a new key's roles, sorted and distinct. An issuer may be the revoker of its own roots.
+func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
 	const choices = "operator, issuer, issuer:KEY, revoker, revoker:KEY, auditor or service:NAME"
 	if len(roles) == 0 {
 		return nil, reason.Invalid.Errorf("the key has no role; give it %s", choices)
@@ -69,8 +70,10 @@ func (d *draft) checkRoles(roles []string) ([]string, error) {
 		default:
 			name, namesKey := role.IssuerFor()
 			// Before the fourth version this role is unknown, as it is to the replicas that have not been upgraded.
-			if issuer, ok := role.RevokerFor(); ok && d.version >= topology.FourthVersion {
-				name, namesKey = issuer, true
+			if issuer, ok := role.RevokerFor(); ok && topology.Version(d.Map.ClusterVersion) >= topology.FourthVersion {
+				if name, namesKey = issuer, true; issuer == key {
+					continue
+				}
 			}
 			if namesKey {
 				if FindKey(d.ControlState, name) == nil {

@@ -27,7 +27,8 @@ const (
 
 // GetStopReport implements apiv1.AuthorityServer.
 func (a *Server) GetStopReport(ctx context.Context, r *apiv1.GetStopReportRequest) (*apiv1.StopReport, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), a.checkVersion(topology.FourthVersion), checkEpochs(r.Roots)); err != nil {
+	err := cmp.Or(a.mayRead(ctx, r.Roots...), a.checkVersion(topology.FourthVersion), checkEpochs(r.Roots))
+	if err != nil {
 		return nil, err
 	}
 	if len(r.Roots) == 0 {
