@@ -187,3 +187,14 @@ func (p *provider) wantLive(want string) {
 		p.Fatalf("the live roots are %q, want %q", got, want)
 	}
 }
+
+// audited returns the details of the audit log's events with that action, sorted.
+func (p *provider) audited(action string) (details []string) {
+	page, err := cluster(p.Fleet).ListAuditEvents(p.Ctx, &apiv1.ListAuditEventsRequest{Action: action})
+	p.Must(err)
+	for _, event := range page.Events {
+		details = append(details, event.Detail)
+	}
+	slices.Sort(details)
+	return details
+}

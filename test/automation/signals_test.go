@@ -2,8 +2,10 @@ package automation
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -33,14 +35,14 @@ func TestABadEventIsRefusedAndChangesNothing(t *testing.T) {
 			{p.signWith(jose.HS256, make([]byte, 32), kind, alice), "is not a JWT"},
 			{p.signWith(jose.RS256, stranger, kind, alice), "invalid_key"},
 			{parts[0] + "." + strings.Split(with(nil), ".")[1] + "." + parts[2], "invalid_key"},
-			{p.sign("JWT", alice, object{"exp": now + 300}), "typ"},
+			{p.sign("JWT", alice, object{"exp": now + 300, "events": nil}), "typ"},
+			{p.sign("at+jwt", alice, object{"exp": now + 300}), "typ"},
 			{with(object{"iss": "https://other.example.com"}), "invalid_issuer"},
 			{with(object{"aud": []string{"other", "another"}}), "invalid_audience"},
 			{with(object{"aud": nil}), "invalid_audience"},
 			{with(object{"jti": nil}), "lacks jti or iat"},
 			{with(object{"iat": nil}), "lacks jti or iat"},
 			{with(object{"iat": "today"}), "malformed"},
-			{with(object{"iat": now - 25*3600}), "expired"},
 			{with(object{"exp": now - 120}), "expired"},
 			{with(object{"iat": now + 3600}), "not valid yet"},
 		} {
@@ -57,6 +59,8 @@ func TestABadEventIsRefusedAndChangesNothing(t *testing.T) {
 	p.deliver(0, "events", "", p.sign(eventType, about(email(""))), 400, "cannot be matched")
 	p.deliver(0, "events", "", p.sign(eventType, about(nil)), 400, "no sub_id")
 	p.deliver(0, "revoke", p.sign(revocationType, object{"exp": nil}), revokeAlice, 401, "no exp")
+	p.deliver(0, "revoke", p.sign(revocationType, object{"iat": now - 25*3600}), revokeAlice, 401, "expired")
+	p.deliver(0, "revoke", p.sign("JWT", alice, object{"exp": now + 300}), revokeAlice, 401, "typ")
 	p.deliver(0, "revoke", bearer, revokeAlice+padding, 413, "send less")
 	p.deliver(0, "revoke", bearer, strings.Repeat("[", 20_000), 400, "malformed")
 	p.deliver(0, "revoke", bearer, foreign, 422, "cannot be matched")
@@ -108,7 +112,70 @@ func TestASubjectRevokesItsOwnRootsAndNoOthers(t *testing.T) {
 	}
 }
 
-func TestARepeatIsRefusedByAnyNodeAfterAFailover(t *testing.T) {
+func TestInDoubtASignalStopsMore(t *testing.T) {
+	p := newProvider(t)
+	const risc = "https://schemas.openid.net/secevent/risc/event-type/"
+	user := object{"format": "iss_sub", "iss": p.url, "sub": "bob"}
+	in := func(session string) object {
+		return object{"format": "complex", "user": user, "session": object{"format": "opaque", "id": session}}
+	}
+	google := func(subject object) object {
+		const tokensRevoked = "https://schemas.openid.net/secevent/oauth/event-type/tokens-revoked"
+		return object{"events": object{tokensRevoked: object{"subject": subject}}}
+	}
+	p.deliver(0, "events", "", p.sign(eventType, about(email("a@example.com")), object{"jti": "used twice"}), 202, "")
+	for i, token := range []string{
+		p.sign(eventType, about(in("ALL"))),
+		p.sign(eventType, about(in("s1")), object{"events": object{risc + "account-disabled": object{}}}),
+		p.sign(eventType, about(in("s1")), object{"events": object{risc + "sessions-revoked": object{}}}),
+		p.sign(eventType, about(in("s1")),
+			object{"events": object{sessionRevoked: object{}, risc + "account-purged": object{}}}),
+		p.sign(eventType, about(user), object{"events": object{sessionRevoked: object{"subject": "bob"}}}),
+		p.sign("JWT", google(object{"subject_type": "iss-sub", "iss": p.url + "/", "sub": "bob"})),
+		p.sign("JWT", google(object{"subject_type": "id_token_claims", "iss": p.url, "sub": "bob"})),
+		p.sign(eventType, about(user), object{"jti": "used twice"}),
+	} {
+		p.root(fmt.Sprint(i, "-one"), "user", "bob", "session", "s1")
+		p.root(fmt.Sprint(i, "-two"), "user", "bob", "session", "s2")
+		p.deliver(i%3, "events", "", token, http.StatusAccepted, "")
+		p.wantLive("")
+	}
+	p.root("one", "user", "bob", "session", "s1")
+	p.root("two", "user", "bob", "session", "s2")
+	// The shard's tests show that an old event reaches the roots that are older still.
+	for _, issued := range []int64{time.Now().Unix() - 25*3600, 0, -1} {
+		p.deliver(0, "events", "", p.sign(eventType, about(user), object{"iat": issued}), http.StatusAccepted, "")
+	}
+	p.wantLive("one two")
+	body, err := json.Marshal(about(in("s1")))
+	p.Must(err)
+	p.deliver(0, "revoke", p.sign(revocationType), string(body), http.StatusNoContent, "")
+	p.wantLive("")
+}
+
+func TestASignalThatIsNotActedOnIsShown(t *testing.T) {
+	p := newProvider(t)
+	p.root("run", "session", "s1")
+	phone := object{"format": "phone_number", "phone_number": "+15550100"}
+	p.deliver(0, "events", "", p.sign("JWT", object{"jti": "an ID token"}), 400, "typ")
+	p.deliver(0, "events", "", p.signWith(jose.RS256, newKey(p.Fleet, "1", 2048), eventType, about(phone)), 400, "key")
+	for node := range 3 {
+		p.deliver(node, "events", "", p.sign(eventType, about(phone), object{"jti": "by phone"}), 400, "matched")
+	}
+	awaitProblem(p.Fleet, `provider corp was not acted on, so agents may still act: event "by phone"`)
+	p.deliver(0, "events", "", p.sign(eventType, about(phone), object{"jti": "astray", "aud": "x"}), 400, "aud")
+	half := object{"format": "complex", "user": phone, "session": object{"format": "opaque", "id": "s1"}}
+	disabled := object{"https://schemas.openid.net/secevent/risc/event-type/account-disabled": object{}}
+	p.deliver(0, "events", "", p.sign(eventType, about(half), object{"jti": "half", "events": disabled}), 202, "")
+	p.wantLive("")
+	if got := p.audited("signal-missed"); len(got) != 3 ||
+		!regexp.MustCompile(`(?s)astray.*aud.*by phone.*cannot be matched.*half.*only its session`).
+			MatchString(strings.Join(got, "\n")) {
+		t.Errorf("the audit log has %q", got)
+	}
+}
+
+func TestARepeatChangesNothingOnAnyNodeAfterAFailover(t *testing.T) {
 	p := newProvider(t)
 	event, bearer := p.sign(eventType, about(email("bob@example.com"))), p.sign(revocationType)
 	p.root("before", "owner", "alice@example.com")
@@ -119,16 +186,18 @@ func TestARepeatIsRefusedByAnyNodeAfterAFailover(t *testing.T) {
 	for i, node := range p.Nodes("authority") {
 		p.Must(p.Cluster.Kill(node))
 		p.deliver((i+1)%3, "revoke", bearer, revokeAlice, http.StatusUnauthorized, "acted on already")
-		p.deliver((i+2)%3, "events", "", event, http.StatusBadRequest, "acted on already")
+		p.deliver((i+2)%3, "events", "", event, http.StatusAccepted, "")
 		p.Must(p.Cluster.Restart(node))
 		p.Must(p.Cluster.WaitReady(p.Ctx))
 	}
 	p.wantLive("alice bob")
 }
 
-func TestOfCopiesThatReachANodeTogetherOnlyOneRevokes(t *testing.T) {
+func TestOfCopiesThatReachTheNodesTogetherOnlyOneRevokes(t *testing.T) {
 	p := newProvider(t)
-	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
+	for node := range 3 {
+		p.deliver(node, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
+	}
 	const copies = 8
 	for i := range copies {
 		p.root(fmt.Sprint("run-", i), "owner", fmt.Sprint(i))
@@ -137,7 +206,7 @@ func TestOfCopiesThatReachANodeTogetherOnlyOneRevokes(t *testing.T) {
 	var sending sync.WaitGroup
 	for i := range copies {
 		sending.Go(func() {
-			statuses[i], _ = p.post(0, "revoke", bearer,
+			statuses[i], _ = p.post(i%3, "revoke", bearer,
 				fmt.Sprintf(`{"sub_id": {"format": "email", "email": "%d"}}`, i))
 		})
 	}
@@ -208,6 +277,9 @@ func TestPollingGoesOnAcrossFailovers(t *testing.T) {
 			t.Errorf("the answers are %s", got)
 		}
 	})
+	if got := p.audited("signal-missed"); len(got) != 2 {
+		t.Errorf("the audit log has %q", got)
+	}
 	for _, node := range p.Nodes("authority") {
 		for i := range 40 {
 			p.root(fmt.Sprint(node, i), "owner", fmt.Sprint(node, i))

@@ -2,6 +2,7 @@ package access
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,6 +60,9 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 		foreign := func(leaf *pb.PartitionLeaf) bool { return !p.hostsPartition(from, leaf.Partition) }
 		return !slices.ContainsFunc(request.Leaves, foreign)
 	case *pb.RecordEvent:
+		if strings.HasPrefix(request.Event.GetAction(), "signal-") {
+			return p.IsAuthority(from) // Those nodes take the signals of identity providers.
+		}
 		return request.Event.GetAction() == "vouch" && request.Event.Target == p.Map().Node(from).GetName()
 	case *pb.WatchControl, *pb.GetGauges, *pb.ListAudit:
 		return true // Every node serves the Cluster API.

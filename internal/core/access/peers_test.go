@@ -102,6 +102,7 @@ func TestANodeSpeaksOnlyForWhatItHosts(t *testing.T) {
 		{mailNode, control, event("vouch", "mail-0"), true},
 		{mailNode, control, event("vouch", "pay-0"), false},
 		{mailNode, control, event("revoke", "mail-0"), false},
+		{mailNode, control, event("signal-missed", "corp"), false},
 		{mailNode, mail, &pb.Ops{}, true},
 		{mailNode, mail, &pb.Deliver{}, false},
 		{spareMailNode, mail, &pb.Ops{}, true},

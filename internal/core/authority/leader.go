@@ -137,6 +137,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
 	case *pb.SignalDone:
 		r.takeSignalDone(request, replica.AnswerTo(request, reply))
+	case *pb.ClaimSignal:
+		r.takeClaimSignal(request, replica.AnswerTo(request, reply))
 	case *pb.MarkObserved:
 		r.takeMarkObserved(request, replica.AnswerTo(request, reply))
 	case *pb.Subscribe:

@@ -230,8 +230,10 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.applyArchive(c.Archive)
 		return result{}
 	case *pb.ShardEntry_SignalDone:
-		m.signals.add(c.SignalDone.Digest, timeMs)
+		m.signals.add(c.SignalDone.Digest, member, timeMs)
 		return result{}
+	case *pb.ShardEntry_ClaimSignal:
+		return result{refusal: m.signals.claim(c.ClaimSignal, timeMs)}
 	case *pb.ShardEntry_MarkObserved:
 		m.observed.apply(c.MarkObserved)
 		return result{}

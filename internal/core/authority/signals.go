@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -12,11 +13,13 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// A signal is an identity provider's event that revokes. A shard remembers those that are done until they are too
-// old to be accepted, so that a repeat cannot reach the roots that a person has got since.
+// A signal is an identity provider's event that revokes. A shard remembers those that are done until they are so
+// old that they reach only older roots, so that a repeat cannot reach those that a person has got since.
 
 const (
 	// signalMemory leaves a day for clocks that disagree.
@@ -27,7 +30,7 @@ const (
 	signalSpanKey, signalQueue, signalDigest = "s", "q", "d"
 )
 
-// signals has the digests of those that are done, and a queue of their times and digests.
+// signals has the digests of those that are done, and of claimed tokens, and a queue of their times and digests.
 type signals struct{ table *store.Table[[]byte] }
 
 func openSignals(state store.Reader) signals {
@@ -36,7 +39,15 @@ func openSignals(state store.Reader) signals {
 
 func (s signals) isDone(digest []byte) bool { return s.table.Has(signalDigest + string(digest)) }
 
-func (s signals) add(digest []byte, timeMs int64) {
+// claim gives a token to the first subject that it comes with.
+func (s signals) claim(c *pb.ClaimSignal, timeMs int64) error {
+	if s.add(c.Token, c.Digest, timeMs); !bytes.Equal(s.table.Get(signalDigest+string(c.Token)), c.Digest) {
+		return reason.KeyReused.Errorf("the token has been used for another subject; send a new one")
+	}
+	return nil
+}
+
+func (s signals) add(digest, value []byte, timeMs int64) {
 	if s.isDone(digest) {
 		return
 	}
@@ -52,7 +63,7 @@ func (s signals) add(digest []byte, timeMs int64) {
 		s.table.Delete(signalDigest + string(oldest[8:]))
 		q.pop()
 	}
-	s.table.Put(signalDigest+string(digest), member)
+	s.table.Put(signalDigest+string(digest), value)
 	q.push(append(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), digest...))
 	s.table.Put(signalSpanKey, store.Encode(q.Span))
 }
@@ -65,13 +76,25 @@ func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb
 }
 
 func (r *leadership) takeSignalDone(request *pb.SignalDone, reply replica.Answer[*pb.Empty]) {
-	if len(request.Digest) != sha256.Size {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SignalDone{SignalDone: request}}
+	r.submitSignal(entry, request.Digest, topology.ThirdVersion, reply)
+}
+
+func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer[*pb.Empty]) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_ClaimSignal{ClaimSignal: request}}
+	r.submitSignal(entry, request.Token, topology.FourthVersion, reply)
+}
+
+// submitSignal hurries the entry, since a claim comes before the cuts.
+func (r *leadership) submitSignal(
+	entry *pb.ShardEntry, digest []byte, needs topology.Version, reply replica.Answer[*pb.Empty],
+) {
+	if len(digest) != sha256.Size {
 		reply(nil, reason.Invalid.Errorf("shard %s got a malformed digest; check the nodes' versions", r.group.Name))
-	} else if err := r.checkRisen(); err != nil {
+	} else if err := r.checkVersion(needs); err != nil {
 		reply(nil, err)
 	} else {
-		entry := &pb.ShardEntry{Command: &pb.ShardEntry_SignalDone{SignalDone: request}}
-		r.submit(entry, 1, adoptionDelay, func(result) { reply(&pb.Empty{}, nil) })
+		r.submitNow(entry, 1, func(res result) { reply(&pb.Empty{}, res.refusal) })
 	}
 }
 
@@ -83,7 +106,8 @@ func (r *leadership) selectSubject(request *pb.SelectSubject, reply replica.Answ
 		for _, root := range candidates {
 			record := r.peek(root)
 			matches := func(l *pb.SubjectLabel) bool { return isOfSubject(record.Labels, l) }
-			if isLive(record) && slices.ContainsFunc(request.Labels, matches) {
+			early := request.BeforeMs == 0 || record.GetCreatedMs() < request.BeforeMs
+			if isLive(record) && early && slices.ContainsFunc(request.Labels, matches) {
 				page.Roots = append(page.Roots, []byte(root))
 			}
 		}
@@ -95,7 +119,7 @@ func (r *leadership) selectSubject(request *pb.SelectSubject, reply replica.Answ
 }
 
 func isOfSubject(labels map[string]string, l *pb.SubjectLabel) bool {
-	value := labels[l.Name]
-	return value != "" && (value == l.Value || l.IgnoreCase && strings.EqualFold(value, l.Value)) &&
+	value, wanted := selector.Canonical(labels[l.Name]), selector.Canonical(l.Value)
+	return value != "" && (value == wanted || l.IgnoreCase && strings.EqualFold(value, wanted)) &&
 		labels[l.Unless] == ""
 }

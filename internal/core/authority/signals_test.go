@@ -54,3 +54,19 @@ func TestASubjectsRootsAreFoundPastTheFirstPage(t *testing.T) {
 		t.Errorf("it missed %v", want)
 	}
 }
+
+func TestAnOldSignalReachesOnlyOlderRoots(t *testing.T) {
+	g := newRig(t)
+	create := func(prefix string) []byte {
+		root := g.nameIn(prefix, 0)
+		g.tell(&pb.Authorize{Root: root.Name(), Services: mail, Labels: map[string]string{"user": "bob"}})
+		g.now += time.Second
+		return []byte(root)
+	}
+	older, issued := create("older"), g.shardOf(g.nameIn("any", 0)).WallTime()
+	create("newer")
+	request := &pb.SelectSubject{Labels: []*pb.SubjectLabel{{Name: "user", Value: "bob"}}, BeforeMs: issued.UnixMilli()}
+	if roots := g.tell(request).(*pb.SubjectPage).Roots; len(roots) != 1 || string(roots[0]) != string(older) {
+		t.Errorf("it reaches %q", roots)
+	}
+}

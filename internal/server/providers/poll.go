@@ -2,6 +2,7 @@ package providers
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -149,12 +150,12 @@ func (r *Receiver) takePolled(ctx context.Context, provider string, events map[s
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(events)), eventsPerPoll) {
 		for i, err := range relay.Concurrently(len(ids), func(i int) error {
 			return r.take(ctx, provider, func(p *apiv1.Provider) (*signal, error) {
-				return r.readEvent(ctx, p, events[ids[i]])
+				s, err := r.readEvent(ctx, p, events[ids[i]])
+				return cmp.Or(s, &signal{id: ids[i]}), err // Whatever its signature, it came from the provider.
 			})
 		}) {
 			if refused, ok := errors.AsType[*refusal](err); ok && refused != errUnknownProvider {
 				next.SetErrs[ids[i]] = refused
-				r.config.Log.Warn("a polled event is refused", "provider", provider, "error", err)
 			} else if err == nil {
 				next.Ack = append(next.Ack, ids[i])
 			}
@@ -171,6 +172,9 @@ func (r *Receiver) Problems(node string) (problems []string) {
 		}
 	}
 	for _, p := range r.config.Cache.State().Providers {
+		if line := r.misses.problem(p); line != "" {
+			problems = append(problems, line)
+		}
 		note("fetch the keys of", p.Name, r.keys.source(p.KeysUrl).last.Load().err)
 		if failure, failing := r.pollFailures.Load(stream{p.Name, p.PollUrl}); failing {
 			note("poll", p.Name, failure.(error))

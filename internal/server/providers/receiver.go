@@ -4,7 +4,9 @@
 // Invariants:
 //   - Nothing changes before a token's signature, type, issuer, audience and times have been checked.
 //   - The provider is told of success only once every shard has committed the cuts of the matching roots.
-//   - An event is recorded as done only then, so one that failed may be sent again, and one that succeeded may not.
+//   - An event is recorded as done only then, so one that failed may be sent again, and a copy of one that
+//     succeeded changes nothing.
+//   - A signal that the provider has signed is refused only once the audit log says so, unless there is a flood.
 package providers
 
 import (
@@ -15,8 +17,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -27,13 +29,11 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// maxRevoking bounds the verified events that a node acts on at once. Each searches every shard's live roots.
-	maxRevoking = 16
-	rootsPerCut = 256
-)
+// maxRevoking bounds the verified events that a node acts on at once. Each searches every shard's live roots.
+const maxRevoking = 16
 
 // Config is what a Receiver needs of its node.
 type Config struct {
@@ -51,11 +51,12 @@ type Receiver struct {
 	config Config
 	keys   *keyCache
 	polls  *relay.Outside
-	// An event holds the one of these that its digest chooses, so a copy waits for it and is then refused.
+	// An event holds the one of these that its digest chooses, so a copy waits for it.
 	revoking [maxRevoking]chan struct{}
 	events   *prometheus.CounterVec
 	// pollFailures has the last error of each poll that is failing.
 	pollFailures sync.Map
+	misses       misses
 }
 
 // New returns a receiver. It polls only once Run is called.
@@ -65,6 +66,7 @@ func New(config Config) *Receiver {
 	}, []string{"provider", "result"})
 	r := &Receiver{
 		Collector: events, config: config, keys: newKeyCache(), polls: relay.NewOutside(pollTimeout), events: events,
+		misses: newMisses(),
 	}
 	for i := range r.revoking {
 		r.revoking[i] = make(chan struct{}, 1)
@@ -97,21 +99,29 @@ func refuse(status int, code, format string, args ...any) *refusal {
 var (
 	errRepeated = refuse(http.StatusUnauthorized, invalidRequest,
 		"a token with this jti has been acted on already, so this one changed nothing; give a new event a new jti")
+	errReused = refuse(http.StatusUnauthorized, invalidRequest,
+		"a token with this jti has been acted on already for another subject; give each request a new token")
 	errUnknownProvider = refuse(http.StatusNotFound, invalidRequest,
 		"this cluster has no provider of that name; `rootfence provider list` shows them")
 	errStale = errors.New("this node has not heard from the control group lately, so the provider may have changed")
 )
 
-// signal is a verified request to revoke.
+// signal is a token that the provider has signed.
 type signal struct {
 	// id is the token's jti.
 	id string
-	// kind is the last part of an event's type, and note what its administrator said.
+	// kind is the last part of an event's type, or "" if none revokes. note is what its administrator said.
 	kind, note string
 	labels     []*pb.SubjectLabel
+	// named says that it has a subject, and lacksPerson that it is about a person whom no label can name.
+	named, lacksPerson bool
+	// bearer says that the token does not cover the subject.
+	bearer bool
+	// before is set if it may be a replay, and spares the roots that were created since.
+	before time.Time
 }
 
-// take acts on what read makes of the provider's settings, which is nil for an event that does not revoke.
+// take acts on what read makes of the provider's settings. That is nil for a token that anyone could have sent.
 func (r *Receiver) take(ctx context.Context, name string, read func(*apiv1.Provider) (*signal, error)) error {
 	// The lease is read first: the settings that it covers were stored before it.
 	if !r.config.Cache.Current() {
@@ -123,21 +133,37 @@ func (r *Receiver) take(ctx context.Context, name string, read func(*apiv1.Provi
 	}
 	result := "ignored"
 	s, err := read(provider)
-	if err == nil && s != nil {
+	if err == nil && s.kind != "" {
 		result, err = r.revoke(ctx, provider, s)
 	}
-	if _, refused := errors.AsType[*refusal](err); refused {
-		result = "refused" // Anyone can cause this, so it is not logged.
-	} else if err != nil {
+	refused, isRefusal := errors.AsType[*refusal](err)
+	switch {
+	case refused == errRepeated && !s.bearer:
+		result, err = "repeated", nil // The provider may have missed the first answer.
+	case isRefusal && s != nil && refused != errRepeated:
+		result, err = "refused", cmp.Or(r.recordMiss(ctx, provider, s, refused.Description), err)
+	case isRefusal:
+		result = "refused"
+	case err != nil:
 		result = "failed"
 	}
 	r.events.WithLabelValues(name, result).Inc()
 	return err
 }
 
+// digests name the token, and the token with its subject, since a provider may use a jti twice.
+func (s *signal) digests(p *apiv1.Provider) (token, whole [sha256.Size]byte) {
+	text := fmt.Appendf(nil, "%q %q", p.Issuer, s.id)
+	token = sha256.Sum256(text)
+	for _, l := range s.labels {
+		text = fmt.Appendf(text, " %q %q %q", l.Name, l.Value, l.Unless)
+	}
+	return token, sha256.Sum256(text)
+}
+
 func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *signal) (result string, err error) {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", provider.Issuer, s.id))
-	turn := r.revoking[digest[0]%maxRevoking]
+	token, digest := s.digests(provider)
+	turn := r.revoking[token[0]%maxRevoking]
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
@@ -145,49 +171,42 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 		return "", ctx.Err()
 	}
 	// A revoke that has begun must not stop halfway because the provider hung up.
-	ctx, caller := context.WithoutCancel(ctx), r.config.Caller
-	m := caller.Map()
-	keeper := &relay.Call{To: m.Shard(ident.SlotOf(string(digest[:]))), Urgent: true}
-	state, err := relay.Ask(ctx, caller, &pb.FindSignal{Digest: digest[:]}, keeper)
-	if err != nil || state.Done {
-		return "", cmp.Or[error](err, errRepeated)
+	ctx, m := context.WithoutCancel(ctx), r.config.Caller.Map()
+	c := &cutter{
+		caller: r.config.Caller, signal: s, actor: actorOf(provider), digest: digest[:],
+		keeper: &relay.Call{To: m.Shard(ident.SlotOf(string(token[:]))), Urgent: true},
 	}
-	cut, why := make([]int, len(m.Shards)), s.reason()
-	err = relay.LeastSettled(relay.Concurrently(len(m.Shards), func(i int) (err error) {
-		cut[i], err = r.cutIn(ctx, m.Shards[i], s.labels, "provider:"+provider.Name, why)
-		return err
-	}))
+	switch risen := m.ClusterVersion() >= topology.FourthVersion; {
+	case !risen && !s.before.IsZero():
+		return "", fmt.Errorf("an event that is this old needs cluster version %d", topology.FourthVersion)
+	case !risen:
+		c.digest = token[:]
+	case s.bearer:
+		_, err = relay.Ask(ctx, c.caller, &pb.ClaimSignal{Token: token[:], Digest: c.digest}, c.keeper)
+	}
+	if errors.Is(err, reason.KeyReused) {
+		return "", errReused
+	}
+	var cut []ident.Root
 	if err == nil {
-		_, err = relay.Ask(ctx, caller, &pb.SignalDone{Digest: digest[:]}, keeper)
+		cut, err = c.cutAll(ctx, m.Shards)
 	}
-	if err != nil {
+	if err == nil && s.lacksPerson {
+		err = r.recordMiss(ctx, provider, s, "no label names its person, so only its session's roots are revoked")
+	}
+	if err == nil {
+		_, err = relay.Ask(ctx, c.caller, &pb.SignalDone{Digest: c.digest}, c.keeper)
+	}
+	switch {
+	case errors.Is(err, errRepeated):
+		return "", errRepeated
+	case err != nil:
 		r.config.Log.Warn("a provider's event must be sent again", "provider", provider.Name, "error", err)
 		return "", err
-	}
-	if slices.Max(cut) == 0 {
+	case len(cut) == 0:
 		return "unmatched", nil
 	}
 	return "revoked", nil
 }
 
-// cutIn cuts one shard's matching roots, a page at a time, and counts them. The revokes then go on by themselves.
-func (r *Receiver) cutIn(
-	ctx context.Context, shard *topology.Group, labels []*pb.SubjectLabel, actor, why string,
-) (cut int, err error) {
-	call := &relay.Call{To: shard, Urgent: true}
-	for after := []byte(nil); ; {
-		page, err := relay.Ask(ctx, r.config.Caller, &pb.SelectSubject{Labels: labels, After: after}, call)
-		if err != nil {
-			return cut, err
-		}
-		for roots := range slices.Chunk(page.Roots, rootsPerCut) {
-			request := &pb.Cut{Roots: roots, Actor: actor, Reason: why}
-			if _, err := relay.Ask(ctx, r.config.Caller, request, call); err != nil {
-				return cut, err
-			}
-		}
-		if cut, after = cut+len(page.Roots), page.Next; len(after) == 0 {
-			return cut, nil
-		}
-	}
-}
+func actorOf(p *apiv1.Provider) string { return "provider:" + p.Name }

@@ -13,7 +13,11 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-const maxAliases = 16
+const (
+	maxLabels = 64
+	// allSessions is the id by which Keycloak names every session of a person.
+	allSessions = "ALL"
+)
 
 // subject is an identifier of RFC 9493, or a complex subject of Shared Signals.
 type subject struct {
@@ -31,32 +35,45 @@ type subject struct {
 	Session *subject `json:"session"`
 }
 
-// labels returns the labels of the subject's roots. A root needs only one of them. The subject may be nil.
-func (s *subject) labels(p *apiv1.Provider) ([]*pb.SubjectLabel, error) {
-	if s == nil {
-		return nil, refuse(http.StatusBadRequest, invalidRequest, "there is no sub_id; name the subject in it")
-	}
-	var labels []*pb.SubjectLabel
-	if s.User == nil && s.Session == nil {
-		// An opaque id alone may be either.
-		labels = s.identify(p.Issuer, p.EmailLabel, p.SubjectLabel, p.SessionLabel)
-	} else {
-		labels = s.Session.identify(p.Issuer, "", p.SessionLabel)
-		ofUser := s.User.identify(p.Issuer, p.EmailLabel, p.SubjectLabel)
-		for _, l := range ofUser {
-			if len(labels) > 0 {
-				// The person's other sessions go on. A root that names none may be of this one.
-				l.Unless = p.SessionLabel
-			}
+// add takes the labels of the subjects' roots, of which a root needs only one. Subjects may be nil.
+// If oneSession is set, a subject that names a session spares the person's others.
+func (s *signal) add(p *apiv1.Provider, oneSession bool, subjects ...*subject) {
+	for _, who := range subjects {
+		if who == nil {
+			continue
 		}
-		labels = append(labels, ofUser...)
+		s.named = true
+		if who.User == nil && who.Session == nil {
+			// An opaque id alone may be either.
+			s.labels = append(s.labels, who.identify(p.Issuer, p.EmailLabel, p.SubjectLabel, p.SessionLabel)...)
+			continue
+		}
+		ofUser := who.User.identify(p.Issuer, p.EmailLabel, p.SubjectLabel)
+		ofSession := who.Session.identify(p.Issuer, "", p.SessionLabel)
+		ofSession = slices.DeleteFunc(ofSession, func(l *pb.SubjectLabel) bool {
+			return strings.EqualFold(l.Value, allSessions)
+		})
+		if oneSession && len(ofSession) > 0 {
+			for _, l := range ofUser {
+				l.Unless = p.SessionLabel // A root that names no session may be of this one.
+			}
+		} else if len(ofUser) == 0 {
+			s.lacksPerson = true
+		}
+		s.labels = slices.Concat(s.labels, ofUser, ofSession)
 	}
-	if len(labels) == 0 || len(labels) > maxAliases {
-		return nil, refuse(http.StatusUnprocessableEntity, invalidRequest, "the subject cannot be matched to roots; "+
-			"send up to %d of an email, an opaque id or an iss_sub of this issuer, for which the provider's settings "+
-			"name a label", maxAliases)
+}
+
+func (s *signal) checkSubject() error {
+	switch {
+	case !s.named:
+		return refuse(http.StatusBadRequest, invalidRequest, "there is no sub_id; name the subject in it")
+	case len(s.labels) == 0 || len(s.labels) > maxLabels:
+		return refuse(http.StatusUnprocessableEntity, invalidRequest, "the subject cannot be matched to roots; "+
+			"send a few of an email, an opaque id or an iss_sub of this issuer, for which the provider's settings "+
+			"name a label")
 	}
-	return labels, nil
+	return nil
 }
 
 // identify takes the names of the label for an address and of those for an id. Any may be empty, and s may be nil.
@@ -65,14 +82,16 @@ func (s *subject) identify(issuer, emailLabel string, idLabels ...string) (label
 		return nil
 	}
 	var id string
-	switch cmp.Or(s.Format, s.SubjectType) {
-	case "email":
+	format := cmp.Or(s.Format, s.SubjectType)
+	if format == "email" || format == "id_token_claims" {
 		labels = append(labels, &pb.SubjectLabel{Name: emailLabel, Value: s.Email, IgnoreCase: true})
+	}
+	switch format {
 	case "opaque":
 		id = s.ID
-	case "iss_sub", "iss-sub":
+	case "iss_sub", "iss-sub", "id_token_claims":
 		// Another issuer may give the same id to another person.
-		if s.Issuer == issuer {
+		if strings.TrimSuffix(s.Issuer, "/") == strings.TrimSuffix(issuer, "/") {
 			id = s.Subject
 		}
 	case "aliases":

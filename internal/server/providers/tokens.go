@@ -28,13 +28,16 @@ const (
 	eventType      = "secevent+jwt"
 	revocationType = "global-token-revocation+jwt"
 
-	caep = "https://schemas.openid.net/secevent/caep/event-type/"
-	risc = "https://schemas.openid.net/secevent/risc/event-type/"
+	caep  = "https://schemas.openid.net/secevent/caep/event-type/"
+	risc  = "https://schemas.openid.net/secevent/risc/event-type/"
+	oauth = "https://schemas.openid.net/secevent/oauth/event-type/"
+	// sessionRevoked is the one event that spares a person's other sessions.
+	sessionRevoked = caep + "session-revoked"
 )
 
 // defaultEvents revoke, unless the provider's settings list others.
 var defaultEvents = []string{
-	caep + "session-revoked",
+	sessionRevoked, oauth + "tokens-revoked",
 	risc + "sessions-revoked", risc + "account-disabled", risc + "account-purged", risc + "credential-compromise",
 }
 
@@ -63,7 +66,8 @@ func unauthorized(code, format string, args ...any) *refusal {
 	return refuse(http.StatusUnauthorized, code, format, args...)
 }
 
-// verify checks all that the two kinds of token share.
+// verify checks all that the two kinds of token share. It returns claims with an error too, if the provider has
+// signed them and meant them as a signal.
 func (r *Receiver) verify(ctx context.Context, p *apiv1.Provider, text, wantType string) (*claims, error) {
 	if len(text) > maxToken {
 		return nil, errTooLarge
@@ -73,20 +77,37 @@ func (r *Receiver) verify(ctx context.Context, p *apiv1.Provider, text, wantType
 		return nil, unauthorized(invalidRequest, "the token is missing, or is not a JWT that is signed with RSA, "+
 			"ECDSA or EdDSA; send one")
 	}
-	kind, _ := token.Signatures[0].Header.ExtraHeaders[jose.HeaderType].(string)
-	if strings.TrimPrefix(strings.ToLower(kind), "application/") != wantType {
-		return nil, unauthorized(invalidRequest, "the token's typ is %.60q; send one whose typ is %s", kind, wantType)
-	}
 	payload, err := r.keys.verify(ctx, p.KeysUrl, token)
 	if err != nil {
 		return nil, err
 	}
 	c := &claims{}
-	if err := json.Unmarshal(payload, c); err != nil {
-		return nil, unauthorized(invalidRequest, "the token's claims are malformed: %.200s", err.Error())
+	malformed := json.Unmarshal(payload, c)
+	typ, _ := token.Signatures[0].Header.ExtraHeaders[jose.HeaderType].(string)
+	kind := strings.TrimPrefix(strings.ToLower(typ), "application/")
+	// Providers older than the standard give their events no type of their own. No other token has events.
+	untypedEvent := (kind == "jwt" || kind == "") && len(c.Events) > 0
+	if kind != wantType && (!untypedEvent || wantType != eventType) {
+		if kind != eventType && kind != revocationType && len(c.Events) == 0 {
+			c = nil // Any user can get an ID token.
+		}
+		return c, unauthorized(invalidRequest, "the token's typ is %.60q; send one whose typ is %s", typ, wantType)
+	}
+	if malformed != nil {
+		return c, unauthorized(invalidRequest, "the token's claims are malformed: %.200s", malformed.Error())
 	}
 	return c, c.check(p, time.Now())
 }
+
+// signal has no labels yet. It is nil for nil claims.
+func (c *claims) signal() *signal {
+	if c == nil {
+		return nil
+	}
+	return &signal{id: c.ID}
+}
+
+func (c *claims) isOld() bool { return time.Since(c.IssuedAt.Time()) > limits.SignalAge }
 
 func (c *claims) check(p *apiv1.Provider, now time.Time) error {
 	switch {
@@ -97,9 +118,6 @@ func (c *claims) check(p *apiv1.Provider, now time.Time) error {
 			strings.Join(c.Audience, " "))
 	case c.ID == "" || c.IssuedAt == nil:
 		return unauthorized(invalidRequest, "the token lacks jti or iat; send both")
-	case now.Sub(c.IssuedAt.Time()) > limits.SignalAge:
-		return unauthorized(invalidRequest, "the token has expired: its iat is over %.0f hours ago; send a new one",
-			limits.SignalAge.Hours())
 	}
 	if err := c.ValidateWithLeeway(jwt.Expected{Time: now}, leeway); err != nil {
 		return unauthorized(invalidRequest, "the token has expired, or is not valid yet; send a new one, "+
@@ -108,14 +126,18 @@ func (c *claims) check(p *apiv1.Provider, now time.Time) error {
 	return nil
 }
 
-// readEvent verifies a Security Event Token. It returns nil for one that has no event that revokes.
+// readEvent verifies a Security Event Token. The signal has the subjects of all its events that revoke.
 func (r *Receiver) readEvent(ctx context.Context, p *apiv1.Provider, text string) (*signal, error) {
 	c, err := r.verify(ctx, p, text, eventType)
+	s := c.signal()
 	if err != nil {
-		return nil, err
+		return s, err
 	}
 	if len(c.Events) == 0 {
-		return nil, refuse(http.StatusBadRequest, invalidRequest, "the token has no events; send one")
+		return s, refuse(http.StatusBadRequest, invalidRequest, "the token has no events; send one")
+	}
+	if c.isOld() {
+		s.before = c.IssuedAt.Time().Add(time.Second) // It is in whole seconds.
 	}
 	revoking := p.Events
 	if len(revoking) == 0 {
@@ -126,13 +148,15 @@ func (r *Receiver) readEvent(ctx context.Context, p *apiv1.Provider, text string
 			continue
 		}
 		var e event
-		if err := json.Unmarshal(c.Events[uri], &e); err != nil {
-			return nil, refuse(http.StatusBadRequest, invalidRequest, "the event is malformed: %.200s", err.Error())
-		}
-		labels, err := cmp.Or(c.SubID, e.Subject).labels(p)
-		return &signal{id: c.ID, kind: path.Base(uri), note: e.note(), labels: labels}, err
+		// A member of the wrong type leaves the rest, which may still name the person.
+		_ = json.Unmarshal(c.Events[uri], &e)
+		s.kind, s.note = path.Base(uri), cmp.Or(e.note(), s.note)
+		s.add(p, uri == sessionRevoked, c.SubID, e.Subject)
 	}
-	return nil, nil //nolint:nilnil // It is accepted, and there is nothing to do.
+	if s.kind == "" {
+		return s, nil
+	}
+	return s, s.checkSubject()
 }
 
 // note prefers English, and else takes the first language.
@@ -149,12 +173,16 @@ func (e *event) note() string {
 // readRevocation verifies a request of Global Token Revocation.
 func (r *Receiver) readRevocation(ctx context.Context, p *apiv1.Provider, bearer string, body []byte) (*signal, error) {
 	c, err := r.verify(ctx, p, bearer, revocationType)
-	if err != nil {
-		return nil, err
-	}
-	if c.Expiry == nil {
-		// The token does not cover the body, so whoever finds an unused one can name anybody.
-		return nil, unauthorized(invalidRequest, "the token has no exp; send one that expires")
+	s := c.signal()
+	// The token does not cover the body, so whoever finds an unused one can name anybody.
+	switch {
+	case err != nil:
+		return s, err
+	case c.Expiry == nil:
+		return s, unauthorized(invalidRequest, "the token has no exp; send one that expires")
+	case c.isOld():
+		return s, unauthorized(invalidRequest, "the token has expired: its iat is over %.0f hours ago; send a new one",
+			limits.SignalAge.Hours())
 	}
 	var request struct {
 		SubID *subject `json:"sub_id"`
@@ -162,8 +190,9 @@ func (r *Receiver) readRevocation(ctx context.Context, p *apiv1.Provider, bearer
 		Subject *subject `json:"subject"`
 	}
 	if err := json.Unmarshal(body, &request); err != nil {
-		return nil, refuse(http.StatusBadRequest, invalidRequest, "the body is malformed: %.200s", err.Error())
+		return s, refuse(http.StatusBadRequest, invalidRequest, "the body is malformed: %.200s", err.Error())
 	}
-	labels, err := cmp.Or(request.SubID, request.Subject).labels(p)
-	return &signal{id: c.ID, kind: "global-token-revocation", labels: labels}, err
+	s.kind, s.bearer = "global-token-revocation", true
+	s.add(p, false, request.SubID, request.Subject)
+	return s, s.checkSubject()
 }

@@ -106,7 +106,7 @@ func NewService(name string) error {
 	return nil
 }
 
-// SignalAge is the age past which an identity provider's event is refused.
+// SignalAge is the age past which an identity provider's event may be a replay that nobody remembers.
 const SignalAge = 24 * time.Hour
 
 // StreamHeartbeat is the longest that a stream of certificates sends nothing.

@@ -44,6 +44,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Pin
 	//	*ShardEntry_Outbox
 	//	*ShardEntry_SignalDone
+	//	*ShardEntry_ClaimSignal
 	//	*ShardEntry_MarkObserved
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
@@ -219,6 +220,15 @@ func (x *ShardEntry) GetSignalDone() *SignalDone {
 	return nil
 }
 
+func (x *ShardEntry) GetClaimSignal() *ClaimSignal {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_ClaimSignal); ok {
+			return x.ClaimSignal
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetMarkObserved() *MarkObserved {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_MarkObserved); ok {
@@ -384,6 +394,10 @@ type ShardEntry_SignalDone struct {
 	SignalDone *SignalDone `protobuf:"bytes,121,opt,name=signal_done,json=signalDone,proto3,oneof"`
 }
 
+type ShardEntry_ClaimSignal struct {
+	ClaimSignal *ClaimSignal `protobuf:"bytes,140,opt,name=claim_signal,json=claimSignal,proto3,oneof"`
+}
+
 type ShardEntry_MarkObserved struct {
 	MarkObserved *MarkObserved `protobuf:"bytes,122,opt,name=mark_observed,json=markObserved,proto3,oneof"`
 }
@@ -457,6 +471,8 @@ func (*ShardEntry_Pin) isShardEntry_Command() {}
 func (*ShardEntry_Outbox) isShardEntry_Command() {}
 
 func (*ShardEntry_SignalDone) isShardEntry_Command() {}
+
+func (*ShardEntry_ClaimSignal) isShardEntry_Command() {}
 
 func (*ShardEntry_MarkObserved) isShardEntry_Command() {}
 
@@ -2161,7 +2177,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xe5\f\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xaf\r\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2179,7 +2195,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x03pin\x18\v \x01(\v2\x1a.rootfence.internal.v1.PinH\x00R\x03pin\x12>\n" +
 	"\x06outbox\x18x \x01(\v2$.rootfence.internal.v1.OutboxCommandH\x00R\x06outbox\x12D\n" +
 	"\vsignal_done\x18y \x01(\v2!.rootfence.internal.v1.SignalDoneH\x00R\n" +
-	"signalDone\x12J\n" +
+	"signalDone\x12H\n" +
+	"\fclaim_signal\x18\x8c\x01 \x01(\v2\".rootfence.internal.v1.ClaimSignalH\x00R\vclaimSignal\x12J\n" +
 	"\rmark_observed\x18z \x01(\v2#.rootfence.internal.v1.MarkObservedH\x00R\fmarkObserved\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
@@ -2415,30 +2432,31 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
 	(*OutboxCommand)(nil),     // 36: rootfence.internal.v1.OutboxCommand
 	(*SignalDone)(nil),        // 37: rootfence.internal.v1.SignalDone
-	(*MarkObserved)(nil),      // 38: rootfence.internal.v1.MarkObserved
-	(*StoreRevisions)(nil),    // 39: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 40: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 41: rootfence.internal.v1.Empty
-	(*RenewRoot)(nil),         // 42: rootfence.internal.v1.RenewRoot
-	(*Expire)(nil),            // 43: rootfence.internal.v1.Expire
-	(*Finish)(nil),            // 44: rootfence.internal.v1.Finish
-	(*SetBlock)(nil),          // 45: rootfence.internal.v1.SetBlock
-	(*BlockRecord)(nil),       // 46: rootfence.internal.v1.BlockRecord
-	(*Suspend)(nil),           // 47: rootfence.internal.v1.Suspend
-	(*Resume)(nil),            // 48: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 49: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 50: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 51: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 52: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 53: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 54: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 55: rootfence.internal.v1.Location
-	(Residence)(0),            // 56: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 57: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 58: rootfence.v1.Survivor
-	(*Release)(nil),           // 59: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 60: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 61: rootfence.internal.v1.Extent
+	(*ClaimSignal)(nil),       // 38: rootfence.internal.v1.ClaimSignal
+	(*MarkObserved)(nil),      // 39: rootfence.internal.v1.MarkObserved
+	(*StoreRevisions)(nil),    // 40: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 41: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 42: rootfence.internal.v1.Empty
+	(*RenewRoot)(nil),         // 43: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 44: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 45: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 46: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 47: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 48: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 49: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 50: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 51: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 52: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 53: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 54: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 55: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 56: rootfence.internal.v1.Location
+	(Residence)(0),            // 57: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 58: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 59: rootfence.v1.Survivor
+	(*Release)(nil),           // 60: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 61: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 62: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2453,55 +2471,56 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
 	36, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
 	37, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
-	38, // 12: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
-	39, // 13: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 14: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	40, // 15: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	41, // 16: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	9,  // 17: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	42, // 18: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
-	43, // 19: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
-	44, // 20: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
-	45, // 21: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
-	46, // 22: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
-	47, // 23: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
-	48, // 24: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	0,  // 25: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 26: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 27: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 28: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	49, // 29: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 30: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	50, // 31: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	51, // 32: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 33: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 34: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 35: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	52, // 36: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 37: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 38: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	53, // 39: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	54, // 40: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 41: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	55, // 42: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	56, // 43: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	57, // 44: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	58, // 45: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	51, // 46: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	59, // 47: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	60, // 48: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 49: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 50: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	61, // 51: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	29, // 52: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 53: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 54: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 55: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	38, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
+	39, // 13: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
+	40, // 14: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 15: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	41, // 16: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	42, // 17: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	9,  // 18: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	43, // 19: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	44, // 20: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	45, // 21: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	46, // 22: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	47, // 23: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	48, // 24: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	49, // 25: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	0,  // 26: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 27: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 28: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 29: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	50, // 30: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	23, // 31: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	51, // 32: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	52, // 33: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	24, // 34: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 35: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	25, // 36: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	53, // 37: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 38: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	26, // 39: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	54, // 40: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	55, // 41: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 42: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	56, // 43: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	57, // 44: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	58, // 45: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	59, // 46: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	52, // 47: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	60, // 48: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	61, // 49: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	27, // 50: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	28, // 51: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	62, // 52: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	29, // 53: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	22, // 54: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	30, // 55: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	20, // 56: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2529,6 +2548,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Pin)(nil),
 		(*ShardEntry_Outbox)(nil),
 		(*ShardEntry_SignalDone)(nil),
+		(*ShardEntry_ClaimSignal)(nil),
 		(*ShardEntry_MarkObserved)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),

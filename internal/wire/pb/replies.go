@@ -74,6 +74,7 @@ func (*MarkObserved) ReplyType() *Empty { return nil }
 func (*SelectSubject) ReplyType() *SubjectPage { return nil }
 func (*FindSignal) ReplyType() *SignalState    { return nil }
 func (*SignalDone) ReplyType() *Empty          { return nil }
+func (*ClaimSignal) ReplyType() *Empty         { return nil }
 
 // Requests to a shard, from the node that sends its events.
 

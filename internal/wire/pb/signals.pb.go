@@ -23,9 +23,11 @@ const (
 
 // Finds the live epochs that have any of the labels. Reply: SubjectPage.
 type SelectSubject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Labels        []*SubjectLabel        `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
-	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Labels []*SubjectLabel        `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	After  []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Since version 4. If set, only epochs that began before it.
+	BeforeMs      int64 `protobuf:"varint,3,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *SelectSubject) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *SelectSubject) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
 }
 
 type SubjectLabel struct {
@@ -199,7 +208,7 @@ func (x *SubjectPage) GetNext() []byte {
 // A linearizable read, sent to the shard that owns ident.SlotOf(digest). Reply: SignalState.
 type FindSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The SHA-256 of the provider's issuer and the event's id.
+	// The SHA-256 of the provider's issuer, the event's id and, since version 4, its subject.
 	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -331,14 +340,69 @@ func (x *SignalDone) GetDigest() []byte {
 	return nil
 }
 
+// Since version 4. Binds a bearer token to one subject, or fails with KEY_REUSED if it has another. Reply: Empty.
+type ClaimSignal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in FindSignal, without the subject and with it.
+	Token         []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimSignal) Reset() {
+	*x = ClaimSignal{}
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimSignal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimSignal) ProtoMessage() {}
+
+func (x *ClaimSignal) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimSignal.ProtoReflect.Descriptor instead.
+func (*ClaimSignal) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClaimSignal) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *ClaimSignal) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 var File_rootfence_internal_v1_signals_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/signals.proto\x12\x15rootfence.internal.v1\"b\n" +
+	"#rootfence/internal/v1/signals.proto\x12\x15rootfence.internal.v1\"\x7f\n" +
 	"\rSelectSubject\x12;\n" +
 	"\x06labels\x18\x01 \x03(\v2#.rootfence.internal.v1.SubjectLabelR\x06labels\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\"q\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x1b\n" +
+	"\tbefore_ms\x18\x03 \x01(\x03R\bbeforeMs\"q\n" +
 	"\fSubjectLabel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1f\n" +
@@ -355,7 +419,10 @@ const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\x04done\x18\x01 \x01(\bR\x04done\"$\n" +
 	"\n" +
 	"SignalDone\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digestB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x06digest\x18\x01 \x01(\fR\x06digest\";\n" +
+	"\vClaimSignal\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digestB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_signals_proto_rawDescOnce sync.Once
@@ -369,7 +436,7 @@ func file_rootfence_internal_v1_signals_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_signals_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_signals_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rootfence_internal_v1_signals_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rootfence_internal_v1_signals_proto_goTypes = []any{
 	(*SelectSubject)(nil), // 0: rootfence.internal.v1.SelectSubject
 	(*SubjectLabel)(nil),  // 1: rootfence.internal.v1.SubjectLabel
@@ -377,6 +444,7 @@ var file_rootfence_internal_v1_signals_proto_goTypes = []any{
 	(*FindSignal)(nil),    // 3: rootfence.internal.v1.FindSignal
 	(*SignalState)(nil),   // 4: rootfence.internal.v1.SignalState
 	(*SignalDone)(nil),    // 5: rootfence.internal.v1.SignalDone
+	(*ClaimSignal)(nil),   // 6: rootfence.internal.v1.ClaimSignal
 }
 var file_rootfence_internal_v1_signals_proto_depIdxs = []int32{
 	1, // 0: rootfence.internal.v1.SelectSubject.labels:type_name -> rootfence.internal.v1.SubjectLabel
@@ -398,7 +466,7 @@ func file_rootfence_internal_v1_signals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_signals_proto_rawDesc), len(file_rootfence_internal_v1_signals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,80 @@
+package providers
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const rootsPerCut = 256
+
+// cutter cuts the roots of one signal. The revokes then go on by themselves.
+type cutter struct {
+	caller replica.Caller
+	signal *signal
+	actor  string
+	// The keeper is the shard that remembers the digest once the signal is done.
+	keeper *relay.Call
+	digest []byte
+}
+
+// checkNotDone returns errRepeated if a copy of the signal has succeeded.
+func (c *cutter) checkNotDone(ctx context.Context) error {
+	state, err := relay.Ask(ctx, c.caller, &pb.FindSignal{Digest: c.digest}, c.keeper)
+	if err == nil && state.Done {
+		return errRepeated
+	}
+	return err
+}
+
+func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.Root, error) {
+	if err := c.checkNotDone(ctx); err != nil {
+		return nil, err
+	}
+	cut := make([][]ident.Root, len(shards))
+	errs := relay.Concurrently(len(shards), func(i int) (err error) {
+		cut[i], err = c.cutIn(ctx, shards[i])
+		return err
+	})
+	if errors.Is(errors.Join(errs...), errRepeated) {
+		return nil, errRepeated
+	}
+	return slices.Concat(cut...), relay.LeastSettled(errs)
+}
+
+// cutIn cuts one shard's matching roots, a page at a time.
+func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut []ident.Root, err error) {
+	call, beforeMs := &relay.Call{To: shard, Urgent: true}, int64(0)
+	if !c.signal.before.IsZero() {
+		beforeMs = max(c.signal.before.UnixMilli(), 1)
+	}
+	for after := []byte(nil); ; {
+		request := &pb.SelectSubject{Labels: c.signal.labels, After: after, BeforeMs: beforeMs}
+		page, err := relay.Ask(ctx, c.caller, request, call)
+		if err == nil && len(page.Roots) > 0 {
+			// If a copy has succeeded on another node, the person may have got these roots since.
+			err = c.checkNotDone(ctx)
+		}
+		if err != nil {
+			return cut, err
+		}
+		for roots := range slices.Chunk(page.Roots, rootsPerCut) {
+			request := &pb.Cut{Roots: roots, Actor: c.actor, Reason: c.signal.reason()}
+			if _, err := relay.Ask(ctx, c.caller, request, call); err != nil {
+				return cut, err
+			}
+		}
+		for _, key := range page.Roots {
+			cut = append(cut, ident.Root(key))
+		}
+		if after = page.Next; len(after) == 0 {
+			return cut, nil
+		}
+	}
+}
