@@ -80,6 +80,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [Credentials that change, sign and expire](real-credentials.md)
 - [A fence evicts the root](a-fence-evicts-the-root.md)
 - [The MCP gateway closes on proof, and evicts a fenced root](mcp-proof-and-eviction.md)
+- [A tool that ran, and the processes that it leaves](mcp-effects-and-helpers.md)
+- [A workflow holds its own carrier](a-workflow-holds-its-own-carrier.md)
+- [Scopes, sealed tokens and limited revokers](least-authority.md)
 - [Caveats that became defaults, and those that are assumptions](caveats.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
 - [Lists, running again, and the speed of evidence](incident-commands.md)

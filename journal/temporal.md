@@ -1,5 +1,7 @@
 # Carriers on Temporal
 
+[A later entry](a-workflow-holds-its-own-carrier.md) reverses where a child's carrier is spawned.
+
 A workflow is replayed from its history, may sleep for months, and is readable by everyone with access to Temporal's UI. So its code can
 neither call the cluster nor hold a token. Only the chosen designs below were built. The others were rejected by reading Temporal's SDKs, and nothing was timed.
 

@@ -78,7 +78,7 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 	}
 	if err == nil {
 		if tokens[r] = text; text != "" {
-			err = s.checkHeld(ctx, text)
+			err = s.fence.checkHeld(ctx, text, s.isCut)
 		}
 	}
 	if errors.Is(err, reason.Revoked) {
@@ -112,29 +112,35 @@ func (s *sweeper) tokenOf(ctx context.Context, r run) (string, error) {
 
 // checkHeld returns REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have
 // been rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
-func (s *sweeper) checkHeld(ctx context.Context, carrier string) error {
+func (f *Fence) checkHeld(
+	ctx context.Context, carrier string, isCut func(context.Context, ident.Root) (bool, error),
+) error {
 	for latest := carrier; ; {
 		parsed, err := token.Parse(latest)
 		if err != nil {
 			return err
 		}
 		root := parsed.Carrier.Birth
-		if cut, err := s.isCut(ctx, root); !cut {
+		if cut, err := isCut(ctx, root); !cut {
 			return err
 		}
-		latest, err = s.fence.spawn(ctx, carrier, fmt.Sprintf("outlived %s/%d", root.Name(), root.Epoch()), probeKind)
+		latest, err = f.spawn(ctx, carrier, fmt.Sprintf("outlived %s/%d", root.Name(), root.Epoch()), probeKind)
 		if err != nil {
 			return err
 		}
 	}
 }
 
+func (f *Fence) isCut(ctx context.Context, root ident.Root) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	found, err := f.client.GetRoot(ctx, &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()})
+	return err == nil && found.GetRevocation().GetState() != "live", err
+}
+
 func (s *sweeper) isCut(ctx context.Context, root ident.Root) (bool, error) {
 	if s.cut[root] == nil {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		found, err := s.fence.client.GetRoot(ctx, &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()})
-		cut := err == nil && found.GetRevocation().GetState() != "live"
+		cut, err := s.fence.isCut(ctx, root)
 		s.cut[root] = func() (bool, error) { return cut, err }
 	}
 	return s.cut[root]()

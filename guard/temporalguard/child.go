@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.temporal.io/sdk/interceptor"
@@ -12,6 +13,7 @@ import (
 	"go.temporal.io/sdk/workflow"
 
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // ownTokenChange marks the runs that spawn their children's carriers. Earlier histories lack those commands.
@@ -48,7 +50,8 @@ func (c *workflowCalls) awaitChildsCarrier(ctx workflow.Context, id string) (own
 		RetryPolicy: &temporal.RetryPolicy{MaximumInterval: time.Minute},
 	})
 	spawn := func(ctx workflow.Context) workflow.Future {
-		return workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceSpawnChild, c.lineage.at(id))
+		return workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceSpawnChild,
+			lineage{Sealed: c.lineage.Sealed, Workflows: slices.Concat(c.lineage.Workflows, []string{id})})
 	}
 	err = untilResumed(ctx, spawn, nil).Get(ctx, &own)
 	return own, err
@@ -56,7 +59,11 @@ func (c *workflowCalls) awaitChildsCarrier(ctx workflow.Context, id string) (own
 
 // rootfenceSpawnChild returns the child's own lineage. Its name is in histories, and a replay compares it.
 func (f *Fence) rootfenceSpawnChild(ctx context.Context, child lineage) (lineage, error) {
-	text, err := f.workflowToken(ctx, child)
+	last := len(child.Workflows) - 1
+	text, err := f.workflowToken(ctx, lineage{Sealed: child.Sealed, Workflows: child.Workflows[:last]})
+	if err == nil {
+		text, err = f.spawnLive(ctx, text, child.Workflows[last])
+	}
 	switch {
 	case errors.Is(err, reason.Revoked), errors.Is(err, reason.TooLarge):
 		// The child starts with no carrier, and its activities meet the same refusal.
@@ -64,5 +71,25 @@ func (f *Fence) rootfenceSpawnChild(ctx context.Context, child lineage) (lineage
 	case err != nil:
 		return child, endRetries(err)
 	}
-	return lineage{Sealed: f.seal(text), Workflows: child.Workflows[len(child.Workflows)-1:]}, nil
+	return lineage{Sealed: f.seal(text), Workflows: child.Workflows[last:]}, nil
+}
+
+// spawnLive returns a carrier for the parent's child with that id. A parent that was rebound may have used the id
+// before, for a child that has ended with its root.
+func (f *Fence) spawnLive(ctx context.Context, parent, id string) (string, error) {
+	for name := id; ; {
+		text, err := f.spawn(ctx, parent, name, workflowKind)
+		if err != nil {
+			return "", err
+		}
+		switch err := f.checkHeld(ctx, text, f.isCut); reason.Of(err) {
+		case "", reason.Unauthenticated, reason.Forbidden: // A worker without the auditor's key cannot tell.
+			return text, nil
+		case reason.Revoked:
+			ended, _ := token.Parse(text) // checkHeld has parsed it.
+			name = fmt.Sprint(id, " after ", ended.Carrier)
+		default:
+			return "", err
+		}
+	}
 }

@@ -1,6 +1,5 @@
 // Finds the running workflows whose carriers have ended, and cancels them.
 import { type Client, WorkflowNotFoundError } from "@temporalio/client";
-import { parseToken } from "rootfence";
 import { type Carriers, reasonAmong } from "./carriers.js";
 import { lineageAt, readLineage } from "./lineage.js";
 
@@ -43,7 +42,7 @@ export class Sweeper {
     try {
       const token = this.#tokens.get(run.runId) ?? (await this.#tokenOf(run));
       tokens.set(run.runId, token);
-      if (token) await this.#checkHeld(token);
+      if (token) await this.#carriers.checkHeld(token, this.#cut);
     } catch (error) {
       if (!reasonAmong(error, "REVOKED")) throw error;
       await this.#temporal.workflow.getHandle(run.workflowId, run.runId).cancel();
@@ -62,21 +61,5 @@ export class Sweeper {
     if (!started) throw new Error("its history is empty");
     const lineage = readLineage(started.header?.fields ?? {});
     return lineage ? this.#carriers.workflowToken(lineageAt(lineage, workflowId)) : "";
-  }
-
-  /**
-   * Throws REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have been
-   * rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
-   */
-  async #checkHeld(carrier: string): Promise<void> {
-    for (let latest = carrier; ; ) {
-      const { root, epoch } = parseToken(latest);
-      const id = `${root}/${epoch}`;
-      const cut =
-        this.#cut.get(id) ?? this.#carriers.client.getRevocation({ root, epoch }).then(({ state }) => state !== "live");
-      this.#cut.set(id, cut);
-      if (!(await cut)) return;
-      latest = await this.#carriers.spawn(carrier, `outlived ${id}`, "call");
-    }
   }
 }

@@ -9,12 +9,12 @@ const nonceBytes = 12;
 const tagBytes = 16;
 
 export class Carriers {
-  readonly client: Client;
+  readonly #client: Client;
   /** One for each secret. The first seals. */
   readonly #keys: [Buffer, ...Buffer[]];
 
   constructor(client: Client, secret: string, otherSecrets: string[]) {
-    this.client = client;
+    this.#client = client;
     this.#keys = [keyOf(secret), ...otherSecrets.map(keyOf)];
   }
 
@@ -25,7 +25,39 @@ export class Carriers {
 
   /** Spawns the carrier of the last workflow, and returns a lineage with its own token. */
   async startChild(child: Lineage): Promise<Lineage> {
-    return this.#seal(await this.workflowToken(child), child.workflows.at(-1) ?? "");
+    const id = child.workflows.at(-1) ?? "";
+    const parent = await this.workflowToken({ ...child, workflows: child.workflows.slice(0, -1) });
+    // A parent that was rebound may have used the id before, for a child that has ended with its root.
+    for (let name = id; ; ) {
+      const token = await this.spawn(parent, name, "task");
+      try {
+        await this.checkHeld(token);
+      } catch (error) {
+        if (reasonAmong(error, "REVOKED")) {
+          name = `${id} after ${parseToken(token).carrier}`;
+          continue;
+        }
+        // A worker without the auditor's key cannot tell.
+        if (!reasonAmong(error, "UNAUTHENTICATED", "FORBIDDEN")) throw error;
+      }
+      return this.#seal(token, id);
+    }
+  }
+
+  /**
+   * Throws REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have been
+   * rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
+   * `known` keeps the answers about roots.
+   */
+  async checkHeld(carrier: string, known = new Map<string, Promise<boolean>>()): Promise<void> {
+    for (let latest = carrier; ; ) {
+      const { root, epoch } = parseToken(latest);
+      const id = `${root}/${epoch}`;
+      const cut = known.get(id) ?? this.#client.getRevocation({ root, epoch }).then(({ state }) => state !== "live");
+      known.set(id, cut);
+      if (!(await cut)) return;
+      latest = await this.spawn(carrier, `outlived ${id}`, "call");
+    }
   }
 
   #seal(token: string, workflowId: string): Lineage {
@@ -51,7 +83,7 @@ export class Carriers {
     if (services.length === 0) {
       throw new RootfenceError("INVALID", "a root's own token names no services; give the workflow's to withParent");
     }
-    const [{ token }] = await this.client.spawn(parent, [{ name: carrierName(name), kind, services }]);
+    const [{ token }] = await this.#client.spawn(parent, [{ name: carrierName(name), kind, services }]);
     return token;
   }
 

@@ -48,7 +48,7 @@ export function interceptors(): WorkflowInterceptors {
       const own = ownLineage();
       // Earlier histories lack the spawn.
       if (!own || !patched("rootfence-child-token")) return start(own);
-      const child = lineageAt(own, input.options.workflowId ?? "");
+      const child = { ...own, workflows: [...own.workflows, input.options.workflowId ?? ""] };
       const options = { startToCloseTimeout: "1m", retry: { maximumInterval: "1m" } } as const;
       const spawn = () => scheduleLocalActivity(spawnChildType, [child], options);
       return untilResumed(spawn(), spawn).then((lineage) => start(lineage as Lineage));

@@ -69,9 +69,16 @@ func reboundChild(r *rig) {
 	})
 }
 
-func (r *rig) untilResults(id string, want ...string) {
-	r.Helper()
-	r.wantResults(r.temporal.GetWorkflow(r.Ctx, id, ""), want...)
+// reusedID has a workflow start the same child before and after it outlives its root.
+func reusedID(r *rig) {
+	child := step{Do: "child", ID: "routine", Steps: []step{once}}
+	run := r.run("early", "regular", child, signal, child, child)
+	r.untilEvent("regular", enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)
+	r.createRoot("later")
+	r.Must(r.Rebind(r.untilCarrier("early", "regular"), "later"))
+	r.Acknowledge("early")
+	r.signal("regular")
+	r.wantResults(run, fresh, fresh, fresh)
 }
 
 // reset repeats the activity and the child that follow its point, and nothing before that.
@@ -81,7 +88,7 @@ func reset(r *rig) {
 	isDone := func(e *historypb.HistoryEvent) bool {
 		return e.EventType == enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED
 	}
-	r.Until("the first child has ended", func() bool { return slices.ContainsFunc(r.history("reset", "").Events, isDone) })
+	r.untilEvent("reset", enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)
 	r.signal("reset")
 	r.wantResults(run, fresh, fresh, fresh)
 	events := r.history("reset", "").Events
@@ -93,7 +100,7 @@ func reset(r *rig) {
 		Namespace: "default", WorkflowExecution: &commonpb.WorkflowExecution{WorkflowId: "reset", RunId: run.GetRunID()},
 		WorkflowTaskFinishEventId: point.EventId, RequestId: "reset", Reason: "a test",
 	}))
-	r.untilResults("reset", fresh, fresh, fresh)
+	r.wantResults(r.temporal.GetWorkflow(r.Ctx, "reset", ""), fresh, fresh, fresh)
 	if n := r.effects("reset"); n != 5 {
 		r.Errorf("the root has %d effects, want 5", n)
 	}
@@ -151,7 +158,7 @@ func childOfAStoppedRoot(r *rig) {
 	waiting, late := r.run("stopped", "waiting", signal, child("held")), r.run("stopped", "late", signal, child("refused"))
 	r.suspend("stopped")
 	r.signal("waiting")
-	r.untilTimerFires("waiting")
+	r.untilEvent("waiting", enumspb.EVENT_TYPE_TIMER_FIRED)
 	r.resume("stopped")
 	r.wantResults(waiting, fresh)
 	r.Acknowledge("stopped")

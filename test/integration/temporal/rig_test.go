@@ -182,7 +182,8 @@ func (r *rig) history(id, runID string) *historypb.History {
 var anyToken = regexp.MustCompile(token.Prefix + `[\w-]`)
 
 // replayAll requires that no run's history holds a token, and that the worker replays each of them.
-func (r *rig) replayAll() {
+// It must also replay that of an earlier release, in which a child is started with no spawn before it.
+func (r *rig) replayAll(earlierHistory string) {
 	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
 	r.Must(err)
 	dir, args := r.TempDir(), []string{"replay"}
@@ -197,7 +198,7 @@ func (r *rig) replayAll() {
 			r.Must(os.WriteFile(args[len(args)-1], text, 0o600))
 		}
 	}
-	if output, err := r.command(args...).CombinedOutput(); err != nil || len(args) == 1 {
+	if output, err := r.command(append(args, earlierHistory)...).CombinedOutput(); err != nil || len(args) == 1 {
 		r.Fatalf("replaying %d histories: %v\n%s", len(args)-1, err, output[max(0, len(output)-4000):])
 	}
 }

@@ -32,23 +32,24 @@ func TestGo(t *testing.T) {
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "worker")
 	sdksuite.Shell(t, ".", `go build -o "$1" ./worker`, program)
-	start(t, program).runScenarios(goClient)
+	start(t, program).runScenarios("testdata/0.3.0-go.json", goClient)
 }
 
 // runScenarios runs what every worker must pass, and one test of its language's client.
-func (r *rig) runScenarios(client func(*rig)) {
+func (r *rig) runScenarios(earlierHistory string, client func(*rig)) {
 	var running sync.WaitGroup
 	for name, scenario := range map[string]func(*rig){
 		"lineage": lineage, "revoked": revoked, "suspended": suspended, "suspended midway": suspendedMidway,
 		"sleepers": sleepers, "killed worker": killedWorker, "no parent": noParent, "wrong secret": wrongSecret,
 		"client": client, "rebound child": reboundChild, "reset": reset, "keys": keys, "full manifest": fullManifest,
-		"compensation": compensation, "child of a stopped root": childOfAStoppedRoot,
+		"compensation": compensation, "reused id": reusedID,
+		"child of a stopped root": childOfAStoppedRoot,
 	} {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}
 	running.Wait()
 	r.Run("load", func(t *testing.T) { load(r.in(t)) })
-	r.Run("replay", func(t *testing.T) { r.in(t).replayAll() })
+	r.Run("replay", func(t *testing.T) { r.in(t).replayAll(earlierHistory) })
 }
 
 // wantTree revokes a root, and compares its certificate with lines of "PARENTS/NAME EFFECTS". An activity's name is
@@ -135,10 +136,10 @@ func (r *rig) untilWaiting(id string, retries int32) (events int64) {
 	return events
 }
 
-func (r *rig) untilTimerFires(id string) {
-	r.Until(id+" has paused", func() bool {
+func (r *rig) untilEvent(id string, kind enumspb.EventType) {
+	r.Until(id+" has the event "+kind.String(), func() bool {
 		return slices.ContainsFunc(r.history(id, "").Events, func(e *historypb.HistoryEvent) bool {
-			return e.EventType == enumspb.EVENT_TYPE_TIMER_FIRED
+			return e.EventType == kind
 		})
 	})
 }
@@ -154,7 +155,7 @@ func suspended(r *rig) {
 	if first, later := r.untilWaiting("remote", 1), r.untilWaiting("remote", 2); first != later {
 		r.Errorf("the history grew from %d to %d events while the workflow waited", first, later)
 	}
-	r.untilTimerFires("local")
+	r.untilEvent("local", enumspb.EVENT_TYPE_TIMER_FIRED)
 	r.untilWaiting("dropped", 1)
 	r.Must(r.temporal.CancelWorkflow(r.Ctx, "dropped", ""))
 	r.wantCancelled("dropped")

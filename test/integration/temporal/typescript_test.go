@@ -13,7 +13,7 @@ func TestTypeScript(t *testing.T) {
 	t.Parallel()
 	const sdk = "../../../sdk/temporal"
 	sdksuite.Shell(t, sdk, "./check.sh")
-	start(t, "node", sdk+"/dist/test/worker.js").runScenarios(func(r *rig) {
+	start(t, "node", sdk+"/dist/test/worker.js").runScenarios("testdata/0.3.0-typescript.json", func(r *rig) {
 		if output, err := r.command("client", r.queue, r.createRoot("client")).CombinedOutput(); err != nil {
 			r.Fatalf("%v\n%s", err, output)
 		}
