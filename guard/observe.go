@@ -25,6 +25,6 @@ func (g *Guard) PassUnfenced(ctx context.Context, again bool) (bool, error) {
 		return false, reason.Unavailable.Errorf("the request has no token, and the sink did not say whether such " +
 			"requests pass; send the carrier's token, or try again")
 	}
-	// Any other error is a no, such as that of a node of version 2.
+	// Any other error is a no.
 	return answer.GetPass(), nil
 }

@@ -28,10 +28,7 @@ func (g *Guard) CheckToken(ctx context.Context, text string) error {
 		return err
 	}
 	answer, err := g.sink.CheckPermit(ctx, &apiv1.CheckPermitRequest{Token: text})
-	switch reason.Of(err) {
-	case reason.Invalid: // A node of version 2 checks only permits.
-		return g.Authenticate(ctx, text)
-	case reason.OutcomeUnknown:
+	if reason.Of(err) == reason.OutcomeUnknown {
 		return reason.Unavailable.Errorf("the sink did not say whether the token is live; try again")
 	}
 	if err != nil {

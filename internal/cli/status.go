@@ -49,7 +49,7 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 		state, secrets, knows := "silent", "", ""
 		if n.Status != nil {
 			state, secrets = "up", fmt.Sprintf("rev %d", n.Status.SecretsRevision)
-			knows = fmt.Sprintf("version %d", versionOf(n.Status.HighestVersion))
+			knows = fmt.Sprintf("version %d", n.Status.HighestVersion)
 		}
 		nodes.row(n.Node.Name, n.Node.Url, n.Node.Zone, state, secrets, len(groupsOn(health, n.Node.Name)), knows)
 	}
@@ -76,10 +76,7 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 	if len(health.Observed) > 0 {
 		say(w, "In observe mode, and so not fully fenced: %s.", strings.Join(health.Observed, ", "))
 	}
-	say(w, "The cluster version is %d.", versionOf(health.ClusterVersion))
-	if versionOf(health.ClusterVersion) < topology.LowestVersion {
-		say(w, "The node that answered runs version 1, and sees each upgraded node as silent. Upgrade every node.")
-	}
+	say(w, "The cluster version is %d.", health.ClusterVersion)
 	if len(health.Problems) == 0 {
 		say(w, "Cluster %s is healthy.", health.ClusterId)
 		return nil
@@ -87,11 +84,6 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 	say(w, "Cluster %s needs attention:", health.ClusterId)
 	writeList(w, health.Problems)
 	return nil
-}
-
-// versionOf reads a version in a reply. Version 1 reports none.
-func versionOf(reported uint32) topology.Version {
-	return max(topology.Version(reported), topology.FirstVersion)
 }
 
 func writeList(w io.Writer, items []string) {

@@ -112,34 +112,6 @@ func TestSuspensionScripts(t *testing.T) {
 	runScripts(t, scripts)
 }
 
-// A shard that has not risen to version 3 keeps all of this out of its log.
-func TestLifecycleNeedsTheThirdVersion(t *testing.T) {
-	plan := script{sinks: three}.plan()
-	plan.version = topology.SecondVersion
-	report := play(plan, rand.New(rand.NewPCG(0, 0)), nil, func(w *world) {
-		root, carrier := w.agent()
-		shard, keys := w.shard(root.ID), [][]byte{[]byte(root.ID)}
-		step := &pb.FeedItem{Suspension: &pb.SuspensionStep{Root: keys[0], Step: 1}}
-		var errs [5]error
-		_, errs[0] = w.authorize(&pb.Authorize{Root: w.nameIn(0), TtlMs: 1})
-		_, errs[1] = call(w, shard, &pb.Suspend{Roots: keys})
-		_, errs[2] = call(w, shard, &pb.Finish{Root: keys[0]})
-		_, errs[3] = call(w, shard, &pb.BlockRecord{Labels: suspect, Revision: 1, Stands: true})
-		w.entrance = w.node(6)
-		_, errs[4] = call(w, w.paymentService().ID, &pb.Deliver{Shard: uint32(shard), Items: []*pb.FeedItem{step}})
-		w.entrance = nil
-		for i, err := range errs {
-			if !errors.Is(err, reason.Unavailable) {
-				t.Errorf("request %d got %v", i, err)
-			}
-		}
-		w.useEveryService(carrier)
-	})
-	if report.Failure != nil {
-		t.Fatal(report.Failure)
-	}
-}
-
 // Each run is a random storm in which roots are also suspended, resumed and finished.
 func TestSuspensionStormScripts(t *testing.T) {
 	for seed := range uint64(24) {

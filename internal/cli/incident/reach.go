@@ -105,10 +105,7 @@ func (s *search) match(ctx context.Context, selection Selection) (Epochs, error)
 	err := each(ctx, len(shards), func(ctx context.Context, i int) error {
 		filter := &apiv1.ListRootsRequest{
 			Labels: selection.Labels, Issuer: selection.Issuer, States: revocation.Unfinished, PageSize: largestPage,
-		}
-		// An older node lists every shard's roots, and only as far as the first that is silent.
-		if s.shards.ClusterVersion() >= topology.ThirdVersion {
-			filter.Shard = shards[i].Name
+			Shard: shards[i].Name,
 		}
 		for {
 			err := s.ask(ctx, shards[i].Name, func(ctx context.Context) error {

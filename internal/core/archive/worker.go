@@ -118,7 +118,7 @@ func (w *Worker) Step(now replica.Instant) replica.Instant {
 	wake := w.expireReads(now)
 	if w.host.Leader.Suspect() {
 		wake = min(wake, w.run(&w.check, now, (*Worker).ruleOutRollback))
-	} else if w.host.Leader.Version() >= topology.ThirdVersion {
+	} else {
 		wake = min(wake, w.runTasks(now))
 	}
 	for _, j := range w.jobs {

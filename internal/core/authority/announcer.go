@@ -31,9 +31,7 @@ func (r *announcer) propose(command *pb.OutboxCommand, items int, then func()) {
 	r.submit(entry, items, adoptionDelay, func(result) { then() })
 }
 
-// checkRisen refuses a request that writes what version 3 added, until this shard has risen to it.
-func (r *leadership) checkRisen() error { return r.checkVersion(topology.ThirdVersion) }
-
+// checkVersion refuses a request that writes what a version added, until this shard has risen to it.
 func (r *leadership) checkVersion(needed topology.Version) error {
 	if r.leader.Version() < needed {
 		return reason.Unavailable.Errorf("shard %s is not at version %d yet; try again", r.group.Name, needed)
@@ -42,8 +40,8 @@ func (r *leadership) checkVersion(needed topology.Version) error {
 }
 
 func (r *announcer) takeSubscribe(request *pb.Subscribe, reply replica.Answer[*pb.Empty]) {
-	if err := r.checkRisen(); err != nil || request.Revision <= r.outbox.Revision {
-		reply(&pb.Empty{}, err)
+	if request.Revision <= r.outbox.Revision {
+		reply(&pb.Empty{}, nil)
 		return
 	}
 	r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Subscribe{Subscribe: request}}, 1, func() {
@@ -70,10 +68,6 @@ func (r *announcer) readEvents(request *pb.ReadEvents, reply replica.Answer[*pb.
 }
 
 func (r *announcer) takeSent(request *pb.EventsSent, reply replica.Answer[*pb.Empty]) {
-	if err := r.checkRisen(); err != nil {
-		reply(nil, err)
-		return
-	}
 	r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Sent{Sent: request}}, 1, func() { reply(&pb.Empty{}, nil) })
 }
 

@@ -106,7 +106,7 @@ func (h historyIndex) complete() bool { return h.filing.Get(progressKey).GetDone
 // keepFiling runs until the index is complete. The disk's reserve does not cover that, so it waits for room.
 func (r *leadership) keepFiling() {
 	switch {
-	case r.version < topology.ThirdVersion || r.history.complete() || r.neverHadARoot():
+	case r.history.complete() || r.neverHadARoot():
 	case r.leader.LowOnDisk():
 		r.after(filingAfter, r.keepFiling)
 	default:

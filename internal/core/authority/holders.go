@@ -5,7 +5,6 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // An acknowledgement says who holds each carrier that was rebound away, so the log must have that first. A release
@@ -67,7 +66,7 @@ func (m *machine) markSlow(root ident.Root) {
 func (r *revoker) nameHoldersOf(v *revoke) {
 	worthIt := v.state == draining && v.confirmed != nil && len(r.revokes) <= maxNaming && !v.drainedEverywhere() &&
 		!slices.ContainsFunc(v.shared, func(c sharedCarrier) bool { return c.releasing != notAsked })
-	if r.version < topology.ThirdVersion || !worthIt || r.planHolders(v.root, v.holders.roots) == nil {
+	if !worthIt || r.planHolders(v.root, v.holders.roots) == nil {
 		return
 	}
 	r.become(v, naming)

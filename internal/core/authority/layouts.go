@@ -37,9 +37,6 @@ func (r *admitter) takesRoots(g *topology.Group) bool {
 
 // chooseLayouts gives each partition of a service the same chance of a new root, unless it was added and takes none.
 func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
-	if r.leader.Version() < topology.ThirdVersion {
-		return nil
-	}
 	// The slot is the hash's first bytes. The draw must not depend on it, or some of layout 0 would get no roots.
 	hash := sha256.Sum256([]byte(root))
 	draw := binary.BigEndian.Uint64(hash[8:])
@@ -53,14 +50,6 @@ func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
 		}
 	}
 	return layouts.Only(services)
-}
-
-// checkLayoutsKnown refuses layouts from another shard until this one's log may hold them.
-func (r *leadership) checkLayoutsKnown(layouts ident.Layouts) error {
-	if len(layouts) > 0 && r.leader.Version() < topology.ThirdVersion {
-		return r.errNotRisen()
-	}
-	return nil
 }
 
 // replyToSpawn adds what the children's tokens must name. A child that was born under a root that its parent

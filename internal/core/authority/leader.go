@@ -8,7 +8,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -81,10 +80,6 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	if !r.owns(request) {
 		reply(nil, reason.Invalid.Errorf(
 			"shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
-		return
-	}
-	if needsThirdVersion(request) && r.leader.Version() < topology.ThirdVersion {
-		reply(nil, r.errNotRisen())
 		return
 	}
 	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
@@ -215,21 +210,6 @@ func (r *role) owns(request proto.Message) bool {
 		return len(request.Labels) > 0
 	}
 	return true
-}
-
-// needsThirdVersion has the requests that would put into the log what version 2 does not know.
-func needsThirdVersion(request proto.Message) bool {
-	switch request := request.(type) {
-	case *pb.Authorize:
-		return request.TtlMs != 0
-	case *pb.RenewRoot, *pb.Finish, *pb.SetBlock, *pb.BlockRecord, *pb.Suspend, *pb.Resume:
-		return true
-	}
-	return false
-}
-
-func (r *leadership) errNotRisen() error {
-	return reason.Unavailable.Errorf("shard %s has not yet risen to the cluster's version; try again", r.group.Name)
 }
 
 func all[T any](items []T, ok func(T) bool) bool {

@@ -59,10 +59,6 @@ func (o observedMarks) during(record *pb.RootRecord) (services []string) {
 }
 
 func (r *leadership) takeMarkObserved(request *pb.MarkObserved, reply replica.Answer[*pb.Empty]) {
-	if err := r.checkRisen(); err != nil {
-		reply(nil, err)
-		return
-	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_MarkObserved{MarkObserved: request}}
 	r.submit(entry, 1, adoptionDelay, func(result) { reply(&pb.Empty{}, nil) })
 }

@@ -9,8 +9,6 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 // tell sends a request to the first shard.
@@ -145,14 +143,5 @@ func TestAStuckRevokeIsAnnouncedOnceByAnyLeader(t *testing.T) {
 		g.now += adoptionDelay
 		g.tell(&pb.GetGauges{})
 		g.wantEvents(1, false, eventStuck, root)
-	}
-}
-
-func TestAShardOfAnOlderVersionWritesNothingForWebhooks(t *testing.T) {
-	g := newRig(t)
-	g.version = topology.ThirdVersion - 1
-	for _, request := range []proto.Message{&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}}, &pb.EventsSent{}} {
-		_, err := g.ask(g.nameIn("any", 0), request)
-		g.want(err, reason.Unavailable)
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // progressBytes is the most that a command of evidence holds, unless that is one leaf.
@@ -32,10 +31,7 @@ func (p *progress) hasRoom() bool { return p.window.hasRoom(p.size) }
 
 // finish adds evidence that is expected to become final.
 func (p *progress) finish(v *revoke, next revokeState) {
-	var packed []byte
-	if p.revoker.version >= topology.ThirdVersion {
-		packed = v.pack()
-	}
+	packed := v.pack()
 	if len(packed) == 0 || len(packed) > progressBytes {
 		p.addAll(v)
 	} else {

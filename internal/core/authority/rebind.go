@@ -238,14 +238,6 @@ func (r *rebinder) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adop
 }
 
 func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
-	for _, a := range request.Adopts {
-		for _, adoption := range a.Carriers {
-			if err := r.checkLayoutsKnown(adoption.Layouts); err != nil {
-				reply(nil, err)
-				return
-			}
-		}
-	}
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
 		done := func(errs []error) { gather(i, errs) }

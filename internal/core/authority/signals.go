@@ -71,13 +71,13 @@ func (s signals) add(digest, value []byte, timeMs int64) {
 // findSignal needs the leadership to be confirmed.
 func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb.SignalState]) {
 	r.readAhead(replica.Urgent, r.signals.table.Fetch(nil, signalDigest+string(request.Digest)), func() {
-		reply(&pb.SignalState{Done: r.signals.isDone(request.Digest)}, r.checkRisen())
+		reply(&pb.SignalState{Done: r.signals.isDone(request.Digest)}, nil)
 	})
 }
 
 func (r *leadership) takeSignalDone(request *pb.SignalDone, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SignalDone{SignalDone: request}}
-	r.submitSignal(entry, request.Digest, topology.ThirdVersion, reply)
+	r.submitSignal(entry, request.Digest, topology.LowestVersion, reply)
 }
 
 func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer[*pb.Empty]) {

@@ -174,10 +174,6 @@ func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierS
 // proposeNaming fills the gaps in carriers with the children that win their names.
 func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carriers [][]byte, done func(born)) {
 	layouts := LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
-	if err := r.checkRisen(); err != nil && len(layouts)+len(enrolled.ScopedKeys) > 0 {
-		done(born{err: err})
-		return
-	}
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
 	for i, spec := range enroll.Children {
 		child := &pb.Child{Carrier: enrolled.Carriers[i], Spec: spec, Layouts: layouts}

@@ -40,13 +40,9 @@ func withProxy(t *testing.T, version topology.Version) *pb.ControlState {
 	return state
 }
 
-func TestWebhooksProvidersAndObservingNeedTheThirdVersionAndAreSafeToRetry(t *testing.T) {
+func TestWebhooksProvidersAndObservingAreSafeToRetry(t *testing.T) {
 	changes := []*pb.ChangeControl{setWebhook("https://a.example"), setProvider(nil), observe("crm", true)}
 	for _, change := range changes {
-		_, _, err := Decide(withProxy(t, topology.ThirdVersion-1), change, time.Time{})
-		if !errors.Is(err, reason.Invalid) {
-			t.Errorf("at version 2, %v got %v", change, err)
-		}
 		state, event, err := Decide(withProxy(t, topology.ThirdVersion), change, time.Time{})
 		if err != nil || event == nil {
 			t.Fatalf("%v got the event %v and the error %v", change, event, err)

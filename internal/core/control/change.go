@@ -82,11 +82,11 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 	case *pb.ChangeControl_SetWebhook:
 		return d.setWebhook(c.SetWebhook)
 	case *pb.ChangeControl_RemoveWebhook:
-		return d.removeWebhook(c.RemoveWebhook.GetName()), d.needThirdVersion("webhooks")
+		return d.removeWebhook(c.RemoveWebhook.GetName()), nil
 	case *pb.ChangeControl_SetProvider:
 		return d.setProvider(c.SetProvider.GetProvider())
 	case *pb.ChangeControl_RemoveProvider:
-		return d.removeProvider(c.RemoveProvider.GetName()), d.needThirdVersion("identity providers")
+		return d.removeProvider(c.RemoveProvider.GetName()), nil
 	case *pb.ChangeControl_Observe:
 		return d.observe(c.Observe)
 	case *pb.ChangeControl_CreateKey:

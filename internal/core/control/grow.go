@@ -31,9 +31,6 @@ func (d *draft) growService(grow *apiv1.GrowServiceRequest) (*apiv1.AuditEvent, 
 		return nil, reason.Invalid.Errorf(
 			"the service %q cannot go from %d partitions to %d, since none is ever removed; "+
 				"give the number that it should have in all", name, had, wanted)
-	case topology.Version(d.Map.ClusterVersion) < topology.ThirdVersion:
-		return nil, reason.Invalid.Errorf(
-			"a service can grow only from cluster version %d on; upgrade every node first", topology.ThirdVersion)
 	}
 	nodes, err := d.nodesToGrowOn(grow)
 	if err := cmp.Or(err, limits.Count("partitions", wanted, limits.PartitionsPerService),

@@ -52,14 +52,11 @@ func TestGrowingSpreadsLeadersAndZones(t *testing.T) {
 }
 
 func TestGrowingRefusesWhatCannotBeDone(t *testing.T) {
-	old := growable(t)
-	old.Map.ClusterVersion = uint32(topology.SecondVersion)
 	for _, c := range []struct {
 		state  *pb.ControlState
 		change *pb.ChangeControl
 		want   string
 	}{
-		{old, grow("mail", 2), "upgrade every node"},
 		{growable(t), grow("post", 2), "no service"},
 		{growable(t), grow("mail", 0), "none is ever removed"},
 		{growable(t), grow("mail", 1<<32-1), "partitions"},

@@ -46,9 +46,6 @@ func (d *draft) observe(request *apiv1.ObserveRequest) (*apiv1.AuditEvent, error
 		return nil, reason.Invalid.Errorf(
 			"the service %q commits atomically, so it has no proxy or gateway to observe", name)
 	}
-	if err := d.needThirdVersion("observed services"); err != nil {
-		return nil, err
-	}
 	last := FindObservation(d.ControlState, name)
 	switch phase := last.GetPhase(); {
 	case on == (phase == ObserveStarting || phase == ObserveOn):

@@ -54,7 +54,7 @@ func checkProvider(p *apiv1.Provider) error {
 }
 
 func (d *draft) setProvider(p *apiv1.Provider) (*apiv1.AuditEvent, error) {
-	if err := cmp.Or(d.needThirdVersion("identity providers"), checkProvider(p)); err != nil {
+	if err := checkProvider(p); err != nil {
 		return nil, err
 	}
 	// Every node would refuse a state with fields that it does not know.

@@ -36,9 +36,6 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	case !service.External:
 		return nil, reason.Invalid.Errorf("the service %q commits atomically, so it has no proxy to change", name)
 	}
-	if err := d.needThirdVersion("a service's settings"); err != nil {
-		return nil, err
-	}
 	before, after := FindSettings(d.ControlState, name), &apiv1.ProxySettings{}
 	if !request.Replace {
 		proto.Merge(after, before)

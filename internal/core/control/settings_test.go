@@ -28,10 +28,6 @@ func TestSettingsAddUpAndNeverContradictADeclaration(t *testing.T) {
 	final := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: &apiv1.DeclareRequest{
 		Service: "crm", Declarations: &apiv1.Declarations{FinalStatuses: []int32{202}},
 	}}})
-	_, _, err := Decide(withProxy(t, topology.ThirdVersion-1), allow("A"), time.Time{})
-	if !errors.Is(err, reason.Invalid) {
-		t.Errorf("at version 2, got %v", err)
-	}
 	state := withProxy(t, topology.ThirdVersion)
 	for i, step := range []struct {
 		change  *pb.ChangeControl

@@ -7,21 +7,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
-// needThirdVersion refuses a change that an older node could not read.
-func (d *draft) needThirdVersion(what string) error {
-	if topology.Version(d.Map.ClusterVersion) < topology.ThirdVersion {
-		return reason.Invalid.Errorf("%s need cluster version %d; upgrade every node first",
-			what, topology.ThirdVersion)
-	}
-	return nil
-}
-
 func (d *draft) setWebhook(wanted *apiv1.SetWebhookRequest) (*apiv1.AuditEvent, error) {
-	if err := cmp.Or(d.needThirdVersion("webhooks"), limits.Name("the webhook's name", wanted.GetName()),
+	if err := cmp.Or(limits.Name("the webhook's name", wanted.GetName()),
 		limits.URL("the webhook's URL", wanted.GetUrl())); err != nil {
 		return nil, err
 	}

@@ -1,11 +1,9 @@
 package sink
 
-import "github.com/rootfence/rootfence/internal/wire/topology"
-
 // explainCheck tells a holder that a fence is why its check failed, so that it can evict the root.
 // A fence is never undone, so a deposed leader may say so too.
 func (r *role) explainCheck(op *Op, status Status) Status {
-	if status != Stop || r.leader.Version() < topology.ThirdVersion {
+	if status != Stop {
 		return status
 	}
 	roots := r.rootsOf(op.Carrier)

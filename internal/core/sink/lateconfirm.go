@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A fence that meets an open permit is not confirmed. Most permits close within milliseconds, so the leader that
@@ -17,7 +16,7 @@ const confirmLateFor = 200 * time.Millisecond
 
 func (r *role) expectLateConfirmations(unconfirmed [][]byte) {
 	for _, key := range unconfirmed {
-		if r.leader.Version() >= topology.ThirdVersion && len(r.permits.byRoot[viewRoot(key)]) > 0 {
+		if len(r.permits.byRoot[viewRoot(key)]) > 0 {
 			r.unconfirmed[ident.Root(key)] = r.leader.Now() + confirmLateFor
 		}
 	}

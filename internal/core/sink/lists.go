@@ -11,7 +11,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -158,7 +157,7 @@ func (r *role) neglected(p *permit, now time.Time) bool {
 // describe spells a guard's permit so that Settle refuses it, since that guard may still be sending.
 // Only the lists of a resolver and of a dead holder's successor have it as it was admitted.
 func (r *role) describe(p *permit, now time.Time, query listQuery) *apiv1.Permit {
-	forPeople := !query.voidableOnly && query.holderPrefix == "" && r.leader.Version() >= topology.ThirdVersion
+	forPeople := !query.voidableOnly && query.holderPrefix == ""
 	id := permitid.ID{
 		Cluster: r.names.Cluster, Service: r.names.Group.Service, Layout: r.names.Group.Layout,
 		Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,

@@ -42,9 +42,8 @@ func (s *Server) ListAuditEvents(
 	for i, g := range groups {
 		// A group that missed a page stays out, or its events would come out of order.
 		if id := uint32(g.ID); !slices.Contains(cursor.Unreachable, id) {
-			list := &pb.ListAudit{After: cursor.Read[id], SinceMs: request.SinceMs}
-			if m.ClusterVersion() >= topology.ThirdVersion {
-				list.Actor, list.Action = request.Actor, request.Action
+			list := &pb.ListAudit{
+				After: cursor.Read[id], SinceMs: request.SinceMs, Actor: request.Actor, Action: request.Action,
 			}
 			asking.Go(func() {
 				options := replica.CallOptions{Timeout: callTimeout}

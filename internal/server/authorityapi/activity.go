@@ -21,7 +21,7 @@ const activityTimeout = 2 * time.Second
 // GetActivity implements apiv1.AuthorityServer.
 func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (*apiv1.Activity, error) {
 	detail, err := a.inspect(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}, Manifest: true})
-	if err := cmp.Or(err, a.checkThirdVersion()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	root := ident.NewRoot(r.Root, detail.Root.Epoch)

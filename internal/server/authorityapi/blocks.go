@@ -33,9 +33,6 @@ func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, act
 		return nil, reason.Invalid.Errorf(
 			"a block goes by labels alone, so nothing was revoked; send labels, and neither roots nor an issuer")
 	}
-	if err := a.checkThirdVersion(); err != nil {
-		return nil, err
-	}
 	if r.DryRun {
 		return a.match(ctx, r.Labels, "")
 	}
@@ -83,7 +80,7 @@ func afterBlock(err error) error {
 func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.UnblockResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID))
-	if err := cmp.Or(err, a.checkThirdVersion()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if len(r.Labels) == 0 {
@@ -104,7 +101,7 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 
 // ListBlocks implements apiv1.AuthorityServer.
 func (a *Server) ListBlocks(ctx context.Context, _ *apiv1.ListBlocksRequest) (*apiv1.ListBlocksResponse, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion()); err != nil {
+	if err := a.authorizeRead(ctx); err != nil {
 		return nil, err
 	}
 	standing, err := a.standingBlocks(ctx)

@@ -38,10 +38,6 @@ func (a *Server) StreamCertificates(
 		return errNoEpoch
 	}
 	m := a.config.Caller.Map()
-	if m.ClusterVersion() < topology.ThirdVersion {
-		return reason.Unavailable.Errorf("the cluster streams certificates once all its nodes are upgraded; " +
-			"use GetCertificate until then")
-	}
 	ctx, cancel := context.WithCancel(s.Context())
 	defer context.AfterFunc(a.config.Life, cancel)()
 	var heartbeats sync.WaitGroup

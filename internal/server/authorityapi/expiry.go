@@ -18,7 +18,7 @@ import (
 // Renew implements apiv1.AuthorityServer.
 func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
-	if err := cmp.Or(err, checkRoot(r.Root), a.checkThirdVersion()); err != nil {
+	if err := cmp.Or(err, checkRoot(r.Root)); err != nil {
 		return nil, err
 	}
 	request := &pb.RenewRoot{
@@ -38,7 +38,7 @@ func (a *Server) Finish(ctx context.Context, r *apiv1.FinishRequest) (*apiv1.Rev
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(a.config.Keyring.Verify(own, token.Authority), a.checkThirdVersion()); err != nil {
+	if err := a.config.Keyring.Verify(own, token.Authority); err != nil {
 		return nil, err
 	}
 	if own.Carrier.Ordinal != 0 {

@@ -27,8 +27,6 @@ const (
 	incidentTime = "20060102T150405Z"
 )
 
-func (a *Server) checkThirdVersion() error { return a.checkVersion(topology.ThirdVersion) }
-
 // checkVersion keeps a request from a leader that would not know it.
 func (a *Server) checkVersion(needed topology.Version) error {
 	if a.config.Caller.Map().ClusterVersion() < needed {
@@ -41,8 +39,7 @@ func (a *Server) checkVersion(needed topology.Version) error {
 func (a *Server) ListIncidents(
 	ctx context.Context, r *apiv1.ListIncidentsRequest,
 ) (*apiv1.ListIncidentsResponse, error) {
-	err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion(),
-		limits.OptionalText("contains", r.Contains, limits.Reason))
+	err := cmp.Or(a.authorizeRead(ctx), limits.OptionalText("contains", r.Contains, limits.Reason))
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +72,7 @@ func (a *Server) ListIncidents(
 
 // GetIncident implements apiv1.AuthorityServer.
 func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (*apiv1.GetIncidentResponse, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion()); err != nil {
+	if err := a.authorizeRead(ctx); err != nil {
 		return nil, err
 	}
 	whole, err := a.findIncident(ctx, r.Id)

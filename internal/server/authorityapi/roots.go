@@ -42,9 +42,6 @@ func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*a
 	if err := cmp.Or(checkRoot(r.Root), checkLabels(r.Labels), err); err != nil {
 		return nil, err
 	}
-	if err := a.checkThirdVersion(); err != nil && r.TtlMs != 0 {
-		return nil, err
-	}
 	return a.grant(ctx, &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor, TtlMs: r.TtlMs})
 }
 

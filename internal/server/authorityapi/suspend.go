@@ -55,7 +55,7 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 func (a *Server) authorizeSuspension(ctx context.Context, s *apiv1.RevokeRequest, needsID bool) (string, error) {
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	err = cmp.Or(err, checkEpochs(s.Roots), checkSelector(s.Labels, s.Issuer),
-		limits.OptionalText("requestId", s.RequestId, limits.RequestID), a.checkThirdVersion())
+		limits.OptionalText("requestId", s.RequestId, limits.RequestID))
 	switch selects := len(s.Labels) > 0 || s.Issuer != ""; {
 	case err != nil:
 		return "", err

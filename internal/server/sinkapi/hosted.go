@@ -137,8 +137,7 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 			"send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
-	exclusive := r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
-	op.Exclusive = exclusive && h.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion
+	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
 	return cmp.Or(
 		limits.Text("holder", r.Holder, limits.Holder),

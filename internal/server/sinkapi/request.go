@@ -82,12 +82,9 @@ func (r *request) send(out *outbox) {
 	weight := relay.Weigh(len(r.ops), len(r.data))
 	out.Owe(weight)
 	options := replica.CallOptions{Timeout: requestTimeout, Urgent: r.urgent}
-	ops := &pb.Ops{Data: r.data, InParts: true}
-	if r.server.config.Caller.Map().ClusterVersion() >= topology.ThirdVersion {
-		ops.PayloadDigests = r.digests
-		if !r.arrived.IsZero() {
-			ops.WaitedMicros = uint32(min(time.Since(r.arrived), requestTimeout).Microseconds())
-		}
+	ops := &pb.Ops{Data: r.data, InParts: true, PayloadDigests: r.digests}
+	if !r.arrived.IsZero() {
+		ops.WaitedMicros = uint32(min(time.Since(r.arrived), requestTimeout).Microseconds())
 	}
 	r.data, r.digests = nil, nil
 	replica.Call(r.server.config.Caller, r.partition.ID, ops, options, func(results *pb.Results, err error) {

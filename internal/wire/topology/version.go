@@ -14,8 +14,8 @@ const (
 )
 
 const (
-	// LowestVersion is the oldest that this program serves at, or talks to as a peer.
-	LowestVersion = SecondVersion
+	// LowestVersion is the oldest that this program serves at. A group with older data rises to it before it serves.
+	LowestVersion = ThirdVersion
 	// HighestVersion is the newest that this program knows.
 	HighestVersion = FourthVersion
 )

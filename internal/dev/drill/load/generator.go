@@ -151,9 +151,6 @@ func (g *Generator) Shortfalls() (notes []string) {
 	if g.unruly.counts.Failure != nil {
 		notes = append(notes, g.unruly.describe())
 	}
-	if g.moves.singly.Load() {
-		notes = append(notes, "the nodes do not know RebindBatch, so each rebind was a call of its own")
-	}
 	if n := g.unpicked.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d revokes were not made, because no live root fitted the storm's pick", n))
 	}

@@ -2,11 +2,9 @@ package load
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -33,8 +31,6 @@ type moves struct {
 	mu      sync.Mutex
 	waiting []*move
 	sending bool
-	// singly is set once the cluster has turned out not to know RebindBatch.
-	singly atomic.Bool
 }
 
 func (g *Generator) rebind(m *move) {
@@ -97,25 +93,14 @@ func (g *Generator) askRebinds(open []*move) {
 	}
 }
 
-// callRebinds returns the answer to each rebind. The first release takes no batches, and gets a call for each.
+// callRebinds returns the answer to each rebind.
 func (g *Generator) callRebinds(ctx context.Context, batch *apiv1.RebindBatchRequest) ([]error, error) {
 	answers := make([]error, len(batch.Rebinds))
-	if !g.moves.singly.Load() {
-		response, err := g.Client.RebindBatch(ctx, batch)
-		for i, answer := range response.GetAnswers() {
-			answers[i] = reason.FromProto(answer.Error)
-		}
-		if !errors.Is(err, reason.NotFound) || g.Client.Map().ClusterVersion != 0 {
-			return answers, err
-		}
-		g.moves.singly.Store(true)
+	response, err := g.Client.RebindBatch(ctx, batch)
+	for i, answer := range response.GetAnswers() {
+		answers[i] = reason.FromProto(answer.Error)
 	}
-	var calls sync.WaitGroup
-	for i, request := range batch.Rebinds {
-		calls.Go(func() { _, answers[i] = g.Client.Rebind(ctx, request) })
-	}
-	calls.Wait()
-	return answers, nil
+	return answers, err
 }
 
 // concludeRebind has a rebound carrier try its old token once the old root's revoke is acknowledged.
