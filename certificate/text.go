@@ -46,6 +46,10 @@ func (n Counts) String() string {
 	if len(parts) == 0 {
 		return "none"
 	}
+	// An incomplete certificate counts no calls, however many its carriers made.
+	if n == (Counts{Indeterminate: n.Indeterminate}) {
+		return parts[0]
+	}
 	return strings.Join(parts, ", ") + "; " + effects(n.Effects) + otherCalls(n.Refused, n.Read, n.NotProcessed)
 }
 

@@ -37,6 +37,7 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	}
 	if lost := c.Incomplete; lost != nil {
 		line("unknown", fmt.Sprintf("what happened in the cluster %s after %s", lost.Cluster, lost.KnownUntil))
+		line("effects", "not counted; the ledger's export has those that reached the archive")
 	}
 	if len(c.Observed) > 0 {
 		line("observed", strings.Join(c.Observed, ", ")+": not fully fenced, since requests without a token could pass")

@@ -257,7 +257,8 @@ func (c *Client) ListAcceptances(
 }
 
 // Acceptances yields an epoch's whole ledger, and reads one page ahead. An error is the
-// last thing that it yields. Receipts share memory, as those of ListAcceptances do.
+// last thing that it yields, also after the rows of a ledger that a restore has left incomplete.
+// Receipts share memory, as those of ListAcceptances do.
 func (c *Client) Acceptances(ctx context.Context, epoch *apiv1.RootEpoch) iter.Seq2[*apiv1.Receipt, error] {
 	return func(yield func(*apiv1.Receipt, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -272,11 +273,17 @@ func (c *Client) Acceptances(ctx context.Context, epoch *apiv1.RootEpoch) iter.S
 			read <- err
 		}
 		ask("")
+		var missing []string
 		pages(func(string) ([]*apiv1.Receipt, string, error) {
+			if len(missing) > 0 {
+				return nil, "", reason.NotFound.Errorf("a restore has lost rows: %s", strings.Join(missing, "; "))
+			}
 			err := <-read
 			rows, next := page.GetAcceptances(), page.GetNextPageToken()
 			if next != "" {
 				go ask(next)
+			} else if missing = page.GetMissingRows(); len(missing) > 0 {
+				next = "the error"
 			}
 			return rows, next, err
 		})(yield)

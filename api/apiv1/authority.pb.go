@@ -1311,7 +1311,9 @@ type GetCertificateResponse struct {
 	Envelope string `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	Final    bool   `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// How many final certificates of the epoch come before this one.
-	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ListAcceptancesResponse. The certificate is still true.
+	MissingRows   []string `protobuf:"bytes,200,rep,name=missing_rows,json=missingRows,proto3" json:"missing_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1367,13 @@ func (x *GetCertificateResponse) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GetCertificateResponse) GetMissingRows() []string {
+	if x != nil {
+		return x.MissingRows
+	}
+	return nil
 }
 
 type GetCertificateRevisionRequest struct {
@@ -1707,6 +1716,10 @@ type ListAcceptancesResponse struct {
 	// Committed, unknown and abandoned effects, partition by partition, each in its log's order.
 	Acceptances   []*commonv1.Receipt `protobuf:"bytes,1,rep,name=acceptances,proto3" json:"acceptances,omitempty"`
 	NextPageToken string              `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// For an epoch from before a restore: which of its rows did not reach the archive, in words.
+	MissingRows []string `protobuf:"bytes,200,rep,name=missing_rows,json=missingRows,proto3" json:"missing_rows,omitempty"`
+	// For an epoch that a restore ended: rows from after this time may be missing too. RFC 3339.
+	KnownUntil    string `protobuf:"bytes,201,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1764,20 @@ func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
 func (x *ListAcceptancesResponse) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListAcceptancesResponse) GetMissingRows() []string {
+	if x != nil {
+		return x.MissingRows
+	}
+	return nil
+}
+
+func (x *ListAcceptancesResponse) GetKnownUntil() string {
+	if x != nil {
+		return x.KnownUntil
 	}
 	return ""
 }
@@ -2250,11 +2277,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\apermits\x18\x01 \x03(\tR\apermits\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"K\n" +
 	"\x16AbandonPermitsResponse\x121\n" +
-	"\breceipts\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\breceipts\"f\n" +
+	"\breceipts\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\breceipts\"\x8a\x01\n" +
 	"\x16GetCertificateResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\tR\benvelope\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"e\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12\"\n" +
+	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\"e\n" +
 	"\x1dGetCertificateRevisionRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2275,10 +2303,13 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"z\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xc0\x01\n" +
 	"\x17ListAcceptancesResponse\x127\n" +
 	"\vacceptances\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\vacceptances\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe6\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\"\n" +
+	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\x12 \n" +
+	"\vknown_until\x18\xc9\x01 \x01(\tR\n" +
+	"knownUntil\"\xe6\x02\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +

@@ -147,8 +147,10 @@ type ClusterMap struct {
 	// The rules that the cluster follows. It rises once every node runs a program that knows them. 0 means 2.
 	ClusterVersion uint32          `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Retired        *RetiredSecrets `protobuf:"bytes,20,opt,name=retired,proto3" json:"retired,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The generations that this one was restored from, oldest first.
+	Restored      []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -251,6 +253,147 @@ func (x *ClusterMap) GetRetired() *RetiredSecrets {
 	return nil
 }
 
+func (x *ClusterMap) GetRestored() []*Restored {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
+}
+
+// What a restore knew to be missing of a lost generation's rows.
+type Restored struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Nothing is known of a partition with a higher id.
+	LastGroup     uint32 `protobuf:"varint,2,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	Gaps          []*Gap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restored) Reset() {
+	*x = Restored{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restored) ProtoMessage() {}
+
+func (x *Restored) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restored.ProtoReflect.Descriptor instead.
+func (*Restored) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Restored) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Restored) GetLastGroup() uint32 {
+	if x != nil {
+		return x.LastGroup
+	}
+	return 0
+}
+
+func (x *Restored) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// Says that the archive has only a part of a partition's history.
+type Gap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// If set, rows from before this time are missing, unless their root had left the nodes.
+	BeforeMs int64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// If set, rows from after this time may be missing, although a certificate counts them.
+	AfterMs int64 `protobuf:"varint,3,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	// That time is earlier than the rest of the cluster's by more than a restore may lose.
+	Stale         bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Gap) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Gap) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *Gap) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *Gap) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 // What no node accepts any more, whichever keys it started with.
 type RetiredSecrets struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -266,7 +409,7 @@ type RetiredSecrets struct {
 
 func (x *RetiredSecrets) Reset() {
 	*x = RetiredSecrets{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +421,7 @@ func (x *RetiredSecrets) String() string {
 func (*RetiredSecrets) ProtoMessage() {}
 
 func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +434,7 @@ func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredSecrets.ProtoReflect.Descriptor instead.
 func (*RetiredSecrets) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetiredSecrets) GetRevision() uint64 {
@@ -331,7 +474,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +486,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +499,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetId() uint64 {
@@ -414,7 +557,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +569,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +582,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Service) GetName() string {
@@ -490,7 +633,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +645,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +658,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Group) GetId() uint32 {
@@ -604,7 +747,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +759,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +772,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -680,7 +823,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +835,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +848,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAuditEventsRequest) GetActor() string {
@@ -749,7 +892,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +904,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +917,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -806,7 +949,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +961,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +974,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 // What one node says of itself.
@@ -874,7 +1017,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1029,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1042,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetCaller() string {
@@ -1060,7 +1203,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1215,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1228,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1180,7 +1323,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1335,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1348,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type Health struct {
@@ -1219,13 +1362,15 @@ type Health struct {
 	// The services in observe mode.
 	Observed       []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`
 	ClusterVersion uint32   `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset without an archive, before version 4, or if the control group did not answer.
+	RestorePoint  *RestorePointHealth `protobuf:"bytes,200,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1382,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1395,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Health) GetClusterId() string {
@@ -1302,6 +1447,85 @@ func (x *Health) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Health) GetRestorePoint() *RestorePointHealth {
+	if x != nil {
+		return x.RestorePoint
+	}
+	return nil
+}
+
+// Describes the newest restore point that a node has read back and checked.
+type RestorePointHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if there is none.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	AgeMs  uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The shards and partitions whose part of it is much older.
+	Stale []string `protobuf:"bytes,3,rep,name=stale,proto3" json:"stale,omitempty"`
+	// Why the last attempt at a newer one failed.
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePointHealth) Reset() {
+	*x = RestorePointHealth{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePointHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePointHealth) ProtoMessage() {}
+
+func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
+func (*RestorePointHealth) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RestorePointHealth) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RestorePointHealth) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *RestorePointHealth) GetStale() []string {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
+func (x *RestorePointHealth) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type NodeHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1313,7 +1537,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1549,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1562,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -1374,7 +1598,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1610,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1623,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -1483,7 +1707,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1719,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1732,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -1674,7 +1898,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1910,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1923,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -1720,7 +1944,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1956,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1969,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -1774,7 +1998,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +2010,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2023,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -1828,7 +2052,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2064,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2077,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -1880,7 +2104,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2116,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2129,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -1926,7 +2150,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2162,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2175,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -1988,7 +2212,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2224,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2237,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -2048,7 +2272,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2284,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2297,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -2092,7 +2316,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2328,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2341,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -2136,7 +2360,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2372,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2385,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2188,7 +2412,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2424,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2437,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -2258,7 +2482,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2494,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2507,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -2320,7 +2544,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2556,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2569,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -2381,7 +2605,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2617,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2630,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -2437,7 +2661,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2673,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2686,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -2498,7 +2722,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2734,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2747,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -2558,7 +2782,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2794,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2807,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Key) GetName() string {
@@ -2641,7 +2865,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2877,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2890,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -2703,7 +2927,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2939,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2952,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -2760,7 +2984,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2996,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +3009,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 type ListKeysResponse struct {
@@ -2797,7 +3021,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +3033,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3046,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2841,7 +3065,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3077,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3090,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -2889,7 +3113,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2904,7 +3128,20 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\blease_ms\x18\a \x01(\rR\aleaseMs\x12%\n" +
 	"\x0emanifest_limit\x18\b \x01(\rR\rmanifestLimit\x12'\n" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x126\n" +
-	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\"x\n" +
+	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\x123\n" +
+	"\brestored\x18\xc8\x01 \x03(\v2\x16.rootfence.v1.RestoredR\brestored\"p\n" +
+	"\bRestored\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"last_group\x18\x02 \x01(\rR\tlastGroup\x12%\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x11.rootfence.v1.GapR\x04gaps\"i\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12\x19\n" +
+	"\bafter_ms\x18\x03 \x01(\x03R\aafterMs\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\"x\n" +
 	"\x0eRetiredSecrets\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x10oldest_token_key\x18\x02 \x01(\rR\x0eoldestTokenKey\x12 \n" +
@@ -2991,7 +3228,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	" \x03(\tR\blearners\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x04R\x03lag\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\rR\aversion\"\x12\n" +
-	"\x10GetHealthRequest\"\x8c\x02\n" +
+	"\x10GetHealthRequest\"\xd4\x02\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3001,7 +3238,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x18.rootfence.v1.NodeHealthR\x05nodes\x121\n" +
 	"\x06groups\x18\x05 \x03(\v2\x19.rootfence.v1.GroupHealthR\x06groups\x12\x1a\n" +
 	"\bobserved\x18x \x03(\tR\bobserved\x12'\n" +
-	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"f\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12F\n" +
+	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\"s\n" +
+	"\x12RestorePointHealth\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x14\n" +
+	"\x05stale\x18\x03 \x03(\tR\x05stale\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"f\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
@@ -3168,147 +3411,153 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
 	(*ClusterMap)(nil),              // 2: rootfence.v1.ClusterMap
-	(*RetiredSecrets)(nil),          // 3: rootfence.v1.RetiredSecrets
-	(*Node)(nil),                    // 4: rootfence.v1.Node
-	(*Service)(nil),                 // 5: rootfence.v1.Service
-	(*Group)(nil),                   // 6: rootfence.v1.Group
-	(*AuditEvent)(nil),              // 7: rootfence.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 8: rootfence.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 9: rootfence.v1.ListAuditEventsResponse
-	(*GetNodeStatusRequest)(nil),    // 10: rootfence.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 11: rootfence.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 12: rootfence.v1.ReplicaStatus
-	(*GetHealthRequest)(nil),        // 13: rootfence.v1.GetHealthRequest
-	(*Health)(nil),                  // 14: rootfence.v1.Health
-	(*NodeHealth)(nil),              // 15: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 16: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 17: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 18: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 19: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 20: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 21: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 22: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 23: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 24: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 25: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 26: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 27: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 28: rootfence.v1.AddServiceRequest
-	(*GrowServiceRequest)(nil),      // 29: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 30: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 31: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 32: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 33: rootfence.v1.MapChange
-	(*Key)(nil),                     // 34: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 35: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 36: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 37: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 38: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 39: rootfence.v1.RevokeKeyRequest
-	nil,                             // 40: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 41: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	(*commonv1.Declarations)(nil),   // 42: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 43: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 44: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 45: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 46: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 47: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 48: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 49: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 50: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 51: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 52: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 53: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 54: rootfence.v1.ListProvidersResponse
+	(*Restored)(nil),                // 3: rootfence.v1.Restored
+	(*Gap)(nil),                     // 4: rootfence.v1.Gap
+	(*RetiredSecrets)(nil),          // 5: rootfence.v1.RetiredSecrets
+	(*Node)(nil),                    // 6: rootfence.v1.Node
+	(*Service)(nil),                 // 7: rootfence.v1.Service
+	(*Group)(nil),                   // 8: rootfence.v1.Group
+	(*AuditEvent)(nil),              // 9: rootfence.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 10: rootfence.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 11: rootfence.v1.ListAuditEventsResponse
+	(*GetNodeStatusRequest)(nil),    // 12: rootfence.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 13: rootfence.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 14: rootfence.v1.ReplicaStatus
+	(*GetHealthRequest)(nil),        // 15: rootfence.v1.GetHealthRequest
+	(*Health)(nil),                  // 16: rootfence.v1.Health
+	(*RestorePointHealth)(nil),      // 17: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 18: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 19: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 20: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 21: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 22: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 23: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 24: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 25: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 26: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 27: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 28: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 29: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 30: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 31: rootfence.v1.AddServiceRequest
+	(*GrowServiceRequest)(nil),      // 32: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 33: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 34: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 35: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 36: rootfence.v1.MapChange
+	(*Key)(nil),                     // 37: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 38: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 39: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 40: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 41: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 42: rootfence.v1.RevokeKeyRequest
+	nil,                             // 43: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 44: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	(*commonv1.Declarations)(nil),   // 45: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 46: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 47: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 48: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 49: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 50: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 51: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 52: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 53: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 54: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 55: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 56: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 57: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	40, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
-	6,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
-	4,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
-	5,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
-	6,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
-	3,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	42, // 7: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	7,  // 8: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	12, // 9: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	41, // 10: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	15, // 11: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	17, // 12: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	4,  // 13: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	11, // 14: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	12, // 15: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	16, // 16: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	4,  // 17: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	4,  // 18: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	3,  // 19: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	5,  // 20: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	42, // 21: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 22: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	34, // 23: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	34, // 24: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 25: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	10, // 26: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	13, // 27: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	18, // 28: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	37, // 29: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	8,  // 30: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	20, // 31: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	22, // 32: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	23, // 33: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	24, // 34: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	27, // 35: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	25, // 36: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	26, // 37: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	28, // 38: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	29, // 39: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	30, // 40: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	43, // 41: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	35, // 42: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	39, // 43: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	44, // 44: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	45, // 45: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	46, // 46: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	47, // 47: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	48, // 48: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	49, // 49: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	31, // 50: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	1,  // 51: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	11, // 52: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	14, // 53: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	19, // 54: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	38, // 55: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	9,  // 56: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	21, // 57: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	33, // 58: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	33, // 59: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	33, // 60: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	33, // 61: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	33, // 62: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	33, // 63: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	33, // 64: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	33, // 65: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	33, // 66: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	50, // 67: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	36, // 68: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	36, // 69: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	51, // 70: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	51, // 71: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	52, // 72: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	53, // 73: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	53, // 74: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	54, // 75: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	32, // 76: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	51, // [51:77] is the sub-list for method output_type
-	25, // [25:51] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	43, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	8,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
+	6,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
+	7,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
+	8,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
+	5,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
+	3,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
+	4,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
+	45, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	9,  // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	14, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	44, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	18, // 13: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	20, // 14: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	17, // 15: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	6,  // 16: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	13, // 17: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	14, // 18: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	19, // 19: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	6,  // 20: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	6,  // 21: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	5,  // 22: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	7,  // 23: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	45, // 24: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 25: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	37, // 26: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	37, // 27: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	0,  // 28: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	12, // 29: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	15, // 30: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	21, // 31: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	40, // 32: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	10, // 33: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	23, // 34: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	25, // 35: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	26, // 36: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	27, // 37: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	30, // 38: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	28, // 39: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	29, // 40: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	31, // 41: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	32, // 42: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	33, // 43: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	46, // 44: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	38, // 45: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	42, // 46: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	47, // 47: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	48, // 48: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	49, // 49: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	50, // 50: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	51, // 51: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	52, // 52: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	34, // 53: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	1,  // 54: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	13, // 55: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	16, // 56: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	22, // 57: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	41, // 58: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	11, // 59: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	24, // 60: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	36, // 61: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	36, // 62: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	36, // 63: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	36, // 64: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	36, // 65: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	36, // 66: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	36, // 67: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	36, // 68: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	36, // 69: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	53, // 70: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	39, // 71: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	39, // 72: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	54, // 73: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	54, // 74: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	55, // 75: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	56, // 76: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	56, // 77: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	57, // 78: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	35, // 79: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	54, // [54:80] is the sub-list for method output_type
+	28, // [28:54] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -3319,15 +3568,15 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
-	file_rootfence_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -134,8 +134,9 @@ func BenchmarkExport(b *testing.B) {
 			}
 			export := func(format incident.LedgerFormat) func(*lineCounter) error {
 				return func(lines *lineCounter) error {
-					return incident.ExportLedger(b.Context(), f.Client, incident.Epochs{{Root: root, Epoch: 1}}, format,
-						lines)
+					set := incident.Epochs{{Root: root, Epoch: 1}}
+					_, err := incident.ExportLedger(b.Context(), f.Client, set, format, lines)
+					return err
 				}
 			}
 			run("Acceptances", rows, func(lines *lineCounter) (err error) {

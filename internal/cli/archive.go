@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,12 +16,11 @@ import (
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 var archiveAfterUsage = fmt.Sprintf(
 	"how long an ended root, and its upstreams' answers, stay on the nodes (default %v)", config.DefaultArchiveAfter)
-
-const restoreFromUsage = "take the place of a lost cluster, whose archive is at this `DIR` or s3:// URL"
 
 func newArchiveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "archive", Short: "Give a cluster an archive, and check one"}
@@ -40,7 +37,8 @@ func newArchiveSetCommand() *cobra.Command {
 		Long: `Give a cluster an archive: an s3:// URL, or a directory that this machine and every node share.
 It rewrites each node's node.json and keys.json in DIR. Copy those to the nodes, and do a rolling restart.
 
-To move an archive, copy all of it first.`,
+To move an archive, copy all of it first. Copy what was added since once the nodes have restarted, since
+a root that left the nodes in between is only in the old place.`,
 		Example: "  rootfence archive set s3://acme-fence/production --after 24h --dir cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -112,6 +110,9 @@ func writeArchiveReport(w io.Writer, r *generations.Report) error {
 	say(w, "batches:       %d, with %d rows", r.Batches, r.Rows)
 	say(w, "certificates:  %d, of which %d with their whole ledger", r.Certificates, r.Ledgers)
 	say(w, "audit blocks:  %d", r.AuditBlocks)
+	if r.Replaced > 0 {
+		say(w, "lost batches:  %d, whose content has been uploaded again", r.Replaced)
+	}
 	if r.ProblemCount == 0 {
 		say(w, "The archive is sound, and has the cluster's history until %s.", timeText(r.KnownUntilMs))
 		return nil
@@ -119,24 +120,6 @@ func writeArchiveReport(w io.Writer, r *generations.Report) error {
 	say(w, "The archive has %d problems:", r.ProblemCount)
 	writeList(w, r.Problems)
 	return nil
-}
-
-// writeRestored says what an operator must know of a cluster that has taken a lost one's place.
-func writeRestored(w io.Writer, from *generations.Origin) {
-	if from == nil {
-		return
-	}
-	say(w, "Restored from the cluster %s, whose history is known until %s.", from.Cluster, timeText(from.KnownUntilMs))
-	say(w, "All its roots have ended, and its tokens and API keys work no more. Those that had no certificate")
-	say(w, "are forced, and get an incomplete one: see `rootfence root list --state forced`.")
-	say(w, "Webhooks, identity providers and observe mode are not restored, so set them up again.")
-	say(w, "Blocks are, but one from after that time may be missing, so check `rootfence blocks` first.")
-	for _, group := range slices.Sorted(maps.Keys(from.Batches)) {
-		if from.Batches[group][1] == 0 {
-			say(w, "Nothing of %s had reached the archive, so all its rows and state are lost.", group)
-		}
-	}
-	say(w, "")
 }
 
 // writeStorage says how long the disks would last, and how the archive keeps up.
@@ -158,9 +141,10 @@ func writeStorage(w io.Writer, health *apiv1.Health) {
 		say(w, "There is no archive, so nothing is ever deleted. %s", left)
 		return
 	}
-	copying := func(g *apiv1.GroupHealth) bool { return g.Archive != nil && !g.Archive.Restorable }
-	if slices.ContainsFunc(health.Groups, copying) {
-		say(w, "The archive's first copy is under way, and nothing can be restored until it ends.")
+	if p := health.RestorePoint; p.GetNumber() > 0 {
+		say(w, "The newest restore point is %s old, and has been read back.", cmp.Or(ageText(p.AgeMs), "0s"))
+	} else if versionOf(health.ClusterVersion) < topology.FourthVersion {
+		say(w, "Restore points begin at cluster version 4.")
 	}
 	var lagMs, waiting uint64
 	for _, g := range health.Groups {

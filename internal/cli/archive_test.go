@@ -61,7 +61,7 @@ func (d deployment) serve(name string, bootstrap bool) (operator *client.Client,
 		}
 		nodes = append(nodes, startInBackground(d.T, d.binary, "serve", "--config", node.Config))
 	}
-	d.await(`"problems":[]`, "status", "--json", "--cluster", name+"/cluster.json")
+	d.await("is healthy", "status", "--cluster", name+"/cluster.json")
 	return localtest.Connect(d.T, file), func() {
 		for _, node := range nodes {
 			stopCleanly(d.T, node, syscall.SIGTERM)

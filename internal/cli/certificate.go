@@ -43,6 +43,11 @@ Exit status: 0 if all are quiescent; 3 if any is not; 1 otherwise.`,
 		if err == nil {
 			folder.Trust, err = cluster.trust(command.Context(), *trustFile)
 		}
+		var lacks []incident.Lack
+		if err == nil {
+			lacks, err = incident.FindLacks(command.Context(), c, set)
+		}
+		defer writeLacks(command.ErrOrStderr(), lacks)
 		switch {
 		case err != nil:
 			return err

@@ -65,7 +65,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.IntVar(&spec.Partitions, "partitions", 0, "partitions of each service (default 1)")
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
-	flags.StringVar(&spec.RestoreFrom, "restore-from", "", restoreFromUsage)
+	addRestoreFlags(command, &spec.RestoreFrom, &spec.RestoreTrust, &spec.RestoreOlder)
 	flags.StringVar(&spec.Webhook, "webhook", "", "a `URL` for events, signed with cluster.json's webhookSecret")
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))

@@ -16,7 +16,8 @@ import (
 )
 
 func newInitCommand() *cobra.Command {
-	var out, restoreFrom string
+	var out string
+	var restore generations.Restore
 	command := &cobra.Command{
 		Use:   "init DESCRIPTION --out DIR",
 		Short: "Turn a description of machines and services into each node's configuration and keys",
@@ -38,8 +39,8 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 				return err
 			}
 			var source *generations.Source
-			if restoreFrom != "" {
-				if source, err = generations.FindSource(command.Context(), restoreFrom); err != nil {
+			if restore.Location != "" {
+				if source, err = generations.FindSource(command.Context(), restore); err != nil {
 					return err
 				}
 			}
@@ -48,13 +49,13 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 				return err
 			}
 			if source != nil {
-				writeRestored(command.OutOrStdout(), source.Origin)
+				writeRestored(command.OutOrStdout(), source)
 			}
 			return printPlan(command.OutOrStdout(), plan, out)
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the `DIR` to write to")
-	command.Flags().StringVar(&restoreFrom, "restore-from", "", restoreFromUsage)
+	addRestoreFlags(command, &restore.Location, &restore.TrustFile, &restore.Older)
 	requireFlags(command, "out")
 	cobra.CheckErr(command.MarkFlagDirname("out"))
 	return command

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"strings"
@@ -13,6 +14,27 @@ import (
 	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
+// exitLacksRows is the status of an export that has all that the cluster has, when a restore has lost more.
+const exitLacksRows = 3
+
+// writeLacks reports whether any rows are missing, beyond those of a lost cluster's last seconds.
+func writeLacks(w io.Writer, lacks []incident.Lack) bool {
+	const shownTimes = 10
+	missing, others := false, 0
+	for _, lack := range lacks {
+		if len(lack.Missing) > 0 {
+			missing = true
+		} else if others++; others > shownTimes {
+			continue
+		}
+		say(w, "%s.", lack)
+	}
+	if others > shownTimes {
+		say(w, "%s more may lack their last rows too.", count(others-shownTimes, "root"))
+	}
+	return missing
+}
+
 func newLedgerCommand() *cobra.Command {
 	export := &cobra.Command{
 		Use:   "export [ROOT...]",
@@ -21,7 +43,9 @@ func newLedgerCommand() *cobra.Command {
 other calls that reached an upstream (refused, read, not_processed). No export has an upstream's answer.
 
 JSON Lines is exact, and ` + "`rootfence verify --ledger`" + ` holds a whole one against a certificate. In CSV,
-a cell that a spreadsheet would run as a formula gets an apostrophe in front.`,
+a cell that a spreadsheet would run as a formula gets an apostrophe in front.
+
+It exits 3 if a restore has lost rows from before the cluster's last seconds, or any that a certificate counts.`,
 		Example: `  rootfence ledger export run-42 > run-42.jsonl
   rootfence ledger export --label team=billing --since 15m --csv
   rootfence ledger export --from incident --csv --out effects.csv`,
@@ -34,7 +58,7 @@ a cell that a spreadsheet would run as a formula gets an apostrophe in front.`,
 	export.Flags().Var(&since, "since", "only the rows since "+timeUsage)
 	export.Flags().BoolVar(&asCSV, "csv", false, "write CSV; it is the default if --out ends in .csv")
 	export.Flags().StringVar(&path, "out", "",
-		"write to this `file`, which appears only when it is complete (default standard output)")
+		"write to this `file`, which appears only once it is all written (default standard output)")
 	export.RunE = func(command *cobra.Command, ids []string) error {
 		format := incident.JSONLines
 		if asCSV && output.json {
@@ -50,18 +74,21 @@ a cell that a spreadsheet would run as a formula gets an apostrophe in front.`,
 			return err
 		}
 		defer runtime.KeepAlive(heapFloor())
+		var lacks []incident.Lack
 		if path == "" {
-			if err := incident.ExportLedger(command.Context(), c, set, format, command.OutOrStdout()); err != nil {
+			if lacks, err = incident.ExportLedger(command.Context(), c, set, format, command.OutOrStdout()); err != nil {
 				return fmt.Errorf("the export is incomplete: %w", err)
 			}
-			return nil
+		} else if err = checkOutFile(path); err == nil {
+			err = atomicfile.Fill(path, 0o600, func(file *os.File) (err error) {
+				lacks, err = incident.ExportLedger(command.Context(), c, set, format, file)
+				return err
+			})
 		}
-		if err := checkOutFile(path); err != nil {
-			return err
+		if err == nil && writeLacks(command.ErrOrStderr(), lacks) {
+			return ExitError{Code: exitLacksRows}
 		}
-		return atomicfile.Fill(path, 0o600, func(file *os.File) error {
-			return incident.ExportLedger(command.Context(), c, set, format, file)
-		})
+		return err
 	}
 	command := newParentCommand("ledger", "Export the ledger")
 	command.AddCommand(export)

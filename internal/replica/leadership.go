@@ -245,6 +245,8 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 
 func (l *leadership) Hurry() { l.hurried = len(l.unsent) > 0 }
 
+func (l *leadership) CheckpointSoon() { l.r.dueAt = 0 }
+
 func (l *leadership) Read(ready func()) {
 	if l.taking == nil || l.taking.priority != Background {
 		l.gathering = append(l.gathering, ready)

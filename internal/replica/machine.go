@@ -94,6 +94,8 @@ type Leader interface {
 	// Hurry has the proposals just made commit on whichever majority is first, at the price of a sync on
 	// every member. It is for those that a revoke waits for.
 	Hurry()
+	// CheckpointSoon has this replica store what it has applied, without waiting for that to be due.
+	CheckpointSoon()
 	// Read calls back once a majority has confirmed this leadership after the
 	// call, and all that was committed at the call is applied.
 	Read(ready func())

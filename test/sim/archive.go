@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,8 +24,10 @@ const FirstArchivingSeed = 2_000_000_000
 type archivePlan struct {
 	after time.Duration
 	// from is when the operator gives the nodes the archive, with a rolling restart.
-	from       time.Duration
-	sweepBytes uint64
+	from                                 time.Duration
+	sweepBytes, sweepBatches, batchBytes uint64
+	// rotates has the operator rotate the keys, and forgets has the store lose batches and points.
+	rotates, forgets bool
 }
 
 func drawArchivePlan(random *rand.Rand) archivePlan {
@@ -45,8 +48,8 @@ type archiving struct {
 	expectsRefusal bool
 	// atOnce runs the archive's jobs as they are started, once the run is over.
 	atOnce bool
-	// lostAt has the objects as they were in the middle of the storm.
-	lostAt map[string][]byte
+	// addedKeys counts the rotations that have begun, and usedKey those that have ended.
+	addedKeys, usedKey int
 }
 
 func (w *world) archives() bool { return w.plan.archive.after != 0 }
@@ -62,8 +65,9 @@ func (w *world) archiveFor(p *process) *archive.Config {
 	}
 	c := &archive.Config{
 		Store: w.objects, After: w.plan.archive.after, SweepBytes: w.plan.archive.sweepBytes,
-		Signers: w.signers, Trust: w.trust,
+		SweepBatches: w.plan.archive.sweepBatches, BatchBytes: w.plan.archive.batchBytes,
 	}
+	w.giveKeys(c)
 	c.Go = func(job func()) {
 		if w.atOnce {
 			job()
@@ -89,7 +93,7 @@ func (w *world) startArchive() {
 		return
 	}
 	w.spawn(w.objects.injectFaults)
-	w.after(w.between(w.plan.storm/4, w.plan.storm), func() { w.lostAt = w.objects.clone().data })
+	w.startChanges()
 	w.spawn(func() {
 		w.sleep(max(w.plan.archive.from-w.now, 0))
 		for _, n := range w.nodes {
@@ -163,6 +167,23 @@ func (w *world) awaitArchive() {
 	}
 }
 
+// awaitPoint waits for a whole restore point that was begun after this call.
+func (w *world) awaitPoint() {
+	var first uint64
+	w.persist("a new restore point", func() bool {
+		gauges, _ := call(w, topology.Control, &pb.GetGauges{})
+		number := gauges.GetRestorePoint().GetNumber()
+		if first = cmp.Or(first, number); number < first+2 {
+			return false
+		}
+		point, err := archive.Points{Store: w.objects, Generation: 1}.Open(number, nil)
+		return err == nil && !slices.ContainsFunc(point.Layout.Groups[1:], func(g *topology.Group) bool {
+			at := point.Position(g.ID)
+			return at.Behind || w.folderOf(g).HasBatches(at.Last.WholeFrom, at.Last.Number) != nil
+		})
+	})
+}
+
 // auditArchive sends every call again that only the archive can answer now, and restores what it holds.
 func (w *world) auditArchive(rows []*apiv1.Receipt) {
 	if !w.archives() {
@@ -177,10 +198,8 @@ func (w *world) auditArchive(rows []*apiv1.Receipt) {
 			len(again), len(rows))
 	}
 	w.checkNoAnswers()
-	w.checkRestore(w.objects.clone(), rows, true)
-	if w.lostAt != nil {
-		w.checkRestore(&objects{w: w, data: w.lostAt}, rows, false)
-	}
+	w.awaitPoint()
+	w.checkRestores(rows)
 	w.awaitArchive()
 	w.atOnce = true
 }
@@ -197,16 +216,6 @@ func (w *world) respawn(parent *history.Carrier) {
 			return err == nil
 		})
 	}
-}
-
-func (o *objects) clone() *objects {
-	data := map[string][]byte{}
-	for name, object := range o.data {
-		if !o.w.garbled[name] {
-			data[name] = object
-		}
-	}
-	return &objects{w: o.w, data: data}
 }
 
 func sameRows(a, b []*apiv1.Receipt) bool {
@@ -227,8 +236,11 @@ func (w *world) checkNoAnswers() {
 		for number := uint64(1); err == nil && number <= newest; number++ {
 			var batch *archive.Batch
 			var rows []byte
-			if batch, err = w.folderOf(g).OpenSigned(number, w.trust, archive.SignerOf(g)); err == nil {
+			batch, err = w.folderOf(g).OpenSigned(number, w.keysUpTo(w.addedKeys, true), archive.SignerOf(g))
+			if err == nil {
 				rows, err = batch.Rows()
+			} else if errors.Is(err, archive.ErrMissing) && w.objects.forgot(g, number) {
+				err = nil
 			}
 			err = cmp.Or(err, archive.EachRow(rows, func(_ ident.Root, row *ledger.Row) bool {
 				if row.Attempt != 0 && len(row.Result) > 0 {

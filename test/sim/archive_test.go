@@ -23,6 +23,14 @@ func TestSeedsWithAnArchive(t *testing.T) {
 	})
 }
 
+func TestSeedsThatChangeWhatARestoreNeeds(t *testing.T) {
+	runSeeds(t, FirstChangingSeed, 100, map[string]int{
+		"added a service": 20, "growing": 50, "rotated the keys": 30, "store: forgot": 100, "restore: refused": 10,
+		"restored: a certificate": 1000, "restored: a lost root": 1000, "restored from a sweep": 100,
+		"restored: rows that are said to be missing": 1,
+	})
+}
+
 func TestArchiveScripts(t *testing.T) {
 	t.Parallel()
 	for _, s := range []script{

@@ -31,9 +31,9 @@ type weather struct {
 }
 
 func newNetwork(w *world) *network {
-	n := &network{w: w, links: make([][]link, w.plan.nodes+1)}
+	n := &network{w: w, links: make([][]link, w.plan.nodes+addedNodes+1)}
 	for from := range n.links {
-		n.links[from] = make([]link, w.plan.nodes+1)
+		n.links[from] = make([]link, w.plan.nodes+addedNodes+1)
 	}
 	return n
 }

@@ -55,7 +55,7 @@ func (n *node) start() {
 	p.clockOffset = w.between(time.Millisecond, 1000*time.Hour) - p.clock()
 	n.process, n.log.FailSyncs, n.storeChangesLeft = p, false, 0
 	archived := w.archiveFor(p)
-	p.archives = archived != nil
+	p.archives, p.knownKeys = archived != nil, w.addedKeys
 	var err error
 	p.Node, err = replica.Start(replica.Config{
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
@@ -72,7 +72,7 @@ const highestVersion = topology.HighestVersion + 1
 
 // certified lets every node host everything, since clients enter at any. Only members may speak as replicas.
 func (w *world) certified(topology.NodeID) []string {
-	return append([]string{topology.KindAuthority}, w.plan.services...)
+	return append([]string{topology.KindAuthority}, w.plan.allServices()...)
 }
 
 // crash ends the process. Without a loss of power, its unsynced writes stay in the kernel.

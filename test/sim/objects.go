@@ -3,12 +3,18 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -16,10 +22,77 @@ import (
 type objects struct {
 	w    *world
 	data map[string][]byte
+	// changes has all that has happened to the objects, so that the cluster can be lost after any of it.
+	changes []change
 	// Until faultyUntil, a call meets the fault with that chance.
 	fault       string
 	chance      float64
 	faultyUntil time.Duration
+}
+
+// change has nil data for an object that the store has forgotten.
+type change struct {
+	name    string
+	data    []byte
+	at      time.Duration
+	garbled bool
+}
+
+func (o *objects) set(name string, data []byte, garbled bool) {
+	o.changes, o.w.garbled[name] = append(o.changes, change{name, data, o.w.now, garbled}), garbled
+	if o.data[name] = data; data == nil {
+		delete(o.data, name)
+	}
+}
+
+// after returns a store without faults, as it was after that many changes.
+func (o *objects) after(changes int) *objects {
+	then := &objects{w: o.w, data: map[string][]byte{}}
+	for _, c := range o.changes[:changes] {
+		if then.data[c.name] = c.data; c.data == nil {
+			delete(then.data, c.name)
+		}
+	}
+	return then
+}
+
+// forgetNowAndThen loses the batches and points of the last moments, or any one of them. It keeps the packs, since
+// those of a root that has left the nodes are its only copy.
+func (o *objects) forgetNowAndThen() {
+	w := o.w
+	for w.sleep(w.between(w.plan.storm/8, w.plan.storm)); w.stormy; w.sleep(w.between(time.Second, w.plan.storm)) {
+		since, lost := w.now-w.between(100*time.Millisecond, 2*time.Second), o.changes
+		if w.chance(0.5) && len(lost) > 0 {
+			since, lost = 0, []change{oneOf(w.random, lost...)}
+		}
+		for _, c := range lost {
+			if c.at >= since && o.data[c.name] != nil && !strings.Contains(c.name, "/packs/") {
+				w.note("store: forgot")
+				o.set(c.name, nil, false)
+			}
+		}
+	}
+}
+
+func (o *objects) forgot(g *topology.Group, batch uint64) bool {
+	return slices.ContainsFunc(o.changes, func(c change) bool {
+		return c.data == nil && strings.Contains(c.name, "/"+g.Name+"/") &&
+			strings.HasSuffix(c.name, fmt.Sprintf("/%011x", batch))
+	})
+}
+
+// sameButSigner reports that two objects are the same, or the same batch under two keys.
+func sameButSigner(a, b []byte) bool {
+	split := func(object []byte) (header, content []byte) {
+		in, signed := codec.Reader{Rest: object}, &pb.SignedBatch{}
+		if proto.Unmarshal(in.Bytes(), signed) != nil || len(signed.Signature) == 0 {
+			return nil, object
+		}
+		return signed.Header, in.Rest
+	}
+	headerA, contentA := split(a)
+	headerB, contentB := split(b)
+	return bytes.Equal(a, b) || bytes.Equal(headerA, headerB) && bytes.Equal(contentA, contentB)
 }
 
 var errStore = errors.New("the object store failed")
@@ -66,14 +139,12 @@ func (o *objects) Put(name string, data []byte) error {
 	case o.meets("lost write"):
 		return nil
 	case !exists && o.meets("damaged write"):
-		o.data[name] = flipped(data, o.w.random.Int())
-		o.w.garbled[name] = true
+		o.set(name, flipped(data, o.w.random.Int()), true)
 		return nil
-	case exists && !o.w.garbled[name] && !bytes.Equal(old, data):
+	case exists && !o.w.garbled[name] && !sameButSigner(old, data):
 		history.Violate(history.OneLog, "the object %s is replaced with other bytes", name)
 	}
-	o.data[name] = bytes.Clone(data)
-	delete(o.w.garbled, name)
+	o.set(name, bytes.Clone(data), false)
 	if o.meets("lost reply") {
 		return errStore
 	}

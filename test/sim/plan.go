@@ -50,6 +50,8 @@ type plan struct {
 	ambush float64
 	// grows has services get more partitions during the storm.
 	grows bool
+	// addedService joins the services during the storm.
+	addedService string
 }
 
 func drawPlan(random *rand.Rand) plan {
@@ -135,14 +137,18 @@ func (p *plan) clusterMap() *apiv1.ClusterMap {
 	add("control", topology.KindControl, "", p.control)
 	add("shard", topology.KindAuthority, "", p.shards...)
 	for _, service := range p.services {
-		listed := &apiv1.Service{Name: service, External: service != payments}
-		if listed.External {
-			listed.Declarations = &apiv1.Declarations{FinishedWithinMs: uint32(finishedWithin.Milliseconds())}
-		}
-		m.Services = append(m.Services, listed)
+		m.Services = append(m.Services, listedService(service))
 		add(service, topology.KindSink, service, p.partitions[service]...)
 	}
 	return m
+}
+
+func listedService(name string) *apiv1.Service {
+	listed := &apiv1.Service{Name: name, External: name != payments}
+	if listed.External {
+		listed.Declarations = &apiv1.Declarations{FinishedWithinMs: uint32(finishedWithin.Milliseconds())}
+	}
+	return listed
 }
 
 // weighted is a kind of fault or of client action.

@@ -19,6 +19,8 @@ type process struct {
 	node *node
 	*replica.Node
 	dead, archives bool
+	// knownKeys counts the rotations that its keys.json has.
+	knownKeys int
 	// resumeAt ends a pause. The rest of a step that a pause interrupts runs at
 	// once, but sees the clock of that time, and its frames leave only then.
 	resumeAt time.Duration

@@ -2,12 +2,16 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -40,31 +44,36 @@ func ask[R proto.Message](s *successor, to topology.GroupID, request replica.Req
 	return answer, err
 }
 
-// restoreFrom returns nil if the archive is not yet one that a cluster can be restored from.
-func (w *world) restoreFrom(from *objects) *successor {
-	next := proto.CloneOf(w.layout.Proto)
-	next.ClusterId, next.Generation = nextClusterID, 2
+// findPoint does what a restore does before it claims the archive.
+func findPoint(from *objects, pinned *certificate.Trust, older bool) (*archive.Point, error) {
+	return archive.Points{Store: from, Generation: 1}.Find(pinned, older, func(p *archive.Point) error {
+		for _, g := range p.Layout.Groups[1:] {
+			if err := p.Past(g.ID, 0).Check(func(archive.Note) error { return nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func lacksOlderRows(p *archive.Point) bool {
+	return slices.ContainsFunc(p.Layout.Groups, func(g *topology.Group) bool { return p.HasOlderRows(g) != nil })
+}
+
+func (w *world) restoreFrom(point *archive.Point) *successor {
+	next := proto.CloneOf(point.Map)
+	next.ClusterId, next.Generation, next.Restored = nextClusterID, 2, []*apiv1.Restored{point.Restored()}
 	s := &successor{
 		reader: reader{w.node(w.layout.Groups[0].Members[0]).process}, layout: mapOf(&pb.ControlState{Map: next}),
 		roles: map[topology.GroupID]replica.Role{}, stores: map[topology.GroupID]store.DB{},
 	}
 	// It writes to a copy of the archive.
-	config := &archive.Config{
-		Store: from, After: timeout, Signers: w.signers, Trust: w.trust, Go: func(job func()) { job() }, Stop: must,
-	}
-	open := w.machinesWith(config)
+	open := w.machinesWith(&archive.Config{
+		Store: point.Store, After: timeout, Signers: w.signers, Go: func(job func()) { job() }, Stop: must,
+		Trust: &certificate.Trust{Cluster: nextClusterID, Keys: w.trust.Keys, Earlier: point.Keys},
+	})
 	for _, g := range s.layout.Groups[1:] {
-		past := &archive.Past{
-			Folder: archive.Folder{Store: from, Generation: 1, Group: g.Name}, Trust: w.trust,
-			Signer: archive.SignerOf(g),
-			Loss:   &pb.Loss{Cluster: clusterID, Generation: 1, KnownUntilMs: 1}, RestoredMs: 2,
-		}
-		last, err := past.Newest(w.trust, past.Signer)
-		must(err)
-		if last.GetRestoreFrom() == 0 {
-			return nil
-		}
-		past.First, past.Last = last.RestoreFrom, last.Number
+		past := point.Past(g.ID, 2)
 		if past.First > 1 {
 			w.note("restored from a sweep")
 		}
@@ -83,15 +92,41 @@ func (w *world) restoreFrom(from *objects) *successor {
 	return s
 }
 
-// checkRestore holds a new generation against what clients saw of the last. If the archive was whole, it has all of it.
-func (w *world) checkRestore(from *objects, ledger []*apiv1.Receipt, whole bool) {
-	s := w.restoreFrom(from)
-	if s == nil {
-		if whole {
-			history.Violate(history.Progress, "the archive has caught up, and cannot be restored")
-		}
-		return
+// lossesPerRun is how many times a run's cluster is lost before the end of its storm.
+const lossesPerRun = 8
+
+// checkRestores loses the cluster at the end, and after changes of the store from all over the storm. Nothing else
+// changes what a restore gets, so any step of the run is one of those. Its trust file is from before the storm.
+func (w *world) checkRestores(ledger []*apiv1.Receipt) {
+	changes, pinned := w.objects.changes, w.keysUpTo(0, false)
+	point, err := findPoint(w.objects.after(len(changes)), pinned, false)
+	if err != nil {
+		history.Violate(history.Progress, "the archive has caught up, and cannot be restored: %v", err)
 	}
+	w.checkRestore(point, ledger, true)
+	stormy := slices.IndexFunc(changes, func(c change) bool { return c.at > w.plan.storm+2*time.Second })
+	for i := 0; i < lossesPerRun && stormy > 0; i++ {
+		count := 1 + w.random.IntN(stormy)
+		from := w.objects.after(count)
+		spoilt := slices.ContainsFunc(changes[:count], func(c change) bool {
+			return c.data == nil || c.garbled && strings.Contains(c.name, archive.PointsFolder)
+		})
+		switch point, err := findPoint(from, pinned, spoilt); {
+		case err == nil && spoilt && lacksOlderRows(point):
+			w.note("restore: listed a missing batch")
+		case err == nil:
+			w.checkRestore(point, ledger, false)
+		case errors.Is(err, archive.ErrNoPoint) || spoilt:
+			w.note("restore: refused")
+		default:
+			history.Violate(history.P3, "the store has lost nothing, and after %d changes %v", count, err)
+		}
+	}
+}
+
+// checkRestore holds a new generation against what clients saw of the last. If the archive was whole, it has all of it.
+func (w *world) checkRestore(point *archive.Point, ledger []*apiv1.Receipt, whole bool) {
+	s := w.restoreFrom(point)
 	var restored []*apiv1.Receipt
 	for _, root := range w.history.Roots {
 		detail, err := ask(s, w.shard(root.ID), inspection(root))
@@ -101,27 +136,76 @@ func (w *world) checkRestore(from *objects, ledger []*apiv1.Receipt, whole bool)
 			history.Violate(history.P4, "%s is not in the restored cluster: %v", root, err)
 		}
 		w.checkRestoredCertificate(root, detail, whole)
-		restored = append(restored, s.export(root, detail)...)
+		restored = append(restored, w.checkRestoredRows(s, root, detail, whole)...)
+	}
+	had := map[string]*apiv1.Receipt{}
+	for _, row := range ledger {
+		had[row.Id] = row
 	}
 	for _, row := range restored {
-		if !slices.ContainsFunc(ledger, func(had *apiv1.Receipt) bool { return proto.Equal(had, row) }) {
-			history.Violate(history.P3, "the restored cluster has a row that the lost one had not: %v", row)
+		if !proto.Equal(had[row.Id], row) {
+			history.Violate(history.P3, "the restored cluster has a row that the lost one had not, or twice: %v", row)
 		}
+		delete(had, row.Id)
 	}
-	// Only the rows of a root that had not left by then, and that are older than the stream, may be missing.
-	if whole && w.plan.archive.from == 0 && len(restored) != len(ledger) {
+	if whole && len(had) > 0 {
 		history.Violate(history.P3, "the restored cluster has %d of %d rows", len(restored), len(ledger))
 	}
-	for _, g := range w.layout.Partitions(payments) {
-		committed := slices.DeleteFunc(slices.Clone(ledger), func(row *apiv1.Receipt) bool {
-			return row.Outcome != "committed" || len(row.Id) <= len(g.Name) || row.Id[:len(g.Name)+1] != g.Name+"-"
-		})
+	// An effect is whole: the state counts just the payments that have a row.
+	for _, g := range s.layout.Partitions(payments) {
+		var committed []*apiv1.Receipt
+		for _, root := range w.history.Roots {
+			committed = append(committed, s.export(root, g, clusterID, 1)...)
+		}
+		committed = slices.DeleteFunc(committed, func(row *apiv1.Receipt) bool { return row.Outcome != "committed" })
 		value, _ := s.stores[g.ID].Get([]byte("scount"))
-		if count, _ := binary.Uvarint(value); int(count) > len(committed) || whole && int(count) != len(committed) {
+		if count, _ := binary.Uvarint(value); int(count) != len(committed) {
 			history.Violate(history.P3, "the restored state of %s counts %d of %d effects",
 				g.Name, count, len(committed))
 		}
 	}
+}
+
+// checkRestoredRows requires the root's partitions, and every row that its certificate counts or a word of the lack.
+func (w *world) checkRestoredRows(
+	s *successor, root *history.Root, detail *pb.RootDetail, whole bool,
+) (rows []*apiv1.Receipt) {
+	for _, service := range detail.Root.Services {
+		if s.layout.PartitionIn(ident.Layouts(detail.Layouts).Of(service), service, root.ID.Slot()) == nil {
+			history.Violate(history.P4, "the restored cluster has %s, and not its partition of %s", root, service)
+		}
+	}
+	found, err := authority.FindRows(detail, s.layout, func(g *topology.Group, r *pb.FindRows) (*pb.ArchivedRows, error) {
+		return ask(s, g.ID, r)
+	})
+	if err != nil || len(found.Partitions) != len(detail.Partitions) || whole && len(found.Missing) > 0 {
+		history.Violate(history.P3, "the restored rows of %s are %+v (%v)", root, found, err)
+	}
+	cluster, generation := authority.RowsOf(detail, nextClusterID)
+	for _, partition := range found.Partitions {
+		rows = append(rows, s.export(root, s.layout.Group(topology.GroupID(partition)), cluster, generation)...)
+	}
+	if detail.Loss != nil {
+		return rows
+	}
+	issued, _, err := authority.Certifier{}.Render(detail, authority.NewestRevision(detail))
+	must(err)
+	verified, err := certificate.Verify([]byte(issued.Envelope), w.trust)
+	must(err)
+	check, err := certificate.NewLedgerCheck(verified)
+	for i := 0; err == nil && i < len(rows); i++ {
+		err = check.Add(certificate.RowOf(rows[i]))
+	}
+	if err == nil {
+		_, err = check.Finish()
+	}
+	if err != nil && len(found.Missing) == 0 {
+		history.Violate(history.P3, "the restored ledger of %s is not its certificate's, and nothing says so: %v",
+			root, err)
+	} else if err != nil {
+		w.note("restored: rows that are said to be missing")
+	}
+	return rows
 }
 
 func (w *world) checkRestoredCertificate(root *history.Root, detail *pb.RootDetail, whole bool) {
@@ -151,20 +235,18 @@ func (w *world) checkRestoredCertificate(root *history.Root, detail *pb.RootDeta
 	}
 }
 
-func (s *successor) export(root *history.Root, detail *pb.RootDetail) (rows []*apiv1.Receipt) {
-	cluster, generation := authority.RowsOf(detail, nextClusterID)
-	for _, partition := range detail.Partitions {
-		g := s.layout.Group(topology.GroupID(partition))
-		for after, more := uint64(0), true; more; more = after != 0 {
-			request := &pb.ListAcceptances{Root: []byte(root.ID), After: after, Rows: 3, Generation: generation}
-			page, err := ask(s, g.ID, request)
-			if err != nil {
-				history.Violate(history.P3, "the restored cluster cannot export %s: %v", root, err)
-			}
-			receipts, err := sink.Names{Cluster: cluster, Group: g}.Unpack(root.ID, page)
-			must(err)
-			rows, after = append(rows, receipts...), page.Next
+func (s *successor) export(
+	root *history.Root, g *topology.Group, cluster string, generation uint32,
+) (rows []*apiv1.Receipt) {
+	for after, more := uint64(0), true; more; more = after != 0 {
+		request := &pb.ListAcceptances{Root: []byte(root.ID), After: after, Rows: 3, Generation: generation}
+		page, err := ask(s, g.ID, request)
+		if err != nil {
+			history.Violate(history.P3, "the restored cluster cannot export %s: %v", root, err)
 		}
+		receipts, err := sink.Names{Cluster: cluster, Group: g}.Unpack(root.ID, page)
+		must(err)
+		rows, after = append(rows, receipts...), page.Next
 	}
 	return rows
 }

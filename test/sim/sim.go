@@ -57,6 +57,9 @@ func Run(seed uint64, log io.Writer) Report {
 	if seed >= FirstArchivingSeed {
 		p.archive, p.grows = drawArchivePlan(random), seed%4 == 0
 	}
+	if seed >= FirstChangingSeed {
+		drawChanges(&p, random)
+	}
 	report := play(p, random, log, (*world).storm)
 	if report.Failure != nil {
 		report.Failure = fmt.Errorf("seed %d: %w\nreplay it with: make sim SEED=%d", seed, report.Failure, seed)
@@ -137,7 +140,7 @@ func (w *world) build() {
 	w.note("plan", w.plan, w.layout.Proto.Groups)
 	trust := &certificate.Trust{Version: certificate.TrustVersion, Cluster: clusterID}
 	w.signers = map[string]certificate.Signer{}
-	for _, owner := range append([]string{certificate.Authority}, w.plan.services...) {
+	for _, owner := range append([]string{certificate.Authority}, w.plan.allServices()...) {
 		seed := sha256.Sum256([]byte(owner))
 		w.signers[owner] = certificate.Signer{KeyID: owner, Key: ed25519.NewKeyFromSeed(seed[:])}
 		trust.Keys = append(trust.Keys, w.signers[owner].Trusted(owner))
@@ -165,9 +168,9 @@ func (w *world) build() {
 
 func (w *world) machinesWith(archived *archive.Config) map[string]replica.Open {
 	return map[string]replica.Open{
-		topology.KindControl: control.Open(w.initial),
+		topology.KindControl: archive.WithPoints(control.Open(w.initial), w.atAuthority(archived)),
 		topology.KindAuthority: authority.Open(
-			authority.Config{SigningKeyID: certificate.Authority, Archive: archived}),
+			authority.Config{SigningKeyID: certificate.Authority, Archive: w.atAuthority(archived)}),
 		topology.KindSink: sink.Open(sink.Config{
 			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: paymentService{w}},
 			LedgerMemory: w.plan.ledgerMemory, Archive: archived,

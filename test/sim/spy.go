@@ -134,6 +134,7 @@ func (r reader) Arrived() replica.Instant                                       
 func (reader) Hurry()                                                                   {}
 func (reader) Suspect() bool                                                            { return false }
 func (reader) ClearSuspicion()                                                          {}
+func (reader) CheckpointSoon()                                                          {}
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}
 func (reader) Read(ready func())                                                        { ready() }

@@ -9,11 +9,13 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/wire/jsonrows"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 // LedgerFormat is a way to spell ledger rows.
@@ -42,37 +44,75 @@ func (f LedgerFormat) Since(ms int64) LedgerFormat {
 	}}
 }
 
-// ExportLedger writes the acceptances of each epoch in turn. After an error, what it has written is incomplete.
-func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format LedgerFormat, w io.Writer) error {
+// Lack says what a restore has lost of one epoch's ledger.
+type Lack struct {
+	Epoch *apiv1.Revocation
+	// Missing and KnownUntil are as in a page of the ledger.
+	Missing    []string
+	KnownUntil string
+}
+
+func (l Lack) String() string {
+	if len(l.Missing) > 0 {
+		return fmt.Sprintf("%s lacks the rows that had not reached the archive when its cluster was lost: %s",
+			revocation.Name(l.Epoch), strings.Join(l.Missing, "; "))
+	}
+	return fmt.Sprintf("%s was live when its cluster was lost, so it may lack rows from after %s",
+		revocation.Name(l.Epoch), l.KnownUntil)
+}
+
+// FindLacks returns what the certificates of the epochs say is missing of their ledgers.
+func FindLacks(ctx context.Context, c *client.Client, set Epochs) (lacks []Lack, err error) {
+	if !slices.ContainsFunc(c.Map().Restored, func(r *apiv1.Restored) bool { return len(r.Gaps) > 0 }) {
+		return nil, nil
+	}
+	err = inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]string]) error) error {
+		response, err := Patiently(ctx, c.GetCertificate, refOf(set[i]))
+		return emit(func() ([]string, error) { return response.GetMissingRows(), err })
+	}, func(i, _ int, missing []string) error {
+		if len(missing) > 0 {
+			lacks = append(lacks, Lack{Epoch: set[i], Missing: missing})
+		}
+		return nil
+	})
+	return lacks, err
+}
+
+// ExportLedger writes the acceptances of each epoch in turn, and returns what a restore has lost of them.
+// After an error, what it has written is incomplete.
+func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format LedgerFormat, w io.Writer) ([]Lack, error) {
 	if format.header != nil {
 		sheet := NewSheet(w)
 		sheet.Row(format.header...)
 		if err := sheet.Flush(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]byte]) error) error {
-		return emitLedger(ctx, c, set[i], format.encode, emit)
+	lacks := make([]Lack, len(set))
+	err := inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]byte]) error) (err error) {
+		lacks[i], err = emitLedger(ctx, c, set[i], format.encode, emit)
+		return err
 	}, func(_, _ int, rows []byte) error {
 		_, err := w.Write(rows)
 		return err
 	})
+	return slices.DeleteFunc(lacks, func(l Lack) bool { return len(l.Missing) == 0 && l.KnownUntil == "" }), err
 }
 
 // emitLedger asks for the next page while the last is being encoded.
 func emitLedger[T any](
 	ctx context.Context, c *client.Client, epoch *apiv1.Revocation,
 	encode func([]*apiv1.Receipt) (T, error), emit func(piece[T]) error,
-) error {
+) (Lack, error) {
 	for request := (&apiv1.ListAcceptancesRequest{Root: epoch.Root, Epoch: epoch.Epoch}); ; {
 		page, err := Patiently(ctx, c.ListAcceptances, request)
 		if err != nil {
-			return fmt.Errorf("reading the ledger of %s: %w", Name(epoch), err)
+			return Lack{}, fmt.Errorf("reading the ledger of %s: %w", Name(epoch), err)
 		}
 		err = emit(making(func() (T, error) { return encode(page.Acceptances) }))
 		request.PageToken = page.NextPageToken
 		if err != nil || request.PageToken == "" {
-			return err
+			return Lack{epoch, page.MissingRows, page.KnownUntil}, err
 		}
 	}
 }

@@ -94,7 +94,7 @@ func TestALongLedgerIsReadAsItWasAnswered(t *testing.T) {
 	}
 
 	var export bytes.Buffer
-	must.Do(t, ExportLedger(ctx, c, Epochs{{Root: epoch.Root, Epoch: 1}}, JSONLines, &export))
+	must.Get(ExportLedger(ctx, c, Epochs{{Root: epoch.Root, Epoch: 1}}, JSONLines, &export))
 	all, seen := c.Acceptances(ctx, epoch), 0
 	for _, err := range all {
 		must.Do(t, err)

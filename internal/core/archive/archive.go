@@ -2,6 +2,7 @@
 //
 // A group writes two kinds of object. Its stream is a numbered series of signed batches that say what has
 // changed, from which a lost cluster is restored. Packs hold ended roots, which then leave the nodes.
+// The control group's leader writes restore points, each of which names batches that agree.
 //
 // Invariants:
 //   - Apply never touches the object store, and a cut never waits for it. Effects and acknowledgements wait for it
@@ -10,6 +11,7 @@
 //   - Every read is checked against a digest that the group holds. It gives those bytes, or UNAVAILABLE.
 //   - A batch is sealed in the group's log before it is uploaded, so one number has one content. A leader that
 //     finds another content, or a number that it never sealed, has lost history and stops.
+//   - A batch ends between two entries of the log, and a restore point is written after all that it names.
 package archive
 
 import (
@@ -18,6 +20,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -43,6 +46,9 @@ var ErrExists = errors.New("the object exists already")
 // ErrDamaged says that an object is not the one that was written.
 var ErrDamaged = errors.New("the object is damaged")
 
+// IsLoss reports that the store has answered, and no longer has what was written. Any other error may pass.
+func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+
 // MaxObject bounds an object, in bytes.
 const MaxObject = 1 << 30
 
@@ -55,8 +61,13 @@ type Config struct {
 	Signers map[string]certificate.Signer
 	// Trust has the cluster's public keys. Only a batch that one of them has signed can stop a node.
 	Trust *certificate.Trust
-	// SweepBytes is the least that changes between two sweeps. Zero is the default, which only a simulator shrinks.
-	SweepBytes uint64
+	// KeyChanges lead from the authority's first key to its others.
+	KeyChanges []*pb.KeyChange
+	// Setups says how the node runs each hosted service.
+	Setups map[string]*pb.ServiceSetup
+	// A sweep is due after SweepBytes of changes or SweepBatches batches at least, and a batch is full at BatchBytes.
+	// Zero is the default, which only tests shrink.
+	SweepBytes, SweepBatches, BatchBytes uint64
 	// Go runs a job that may wait for the store, beside the groups.
 	Go func(job func())
 	// Together runs n parts of such a job at once, and waits for them. Without it they take turns.
@@ -91,6 +102,9 @@ type Folder struct {
 	Store      Store
 	Generation uint32
 	Group      string
+	// trust and signer are set in a Worker's.
+	trust  *certificate.Trust
+	signer string
 }
 
 func (f Folder) path(format string, args ...any) string {

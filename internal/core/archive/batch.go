@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -26,8 +27,10 @@ const (
 	folderBits = 12
 )
 
-func (f Folder) batchName(number uint64) string {
-	return f.path("stream/%08x/%011x", number>>folderBits, number)
+func (f Folder) batchName(number uint64) string { return numberedName(f.path("stream"), number) }
+
+func numberedName(series string, number uint64) string {
+	return fmt.Sprintf("%s/%08x/%011x", series, number>>folderBits, number)
 }
 
 // Batch is a batch in the archive whose header has been read.
@@ -61,14 +64,30 @@ func (f Folder) OpenBatch(number uint64) (*Batch, error) {
 
 // Verify checks that the batch is of the trust file's cluster, and signed by one of the signer's keys.
 func (b *Batch) Verify(trust *certificate.Trust, signer string) error {
-	signedIt := func(k certificate.TrustedKey) bool {
-		return k.Signer == signer && k.ID == b.signed.KeyId &&
-			ed25519.Verify(k.PublicKey, append([]byte(signedAs), b.signed.Header...), b.signed.Signature)
-	}
-	if b.Cluster != trust.Cluster || !slices.ContainsFunc(trust.Keys, signedIt) {
+	if b.Cluster != trust.Cluster ||
+		!isSigned(trust.Keys, signer, b.signed.KeyId, signedAs, b.signed.Header, b.signed.Signature) {
 		return damaged(b.name, fmt.Sprintf("no key of %q in the trust file has signed it", signer))
 	}
 	return nil
+}
+
+// isSigned reports that the signer's key of that id has signed the message, for that purpose.
+func isSigned(keys []certificate.TrustedKey, signer, keyID, purpose string, message, signature []byte) bool {
+	return slices.ContainsFunc(keys, func(k certificate.TrustedKey) bool {
+		return k.Signer == signer && k.ID == keyID && len(k.PublicKey) == ed25519.PublicKeySize &&
+			ed25519.Verify(k.PublicKey, append([]byte(purpose), message...), signature)
+	})
+}
+
+// HasKeyIn reports that the trust file has the key that is said to have signed the batch.
+func (b *Batch) HasKeyIn(trust *certificate.Trust, signer string) bool {
+	return hasKey(trust, signer, b.signed.KeyId)
+}
+
+// Digest covers the whole batch, and is the same whichever key has signed it.
+func (b *Batch) Digest() []byte {
+	sum := sha256.Sum256(b.signed.Header)
+	return sum[:]
 }
 
 // Notes reads the batch's notes, for EachNote.
@@ -92,8 +111,10 @@ func (b *Batch) part(offset, length uint64, digest []byte) (data []byte, err err
 }
 
 // NewestBatch returns the highest number that a batch has, or 0.
-func (f Folder) NewestBatch() (uint64, error) {
-	folders, err := f.Store.List(f.path("stream"))
+func (f Folder) NewestBatch() (uint64, error) { return newestIn(f.Store, f.path("stream")) }
+
+func newestIn(store Store, series string) (uint64, error) {
+	folders, err := store.List(series)
 	if err != nil {
 		return 0, err
 	}
@@ -101,7 +122,7 @@ func (f Folder) NewestBatch() (uint64, error) {
 		if _, err := strconv.ParseUint(folder, 16, 64); err != nil {
 			continue // File managers and copying tools leave files of their own.
 		}
-		names, err := f.Store.List(f.path("stream/%s", folder))
+		names, err := store.List(series + "/" + folder)
 		if err != nil {
 			return 0, err
 		}
@@ -123,6 +144,15 @@ func (f Folder) OpenSigned(number uint64, trust *certificate.Trust, signer strin
 	return batch, batch.Verify(trust, signer)
 }
 
+// OpenEarlier is OpenSigned for a batch that a Worker's group wrote in an earlier generation.
+func (f Folder) OpenEarlier(number uint64) (*Batch, error) {
+	batch, err := f.OpenBatch(number)
+	if err != nil {
+		return nil, err
+	}
+	return batch, batch.Verify(cmp.Or(f.trust.Of(batch.Cluster), f.trust), f.signer)
+}
+
 // sealed is a batch that a group still holds.
 type sealed struct {
 	info        *pb.BatchInfo
@@ -141,15 +171,34 @@ func (e *RolledBackError) Error() string {
 		"as a new generation", e.Group, e.Batch)
 }
 
-// ship uploads a batch, unless the archive has another under its number.
+// checkContent reads the whole batch.
+func (b *Batch) checkContent() error {
+	if _, err := b.Notes(); err != nil {
+		return err
+	}
+	_, err := b.Rows()
+	return err
+}
+
+// ship uploads a batch, unless the archive has another under its number. It replaces only a damaged copy, since
+// a restore point may name a sound one, and lack the key that this node signs with.
 func (f Folder) ship(s sealed, config *Config, owner string) error {
 	number, signer := s.info.Number, config.Signers[owner]
-	switch there, err := f.OpenBatch(number); {
-	case errors.Is(err, ErrMissing), errors.Is(err, ErrDamaged):
-	case err != nil:
-		return err
-	case there.Info.TimeMs != s.info.TimeMs && there.Verify(config.Trust, owner) == nil:
+	there, err := f.OpenBatch(number)
+	if err == nil {
+		err = there.Verify(config.Trust, owner)
+	}
+	if err == nil && there.Info.TimeMs != s.info.TimeMs {
 		return &RolledBackError{Group: f.Group, Batch: number}
+	}
+	if err == nil {
+		err = there.checkContent()
+	}
+	write := f.Store.Put
+	if errors.Is(err, ErrMissing) {
+		write = f.Store.Create
+	} else if !errors.Is(err, ErrDamaged) {
+		return err
 	}
 	notes, rows := sha256.Sum256(s.notes), sha256.Sum256(s.rows)
 	header := store.Encode(&pb.BatchHeader{
@@ -159,5 +208,9 @@ func (f Folder) ship(s sealed, config *Config, owner string) error {
 	signed := store.Encode(&pb.SignedBatch{
 		Header: header, KeyId: signer.KeyID, Signature: ed25519.Sign(signer.Key, append([]byte(signedAs), header...)),
 	})
-	return PutChecked(f.Store, f.batchName(number), slices.Concat(codec.AppendBytes(nil, signed), s.notes, s.rows))
+	name, data := f.batchName(number), slices.Concat(codec.AppendBytes(nil, signed), s.notes, s.rows)
+	if err := write(name, data); err != nil {
+		return err
+	}
+	return readBack(f.Store, name, data)
 }

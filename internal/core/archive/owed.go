@@ -37,9 +37,9 @@ func (s *Stream) Settle(noted func(ident.Root) bool) {
 
 func (s *Stream) owes() bool { return s.Started() && s.state.Taken[owed] < s.state.Added[owed] }
 
-// knownUntilMs returns the time before which the notes and rows so far have all that the group did.
-func (s *Stream) knownUntilMs() int64 {
-	known := s.state.TimeMs
+// knownAt returns the time before which the notes and rows so far have all that the group did.
+func (s *Stream) knownAt(nowMs int64) int64 {
+	known := nowMs
 	if s.owes() {
 		_, oldest := s.peek(owed, s.state.Taken[owed])
 		known = min(known, oldest)

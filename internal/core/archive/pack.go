@@ -39,6 +39,11 @@ func (p *Pack) Add(item []byte) *pb.Location {
 // packName spreads packs over folders, since a year has millions.
 func (f Folder) packName(pack uint64) string { return f.path("packs/%03x/%016x", pack>>52, pack) }
 
+// PackName returns the name of the pack that has one of a group's items.
+func PackName(group string, at *pb.Location) string {
+	return Folder{Generation: at.Generation, Group: group}.packName(at.Pack)
+}
+
 // nameOf returns 64 bits of a pack's hash. A longer name would make every tombstone longer.
 func nameOf(data []byte) uint64 {
 	sum := sha256.Sum256(data)
@@ -83,6 +88,10 @@ func PutChecked(store Store, name string, data []byte) error {
 	if err := store.Put(name, data); err != nil {
 		return err
 	}
+	return readBack(store, name, data)
+}
+
+func readBack(store Store, name string, data []byte) error {
 	stored, err := store.Get(name, 0, int64(len(data))+1)
 	if err == nil && !bytes.Equal(stored, data) {
 		return damaged(name, "it was read back with other bytes")

@@ -17,7 +17,8 @@ func (c *clock) Now() replica.Instant { return c.now }
 func TestOneWhoAsksAgainGetsWhatASlowStoreHasRead(t *testing.T) {
 	var jobs []func()
 	leader := &clock{}
-	w := &Worker{config: &Config{Go: func(job func()) { jobs = append(jobs, job) }}, host: Host{Leader: leader}}
+	w := &Worker{host: Host{Leader: leader}}
+	w.config = &Config{Go: func(job func()) { jobs = append(jobs, job) }}
 	var item []byte
 	var err error
 	ask := func() {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,10 @@ type Past struct {
 	Folder
 	// First and Last are the batches. Both are 0 for a group that wrote none.
 	First, Last uint64
+	// Digest is that of the last. It is nil if no restore point has named it.
+	Digest []byte
+	// Behind says that the other groups may know of more than the batches have.
+	Behind bool
 	// Loss describes the generation before, and RestoredMs is when this one began.
 	Loss       *pb.Loss
 	RestoredMs int64
@@ -53,30 +58,66 @@ func (p *Past) EachLaterNote(visit func(Note) error) error {
 }
 
 // readAhead is how many batches a restore reads at a time.
-const readAhead = 8
+const readAhead = 16
 
 // EachNote visits the notes of all the batches, in order.
-func (p *Past) EachNote(visit func(Note) error) error {
+func (p *Past) EachNote(visit func(Note) error) error { return p.read(false, visit) }
+
+// Check is EachNote, and also reads the batches' rows.
+func (p *Past) Check(visit func(Note) error) error { return p.read(true, visit) }
+
+// Open reads the header of one of the group's batches, and checks it.
+func (p *Past) Open(number uint64) (*Batch, error) {
+	batch, err := p.OpenSigned(number, p.Trust, p.Signer)
+	if err == nil && number == p.Last && p.Digest != nil && !bytes.Equal(batch.Digest(), p.Digest) {
+		err = damaged(batch.name, "it is not the one that the restore point names")
+	}
+	return batch, err
+}
+
+func (p *Past) fetch(number uint64, withRows bool) (notes []byte, err error) {
+	batch, err := p.Open(number)
+	if err == nil && withRows {
+		_, err = batch.Rows()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return batch.Notes()
+}
+
+// BatchError says which batch could not be read.
+type BatchError struct {
+	Group  string
+	Number uint64
+	Err    error
+}
+
+func (e *BatchError) Error() string {
+	return fmt.Sprintf("batch %d of %s: %v", e.Number, e.Group, e.Err)
+}
+
+func (e *BatchError) Unwrap() error { return e.Err }
+
+func (p *Past) read(withRows bool, visit func(Note) error) error {
 	type fetched struct {
 		notes []byte
 		err   error
 	}
-	fetch := func(number uint64) <-chan fetched {
-		result := make(chan fetched, 1)
-		go func() {
-			var notes []byte
-			batch, err := p.OpenSigned(number, p.Trust, p.Signer)
-			if err == nil {
-				notes, err = batch.Notes()
-			}
-			result <- fetched{notes, err}
-		}()
-		return result
-	}
-	var coming []<-chan fetched
+	var coming []chan fetched
+	defer func() {
+		for _, result := range coming {
+			<-result
+		}
+	}()
 	for number := max(p.First, 1); number <= p.Last; number++ {
 		for next := number + uint64(len(coming)); next <= p.Last && len(coming) < readAhead; next++ {
-			coming = append(coming, fetch(next))
+			result := make(chan fetched, 1)
+			coming = append(coming, result)
+			go func() {
+				notes, err := p.fetch(next, withRows)
+				result <- fetched{notes, err}
+			}()
 		}
 		batch := <-coming[0]
 		coming = coming[1:]
@@ -84,7 +125,7 @@ func (p *Past) EachNote(visit func(Note) error) error {
 			batch.err = EachNote(batch.notes, visit)
 		}
 		if batch.err != nil {
-			return fmt.Errorf("batch %d of %s: %w", number, p.Group, batch.err)
+			return &BatchError{p.Group, number, batch.err}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // streamPrefix is the key prefix that a machine with a Stream must leave to it. These bytes follow it.
@@ -39,6 +41,8 @@ type Stream struct {
 	// notes and rows are the open batch. They only grow, so a slice of them is a snapshot.
 	notes, rows []byte
 	sweeping    bool
+	// version is that of the entry that is being applied.
+	version topology.Version
 	// mirrored has the tables whose writes are noted, by prefix.
 	mirrored map[byte]Table
 }
@@ -129,7 +133,7 @@ func (s *Stream) Note(kind byte, key string, value ...[]byte) {
 	} else {
 		s.state.ChangedBytes += added
 	}
-	s.sealIfFull()
+	s.sealInsideEntry()
 }
 
 // NoteMessage is Note for a value that is a message.
@@ -162,7 +166,7 @@ func EachNote(notes []byte, visit func(Note) error) error {
 // AddRow adds a ledger's new row. The stream must have started.
 func (s *Stream) AddRow(root ident.Root, row *ledger.Row) {
 	s.rows = ledger.AppendArchived(codec.AppendBytes(s.rows, root), root, row)
-	s.sealIfFull()
+	s.sealInsideEntry()
 }
 
 // EachRow visits a batch's rows in order, until visit returns false. A row is valid only during its visit.
@@ -183,19 +187,40 @@ func EachRow(rows []byte, visit func(ident.Root, *ledger.Row) bool) error {
 // IsRoot reports whether the bytes are a root's key.
 func IsRoot[B ~string | ~[]byte](key B) bool { return len(key) > 0 && ident.RootLen(key) == len(key) }
 
+// BeginEntry must come before each entry of the group's log. A batch that is full ends here, since one that ended
+// inside an entry could restore half of an effect.
+func (s *Stream) BeginEntry(version topology.Version) {
+	s.version = version
+	s.sealIfFull()
+}
+
+// sealInsideEntry is how entries from before version 4 are applied.
+func (s *Stream) sealInsideEntry() {
+	if s.version < topology.FourthVersion {
+		s.sealIfFull()
+	}
+}
+
 func (s *Stream) sealIfFull() {
-	if len(s.notes)+len(s.rows) >= batchBytes {
+	if s.openBytes() >= cmp.Or(s.state.BatchBytes, batchBytes) {
 		s.seal()
 	}
+}
+
+func (s *Stream) openBytes() uint64 { return uint64(len(s.notes) + len(s.rows)) }
+
+// MayEndInsideEntry reports that version 3 may have sealed the batch because it was full.
+func MayEndInsideEntry(info *pb.BatchInfo) bool {
+	return info.WholeFrom == 0 && info.NotesBytes+info.RowsBytes >= batchBytes
 }
 
 func (s *Stream) seal() {
 	s.saveOpen()
 	s.state.Sealed++
 	s.table.Put(partKey(infoPart, s.state.Sealed), store.Encode(&pb.BatchInfo{
-		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownUntilMs(),
-		RestoreFrom: s.state.RestoreFrom,
-		NotesBytes:  uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
+		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownAt(s.state.TimeMs),
+		RestoreFrom: s.state.RestoreFrom, WholeFrom: s.state.WholeFrom,
+		NotesBytes: uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
 	}))
 	s.notes, s.rows = make([]byte, 0, len(s.notes)*9/8), make([]byte, 0, len(s.rows)*9/8)
 }
@@ -225,12 +250,22 @@ func (s *Stream) Start(generation uint32, empty bool) {
 	if empty {
 		s.state.RestoreFrom = 1
 	}
+	if empty && s.version >= topology.FourthVersion {
+		s.state.WholeFrom = 1
+	}
 }
 
 // Apply does the stream's part of an entry. A swept key of no mirrored table is a root, for the machine to note again.
 func (s *Stream) Apply(e *pb.ArchiveEntry, empty bool, noteAgain func(ident.Root)) {
 	if e.Start != 0 {
 		s.Start(e.Start, empty)
+		s.state.BatchBytes = e.BatchBytes
+	}
+	if s.Started() && s.version >= topology.FourthVersion && len(s.state.Added) <= int(Again) {
+		s.state.Taken, s.state.Added = append(s.state.Taken, 0), append(s.state.Added, 0)
+	}
+	if e.Lacks {
+		s.state.RestoreFrom, s.state.WholeFrom, s.state.LackedThrough = 0, 0, s.Open()
 	}
 	s.state.TimeMs, s.sweeping = e.TimeMs, true
 	for _, key := range e.Sweep {
@@ -245,7 +280,13 @@ func (s *Stream) Apply(e *pb.ArchiveEntry, empty bool, noteAgain func(ident.Root
 		s.state.RestoreFrom = e.SweptFrom
 		s.state.SweptBytes, s.state.SweepingBytes, s.state.ChangedBytes = s.state.SweepingBytes, 0, 0
 	}
+	if e.Whole {
+		s.state.WholeFrom = e.SweptFrom
+	}
 	s.take(Queue(e.Queue), e.Taken)
+	for _, root := range e.Again {
+		s.Push(Again, ident.Root(root))
+	}
 	for _, root := range e.Deferred {
 		s.Push(Later, ident.Root(root))
 	}
@@ -278,11 +319,22 @@ const (
 	Soon Queue = iota
 	// Later has roots that are due Config.After after they were added.
 	Later
-	// queues counts those that a leader works through.
-	queues = 2
 	// owed is the queue of owed.go.
-	owed Queue = 2
+	owed
+	// Again has roots that a full sweep copies to packs, whatever the archive was thought to have of them.
+	Again
 )
+
+// worked has the queues that a leader works through.
+var worked = [...]Queue{Soon, Later, Again}
+
+// waiting counts a queue's roots. A stream from before version 4 lacks the last queue.
+func (s *Stream) waiting(q Queue) uint64 {
+	if int(q) >= len(s.state.Added) {
+		return 0
+	}
+	return s.state.Added[q] - s.state.Taken[q]
+}
 
 func queueKey(q Queue, place uint64) string { return partKey(queuePart, uint64(q)<<56|place) }
 

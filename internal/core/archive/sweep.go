@@ -9,9 +9,14 @@ import (
 
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A sweep notes again all that a restore needs, a few keys at a time, so that a restore can begin at a recent batch.
+//
+// A full sweep relies on nothing that the store was given before: it also copies to packs the rows and the
+// certificates that the group still has. It is due when a group that is not empty begins to archive, or rises to
+// version 4, and when the store has lost something.
 const (
 	keysPerSweepEntry = 64
 	// valueBytesPerSweepEntry ends an entry early.
@@ -20,6 +25,9 @@ const (
 	// A sweep begins when the changes since the last are this many times its size, and minChangedBytes more.
 	changesPerSweep = 8
 	minChangedBytes = 64 << 20
+	// It also begins after minSweptBatches batches, and one more for each batchCostBytes of its size.
+	minSweptBatches = 1024
+	batchCostBytes  = 16 << 10
 )
 
 // sweeper is how far this leader has come in a sweep. The next leader begins again.
@@ -29,52 +37,89 @@ type sweeper struct {
 	from uint64
 	// after is the last key listed.
 	after []byte
+	// listed says that no key is left.
+	listed bool
 	// unsealed says that a sweep has ended since the last batch.
 	unsealed bool
 }
 
-func (w *Worker) sweepKeys() {
+func (w *Worker) sweepIsDue() bool {
 	s := w.host.Stream.state
-	dueAt := changesPerSweep*s.SweptBytes + cmp.Or(w.config.SweepBytes, minChangedBytes)
-	if w.sweeper.from == 0 && s.RestoreFrom != 0 && s.ChangedBytes < dueAt {
+	return s.RestoreFrom == 0 ||
+		s.ChangedBytes >= changesPerSweep*s.SweptBytes+cmp.Or(w.config.SweepBytes, minChangedBytes) ||
+		s.Sealed >= s.RestoreFrom+s.SweptBytes/batchCostBytes+cmp.Or(w.config.SweepBatches, minSweptBatches)
+}
+
+func (w *Worker) sweepKeys() {
+	s, fourth := w.host.Stream, w.host.Leader.Version() >= topology.FourthVersion
+	full := fourth && s.state.WholeFrom == 0
+	switch {
+	case w.auditor.lacks != nil:
+		w.Propose(&pb.ArchiveEntry{Lacks: true, Seal: true}, func() {
+			w.sweeper, w.auditor = sweeper{}, auditor{}
+			w.end(&w.sweep, 0, nil)
+		})
+	case w.sweeper.listed && s.waiting(Again) > 0:
+		w.end(&w.sweep, w.config.period()/4, nil)
+	case w.sweeper.listed:
+		// Only a partition's rows outlast a sweep in older batches.
+		whole := full || fourth && w.host.Group.Kind != topology.KindSink
+		w.Propose(&pb.ArchiveEntry{SweptFrom: w.sweeper.from, Whole: whole}, func() {
+			w.sweeper = sweeper{unsealed: true}
+			w.end(&w.sweep, sweepPause, nil)
+		})
+	case w.sweeper.from != 0 || full || w.sweepIsDue():
+		w.sweepSome(full)
+	default:
 		w.end(&w.sweep, w.config.period(), nil)
-		return
 	}
+}
+
+func (w *Worker) sweepSome(full bool) {
 	next, state, entry := w.sweeper, w.host.State, &pb.ArchiveEntry{}
-	prefixes := slices.AppendSeq([]byte{w.host.RootsPrefix}, maps.Keys(w.host.Stream.mirrored))
+	s, againPrefix := w.host.Stream.state, w.host.AgainPrefix
+	prefixes, earliest := slices.AppendSeq([]byte{w.host.RootsPrefix}, maps.Keys(w.host.Stream.mirrored)), uint64(0)
+	if full {
+		prefixes, earliest = append(prefixes, againPrefix), s.LackedThrough
+	}
 	slices.Sort(prefixes)
 	w.host.Leader.Offload(replica.Background, func() {
 		if next.from == 0 {
 			stored := storedState(state)
-			if stored.Generation == 0 {
-				return // Some changes from before the stream's start are not yet in the store.
+			if stored.Generation == 0 || stored.Sealed < earliest {
+				return // Some changes that the archive lacks are not yet in the store.
 			}
 			next.from, next.after = stored.Sealed+1, nil
 		}
 		size := 0
-		hasRoom := func() bool { return len(entry.Sweep) < keysPerSweepEntry && size < valueBytesPerSweepEntry }
+		hasRoom := func() bool {
+			return len(entry.Sweep)+len(entry.Again) < keysPerSweepEntry && size < valueBytesPerSweepEntry
+		}
 		for _, prefix := range prefixes {
 			from := max(string([]byte{prefix}), string(next.after)+"\x00")
 			state.Scan([]byte(from), []byte{prefix + 1}, func(key, value []byte) bool {
 				next.after, size = bytes.Clone(key), size+len(value)
-				entry.Sweep = append(entry.Sweep, next.after)
+				if prefix == againPrefix {
+					entry.Again = append(entry.Again, next.after[1:])
+				} else {
+					entry.Sweep = append(entry.Sweep, next.after)
+				}
 				return hasRoom()
 			})
 			if !hasRoom() {
 				return
 			}
 		}
-		entry.SweptFrom = next.from
+		next.listed = true
 	}, func() {
 		if next.from == 0 {
-			w.end(&w.sweep, w.config.period(), nil)
+			w.host.Leader.CheckpointSoon()
+			w.end(&w.sweep, w.config.period()/4, nil)
 			return
 		}
 		w.Propose(entry, func() {
+			next.unsealed = w.sweeper.unsealed
 			w.sweeper = next
-			if entry.SweptFrom != 0 {
-				w.sweeper = sweeper{unsealed: true}
-			}
 			w.end(&w.sweep, sweepPause, nil)
 		})
 	})

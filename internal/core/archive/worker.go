@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -34,6 +33,8 @@ type Host struct {
 	Propose func(entry *pb.ArchiveEntry, applied func())
 	// RootsPrefix is that of the table of roots, which a sweep lists along with the mirrored ones.
 	RootsPrefix byte
+	// AgainPrefix is that of a table by root, which has all the roots that a full sweep must copy.
+	AgainPrefix byte
 	// Move archives roots that are due. It calls done with an entry that says what became of the first few of them.
 	// After an error it is given the same roots again.
 	Move func(from Queue, roots []ident.Root, done func(entry *pb.ArchiveEntry, moved int, err error))
@@ -41,20 +42,21 @@ type Host struct {
 
 // Worker is the part of a leader that talks to the object store. Without a Config it only refuses reads.
 type Worker struct {
-	config *Config
 	host   Host
 	folder Folder
-	jobs   []*job
-	reads  reads
+	jobs
+	reads reads
 
 	// uploaded is the last batch that this leader knows to be in the archive.
-	uploaded          uint64
-	sealedAt          replica.Instant
-	seal, ship, sweep task
-	move, check       task
-	// moveFrom is the queue that goes first next time.
-	moveFrom Queue
+	uploaded           uint64
+	sealedAt           replica.Instant
+	seal, ship, sweep  task
+	move, check, audit task
+	// moveTurn is the place, in worked, of the queue that goes first next time.
+	moveTurn int
 	sweeper  sweeper
+	auditor  auditor
+	askers   []asker
 }
 
 // task is a duty that runs again and again, one run at a time.
@@ -66,47 +68,17 @@ type task struct {
 	failingSince replica.Instant
 }
 
-// job waits for the store, off the group's goroutine.
-type job struct {
-	finished chan struct{}
-	poll     time.Duration
-	done     func()
-}
-
 // NewWorker returns a new leader's worker.
 func NewWorker(config *Config, host Host) *Worker {
-	w := &Worker{config: config, host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
+	w := &Worker{host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
+	w.config = config
 	if config == nil {
 		host.Leader.ClearSuspicion() // Nothing could show a rollback.
 	} else {
 		w.folder = Folder{Store: config.Store, Generation: host.Leader.Map().Proto.Generation, Group: host.Group.Name}
+		w.folder.trust, w.folder.signer = config.Trust, SignerOf(host.Group)
 	}
 	return w
-}
-
-func (w *Worker) start(poll time.Duration, work, done func()) {
-	j := &job{finished: make(chan struct{}), poll: poll, done: done}
-	w.jobs = append(w.jobs, j)
-	w.config.Go(func() {
-		defer close(j.finished)
-		work()
-	})
-}
-
-func (w *Worker) finishJobs() {
-	var finished []*job
-	w.jobs = slices.DeleteFunc(w.jobs, func(j *job) bool {
-		select {
-		case <-j.finished:
-			finished = append(finished, j)
-			return true
-		default:
-			return false
-		}
-	})
-	for _, j := range finished {
-		j.done()
-	}
 }
 
 // Step does what is due, and returns when it wants to run again. It goes before the rest of its leader's step.
@@ -121,10 +93,7 @@ func (w *Worker) Step(now replica.Instant) replica.Instant {
 	} else {
 		wake = min(wake, w.runTasks(now))
 	}
-	for _, j := range w.jobs {
-		wake = min(wake, now+j.poll)
-	}
-	return wake
+	return min(wake, w.nextPoll(now))
 }
 
 func (w *Worker) runTasks(now replica.Instant) replica.Instant {
@@ -133,7 +102,7 @@ func (w *Worker) runTasks(now replica.Instant) replica.Instant {
 		return wake
 	}
 	return min(wake, w.run(&w.ship, now, (*Worker).shipBatch), w.run(&w.move, now, (*Worker).moveRoots),
-		w.run(&w.sweep, now, (*Worker).sweepKeys))
+		w.run(&w.audit, now, (*Worker).auditStore), w.run(&w.sweep, now, (*Worker).sweepKeys), w.answerAskers(now))
 }
 
 // run starts a task if it is due. The task calls end, at once or later.
@@ -172,18 +141,22 @@ func (w *Worker) sealBatch() {
 	entry := &pb.ArchiveEntry{Seal: true}
 	switch {
 	case !s.Started():
-		entry.Start = w.folder.Generation
-	case len(s.notes)+len(s.rows) == 0 && now < w.sealedAt+idlePeriod && !w.sweeper.unsealed && !s.owes():
+		entry.Start, entry.BatchBytes = w.folder.Generation, w.config.BatchBytes
+	case s.openBytes() == 0 && now < w.sealedAt+idlePeriod && !w.sweeper.unsealed && !s.owes():
 		w.end(&w.seal, period, nil)
 		return
 	}
 	w.sealedAt, w.sweeper.unsealed = now, false
 	w.Propose(entry, func() {
 		w.end(&w.seal, period, nil)
-		if w.ship.failure == nil {
-			w.ship.dueAt = 0
-		}
+		w.shipSoon()
 	})
+}
+
+func (w *Worker) shipSoon() {
+	if w.ship.failure == nil {
+		w.ship.dueAt = 0
+	}
 }
 
 func (w *Worker) shipBatch() {
@@ -192,8 +165,15 @@ func (w *Worker) shipBatch() {
 		return
 	}
 	batch, folder, config, owner := w.host.Stream.batch(w.uploaded+1), w.folder, w.config, SignerOf(w.host.Group)
-	var err error
-	w.start(uploadPoll, func() { err = folder.ship(batch, config, owner) }, func() {
+	var err, before error
+	w.start(uploadPoll, func() {
+		if err = folder.ship(batch, config, owner); err == nil && batch.info.Number > 1 {
+			before = folder.has(folder.batchName(batch.info.Number - 1))
+		}
+	}, func() {
+		if IsLoss(before) {
+			w.auditAll()
+		}
 		if _, rolledBack := errors.AsType[*RolledBackError](err); rolledBack {
 			w.config.Stop(err)
 		} else if err == nil {
@@ -211,8 +191,8 @@ func (w *Worker) Due(timeMs int64) bool {
 // dueRoots returns the first roots of a queue, as far as they are due.
 func (w *Worker) dueRoots(q Queue) (roots []ident.Root) {
 	s := w.host.Stream
-	for place := s.state.Taken[q]; place < s.state.Added[q] && len(roots) < rootsPerEntry; place++ {
-		root, addedMs := s.peek(q, place)
+	for i := range min(s.waiting(q), rootsPerEntry) {
+		root, addedMs := s.peek(q, s.state.Taken[q]+i)
 		if q == Later && !w.Due(addedMs) {
 			break
 		}
@@ -223,13 +203,15 @@ func (w *Worker) dueRoots(q Queue) (roots []ident.Root) {
 
 // moveRoots lets the queues take turns. It also calls Move without roots, for what else the group archives.
 func (w *Worker) moveRoots() {
-	q := w.moveFrom
-	roots := w.dueRoots(q)
-	if len(roots) == 0 {
-		q = (q + 1) % queues
+	var q Queue
+	var roots []ident.Root
+	for i := 0; i < len(worked) && len(roots) == 0; i++ {
+		q, w.moveTurn = worked[w.moveTurn], (w.moveTurn+1)%len(worked)
 		roots = w.dueRoots(q)
 	}
-	w.moveFrom = (q + 1) % queues
+	if len(roots) == 0 {
+		q = Soon
+	}
 	w.host.Move(q, roots, func(entry *pb.ArchiveEntry, moved int, err error) {
 		if err != nil || entry == nil {
 			w.end(&w.move, w.config.period()/2, err)
@@ -251,7 +233,12 @@ func (w *Worker) Upload(pack *Pack, fill func(), done func(error)) {
 	w.start(uploadPoll, func() {
 		fill()
 		err = folder.upload(pack)
-	}, func() { done(err) })
+	}, func() {
+		if err == nil && len(pack.items) > 0 {
+			w.auditor.notePack(pack.items[0].Pack)
+		}
+		done(err)
+	})
 }
 
 // Measure adds the archive's gauges.
@@ -268,8 +255,11 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 		return g
 	}
 	a := &apiv1.ArchiveHealth{Restorable: s.state.RestoreFrom != 0}
-	for q := range queues {
-		a.WaitingRoots += s.state.Added[q] - s.state.Taken[q]
+	if w.host.Leader.Version() >= topology.FourthVersion {
+		a.Restorable = s.state.WholeFrom != 0
+	}
+	for _, q := range worked {
+		a.WaitingRoots += s.waiting(q)
 	}
 	if w.uploaded < s.state.Sealed {
 		a.LagMs = uint64(max(w.host.Leader.WallTime().UnixMilli()-s.info(w.uploaded+1).TimeMs, 0))

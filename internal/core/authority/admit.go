@@ -54,25 +54,40 @@ func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1
 	if expires {
 		a.ClockMs = r.clockMs()
 	}
+	if err := r.checkPartitionsExist(a, services, layouts); err != nil {
+		reply(nil, err)
+		return
+	}
 	if err := r.checkPartitionDisks(services, ident.SlotOf(a.Root), layouts); err != nil {
 		reply(nil, err)
 		return
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Authorize{Authorize: a}}
-	for _, service := range a.Services {
-		if r.routes.Get(service) != nil {
-			continue
+	for _, service := range services {
+		if r.routes.Get(service) == nil {
+			entry.Routes = append(entry.Routes, routeOf(r.leader.Map(), service))
 		}
-		route := routeOf(r.leader.Map(), service)
-		if route.Partitions == nil {
-			reply(nil, reason.Unavailable.Errorf(
-				"shard %s has not yet heard of the service %q; try again", r.group.Name, service))
-			return
-		}
-		entry.Routes = append(entry.Routes, route)
 	}
 	c := command{entry: entry, applied: func(res result) { reply(res.epoch, res.refusal) }}
 	r.submitLive(ident.NewRoot(a.Root, a.AfterEpoch+1), schedule.Cost(2, proto.Size(a)), c)
+}
+
+// checkPartitionsExist refuses an epoch whose fence would reach no partition, or another service's. The epoch before
+// it may be from a lost cluster, which had partitions that this one lacks.
+func (r *admitter) checkPartitionsExist(a *pb.Authorize, services []string, layouts ident.Layouts) error {
+	m := r.leader.Map()
+	for _, service := range services {
+		switch layout := layouts.Of(service); {
+		case layout == 0 && r.routes.Get(service) != nil, hasPartition(m, service, layout):
+		case a.AfterEpoch == 0:
+			return reason.Unavailable.Errorf("shard %s has not yet heard of the service %q; try again",
+				r.group.Name, service)
+		default:
+			return reason.Unavailable.Errorf("shard %s knows no partition of %q for the root %q; try again or, "+
+				"if a restore has lost that partition, create a root with another id", r.group.Name, service, a.Root)
+		}
+	}
+	return nil
 }
 
 // checkPartitionDisks refuses a new root whose fence a partition has no room for.

@@ -32,9 +32,10 @@ const (
 )
 
 const (
-	rootsPrefix  = 'r'
-	blocksPrefix = 'b'
-	marksPrefix  = 'V'
+	rootsPrefix    = 'r'
+	blocksPrefix   = 'b'
+	evidencePrefix = 'e'
+	marksPrefix    = 'V'
 	// maxWanted bounds the epochs that wait to be recalled.
 	maxWanted = 256
 )

@@ -35,10 +35,11 @@ type archivist struct {
 func newArchivist(l *leadership, r reporter) *archivist {
 	a := &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
 	a.Worker = archive.NewWorker(l.config.Archive, archive.Host{
-		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, RootsPrefix: rootsPrefix, Move: a.move,
+		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, Move: a.move,
+		RootsPrefix: rootsPrefix, AgainPrefix: evidencePrefix,
 		Propose: func(e *pb.ArchiveEntry, applied func()) {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Archive{Archive: e}}
-			l.submit(entry, len(e.Roots)+len(e.Sweep), archiveDelay, func(result) { applied() })
+			l.submit(entry, len(e.Roots)+len(e.Sweep)+len(e.Again), archiveDelay, func(result) { applied() })
 		},
 	})
 	return a
@@ -69,7 +70,7 @@ func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.A
 				a.upload(c, moved, done)
 				return
 			}
-			a.consider(c, roots[moved], from == archive.Later)
+			a.consider(c, roots[moved], from)
 			moved++
 		}
 		a.after(copyPause, gather)
@@ -78,8 +79,8 @@ func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.A
 }
 
 // consider decides whether an epoch is copied, dropped, looked at again later, or left until its next revision.
-func (a *archivist) consider(c *copying, root ident.Root, waited bool) {
-	record := a.root(root)
+func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
+	record, waited := a.root(root), from == archive.Later
 	if hasLeft(record) {
 		if waited && !isTombstone(record) {
 			c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true})
@@ -89,7 +90,7 @@ func (a *archivist) consider(c *copying, root ident.Root, waited bool) {
 	}
 	revisions := uint32(len(a.revisions.Get(string(root)).GetRevisions()))
 	held := slices.ContainsFunc(record.Holdings, func(h *pb.Holding) bool { return len(h.Holders) > 0 })
-	copied := record.ArchivedRevisions == revisions
+	copied := record.ArchivedRevisions == revisions && from != archive.Again
 	if revisions == 0 {
 		return
 	}

@@ -144,6 +144,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.announcer.takeSent(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
 		reply(r.archivist.Measure(r.outbox.measure(r.reporter.gauges())), nil)
+	case *pb.GetPosition:
+		r.archivist.Position(replica.AnswerTo(request, reply))
 	case *pb.Pin:
 		r.takePin(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFinal:

@@ -104,7 +104,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		pending:        openRootSet(state, 'w'),
 		manifests:      newManifests(state, 'm'),
 		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
-		evidence:       openRecords[pb.Evidence](state, 'e', cachedRecordBytes),
+		evidence:       openRecords[pb.Evidence](state, evidencePrefix, cachedRecordBytes),
 		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
 		routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
 		feeds:          openFeeds(state, 'f'),
@@ -183,6 +183,7 @@ func (m *machine) Apply(entry replica.Entry) any {
 		panic(fmt.Sprintf("authority: entry %d, of format %d, is unreadable: %v", entry.Index, entry.Data[0], err))
 	}
 	m.version, m.manifestLimit = entry.Version, int(e.ManifestLimit)
+	m.stream.BeginEntry(entry.Version)
 	batch := e.GetBatch()
 	if batch == nil {
 		return []result{m.run(&e, entry, e.TimeMs)}

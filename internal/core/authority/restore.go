@@ -185,8 +185,8 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past) {
 	}
 	record.Cut = nil
 	record.Carriers = uint32(f.len() + len(record.Adopted))
-	// The archive's map may lack a service that was added in the last moments.
-	if all(record.Services, func(service string) bool { return m.routes.Get(service) != nil }) {
+	// The map of an archive without restore points may lack a service that was added in the last moments.
+	if m.hasRoutes(record.Services) {
 		_, record.Partitions = m.extent(root, record)
 	}
 	record.Cut = cmp.Or(cut,

@@ -104,6 +104,7 @@ func (s *shard) Version() topology.Version { return s.rig.version }
 func (s *shard) Hurry()                    {}
 func (s *shard) Suspect() bool             { return false }
 func (s *shard) ClearSuspicion()           {}
+func (s *shard) CheckpointSoon()           {}
 func (s *shard) LowOnDisk() bool           { return false }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }
 

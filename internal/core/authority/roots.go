@@ -126,6 +126,11 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		record.ScopedKeys = previous.ScopedKeys
 		_, _ = m.creatorOf(root) // This recalls a tombstone that lacks the key, before a renewal needs it.
 	}
+	// Version 3 proposed such an entry for a root whose service a restore had lost.
+	if !m.hasRoutes(record.Services) {
+		return result{refusal: reason.Unavailable.Errorf(
+			"shard %s has not heard of every service of the root %q; try again", m.group.Name, a.Root)}
+	}
 	if m.version > topology.FirstVersion {
 		record.Version = uint32(m.version)
 	}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/rootfence/rootfence/ident"
@@ -42,4 +43,12 @@ func routeOf(m *topology.Map, service string) *pb.Route {
 		}
 	}
 	return route
+}
+
+func hasPartition(m *topology.Map, service string, layout ident.Layout) bool {
+	return slices.ContainsFunc(m.Partitions(service), func(g *topology.Group) bool { return g.Layout == layout })
+}
+
+func (m *machine) hasRoutes(services []string) bool {
+	return all(services, func(service string) bool { return m.routes.Get(service) != nil })
 }

@@ -257,6 +257,9 @@ func (g *Group) Map() *topology.Map { return g.w.Layout }
 // Hurry implements replica.Leader.
 func (g *Group) Hurry() {}
 
+// CheckpointSoon implements replica.Leader.
+func (g *Group) CheckpointSoon() {}
+
 // LowOnDisk implements replica.Leader.
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
 

@@ -51,3 +51,6 @@ func (c *cache) forget(root ident.Root) {
 		c.evict(rl)
 	}
 }
+
+// RootsPrefix is that of a table in the store whose keys are the roots that have stored rows.
+const RootsPrefix = headPrefix

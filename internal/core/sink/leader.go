@@ -99,6 +99,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 			func(rows *ledger.Rows) *pb.PartitionAmendments { return r.amendments(request, rows) })
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
+	case *pb.GetPosition:
+		r.archivist.Position(replica.AnswerTo(request, reply))
+	case *pb.FindRows:
+		reply(r.findRows(request), nil)
 	case *pb.GetGauges:
 		reply(r.archivist.Measure(r.gauges()), nil)
 	default:

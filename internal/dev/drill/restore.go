@@ -32,7 +32,7 @@ func (r *run) restore(ctx context.Context, lost time.Time) (err error) {
 	if err := restored.connect(ctx); err != nil {
 		return err
 	}
-	knownUntil := time.UnixMilli(restored.local.Restored.KnownUntilMs)
+	knownUntil := time.UnixMilli(restored.local.Restored.KnownUntilMs())
 	r.archive.RestoreSeconds, r.archive.UnknownSeconds = seconds(time.Since(began)), seconds(lost.Sub(knownUntil))
 
 	ctx, cancel := context.WithTimeout(ctx, load.DrainTimeout)

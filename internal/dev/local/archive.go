@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/rootfence/rootfence/internal/dev/standin"
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -18,41 +21,61 @@ func (s *Spec) findSource(ctx context.Context) (*generations.Source, error) {
 	if s.RestoreFrom == "" {
 		return nil, nil
 	}
-	source, err := generations.FindSource(ctx, s.RestoreFrom)
+	source, err := generations.FindSource(ctx,
+		generations.Restore{Location: s.RestoreFrom, TrustFile: s.RestoreTrust, Older: s.RestoreOlder})
 	if err != nil {
 		return nil, err
 	}
-	for _, old := range source.Map.Proto.Services {
-		if s.service(old.Name).Name != "" {
-			continue
+	for _, old := range source.Map.Services {
+		if s.service(old.Name).Name == "" {
+			s.Services = append(s.Services, serviceOf(old, source.Services))
 		}
-		service := StandIn(old.Name)
-		named := func(d config.ServiceDescription) bool { return d.Name == old.Name }
-		if at := slices.IndexFunc(source.Services, named); at >= 0 {
-			service = serviceOf(source.Services[at])
-		}
-		if service.Handler == HandlerHTTP && service.Upstream == "" {
-			return nil, fmt.Errorf("the archive does not keep the address of %[1]s, which had secrets; "+
-				"give --protect %[1]s=URL again", old.Name)
-		}
-		s.Services = append(s.Services, service)
 	}
 	// Its groups shared three processes, and would not fit in three for each service any better.
-	authority := source.Map.Shards[0].Members[0]
-	s.Colocate = s.Colocate || slices.ContainsFunc(source.Map.Groups, func(g *topology.Group) bool {
+	authority := source.Layout.Shards[0].Members[0]
+	s.Colocate = s.Colocate || slices.ContainsFunc(source.Layout.Groups, func(g *topology.Group) bool {
 		return g.Kind == topology.KindSink && slices.Contains(g.Members, authority)
 	})
 	return source, nil
 }
 
-func serviceOf(d config.ServiceDescription) Service {
-	if d.Handler == standin.HandlerUpstream {
-		d.Upstream = "" // It is started with the cluster, on a new port.
+// noUpstream refuses every connection. A restored proxy has it until an operator names the real one.
+const noUpstream = "http://" + loopback + ":0"
+
+// serviceOf takes only the kind of a lost cluster's service. A forged upstream would get the credential.
+func serviceOf(old *apiv1.Service, setups []*pb.ServiceSetup) Service {
+	service := StandIn(old.Name)
+	for _, setup := range setups {
+		if setup.Service == old.Name {
+			service = Service{Name: old.Name, External: old.External, Handler: setup.Handler, Listener: setup.Listener}
+		}
 	}
-	return Service{
-		Name: d.Name, External: d.External, Handler: d.Handler, Upstream: d.Upstream, Listener: d.Listener,
-		CredentialFile: d.CredentialFile, Resolver: d.Resolver, Proxy: d.Proxy,
+	if service.Handler == HandlerHTTP {
+		service.Upstream = noUpstream
 	}
+	return service
+}
+
+// firstPointWait bounds how long a start waits for a restore point. The first copy of a large cluster takes longer.
+const firstPointWait = 3 * time.Second
+
+// awaitRestorePoint lets a cluster that is called ready be healthy too, if its archive keeps up.
+func (c *Cluster) awaitRestorePoint(ctx context.Context) error {
+	operator, err := c.File.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	since := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, firstPointWait)
+	defer cancel()
+	_ = poll(ctx, func() (bool, error) {
+		health, err := operator.Cluster(client.Options{}).GetHealth(ctx, &apiv1.GetHealthRequest{})
+		p := health.GetRestorePoint()
+		return err != nil || topology.Version(health.ClusterVersion) < topology.FourthVersion ||
+			p.GetNumber() > 0 && p.AgeMs < uint64((time.Since(since)+firstPointWait).Milliseconds()), nil
+	})
+	return nil
 }
 
 // archiveSetting returns what the spec asks for, given what the cluster has, or nil for no archive.

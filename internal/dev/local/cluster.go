@@ -40,7 +40,7 @@ type Cluster struct {
 	// Path is where cluster.json is.
 	Path string
 	// Restored is set if Start has restored the cluster.
-	Restored *generations.Origin
+	Restored *generations.Source
 
 	spec   Spec
 	reaper *reaper
@@ -123,6 +123,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	if err := c.setWebhook(ctx); err != nil {
 		return err
+	}
+	if plan.Description.Archive != nil {
+		if err := c.awaitRestorePoint(ctx); err != nil {
+			return err
+		}
 	}
 	c.File = c.currentFile()
 	return config.WriteJSON(c.Path, c.File)

@@ -110,9 +110,7 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if source != nil {
-		c.Restored = source.Origin
-	}
+	c.Restored = source
 	r := &record{Version: config.Version, Ports: ports, Upstreams: upstreams}
 	if err := config.WriteJSON(c.path(recordFile), r); err != nil {
 		return nil, nil, err

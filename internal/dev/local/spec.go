@@ -43,8 +43,9 @@ type Spec struct {
 	// Archive is a directory or an s3:// URL, and ArchiveAfter how long an ended root stays on the nodes.
 	Archive      string
 	ArchiveAfter time.Duration
-	// RestoreFrom is the archive of a lost cluster, whose place a new one takes.
-	RestoreFrom string
+	// RestoreFrom is the archive of a lost cluster, whose place a new one takes. See generations.Restore.
+	RestoreFrom, RestoreTrust string
+	RestoreOlder              bool
 	// Webhook is a URL that gets the cluster's events.
 	Webhook string
 	// TLS protects the client ports.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -22,8 +23,6 @@ const (
 	maxLag = 5_000
 	// slowRevoke is far beyond a failover.
 	slowRevoke = 10 * time.Second
-	// slowArchive is the history that a restore may lack.
-	slowArchive = 10 * time.Second
 )
 
 // GetHealth implements apiv1.ClusterServer.
@@ -35,7 +34,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	gauges := make([]*pb.Gauges, len(m.Groups))
 	var asking sync.WaitGroup
 	for i, g := range m.Groups {
-		if g.Kind != topology.KindControl {
+		if g.Kind != topology.KindControl || m.ClusterVersion() >= topology.FourthVersion {
 			// A leader that does not answer shows as not measured.
 			asking.Go(func() {
 				gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(statusTimeout))
@@ -57,10 +56,32 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	}
 	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes))
 	for i, g := range c.groups {
-		setGauges(g, gauges[i])
+		if g.Kind != topology.KindControl {
+			setGauges(g, gauges[i])
+		} else if slices.ContainsFunc(health.Nodes, archives) && m.ClusterVersion() >= topology.FourthVersion {
+			health.RestorePoint = gauges[i].GetRestorePoint()
+			health.Problems = append(health.Problems, restoreProblems(health.RestorePoint)...)
+		}
 		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))
 	}
 	return health, nil
+}
+
+func archives(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() }
+
+func restoreProblems(p *apiv1.RestorePointHealth) []string {
+	why := cmp.Or(p.GetFailure(), "the next is being written")
+	switch age := time.Duration(p.GetAgeMs()) * time.Millisecond; {
+	case p == nil:
+		return []string{"the control group has not said whether the archive has a restore point"}
+	case p.Number == 0:
+		return []string{"the archive has no restore point that is whole, so the cluster could not be restored: " + why}
+	case age > archive.MaxLoss:
+		return []string{fmt.Sprintf("the newest restore point is %s old: %s", age.Round(time.Second), why)}
+	case len(p.Stale) > 0:
+		return []string{"the newest restore point lacks the recent history of " + strings.Join(p.Stale, ", ")}
+	}
+	return nil
 }
 
 // reportedProblems lists each once, since several nodes may report the same peer.
@@ -211,7 +232,7 @@ func gaugeProblems(g *apiv1.GroupHealth) (problems []string) {
 		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects",
 			g.Name))
 	}
-	if a := g.Archive; max(a.GetLagMs(), a.GetFailingMs()) > uint64(slowArchive.Milliseconds()) {
+	if a := g.Archive; max(a.GetLagMs(), a.GetFailingMs()) > uint64(archive.MaxLoss.Milliseconds()) {
 		problems = append(problems, fmt.Sprintf("%s cannot archive, so its history stays on its disks: %s",
 			g.Name, cmp.Or(a.Failure, "the store is too slow")))
 	}

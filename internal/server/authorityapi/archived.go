@@ -8,7 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -46,4 +49,25 @@ func (a *Server) completeIfIdle(ctx context.Context, states []*apiv1.Revocation)
 		defer cancel()
 		_ = a.completeStates(ctx, states) // A state that stays brief is still true, and says that it is brief.
 	}
+}
+
+// findRows asks nobody, unless a restore has left a gap that the epoch may have rows in.
+func (a *Server) findRows(ctx context.Context, detail *pb.RootDetail) (authority.Rows, error) {
+	return authority.FindRows(detail, a.config.Caller.Map(),
+		func(g *topology.Group, request *pb.FindRows) (*pb.ArchivedRows, error) {
+			return relay.Ask(ctx, a.config.Caller, request, inBackground(g))
+		})
+}
+
+// withMissingRows adds to a certificate's reply what its ledger lacks. The certificate does not wait long for that.
+func (a *Server) withMissingRows(
+	ctx context.Context, detail *pb.RootDetail, response *apiv1.GetCertificateResponse,
+) *apiv1.GetCertificateResponse {
+	ctx, cancel := context.WithTimeout(ctx, amendmentTimeout)
+	defer cancel()
+	rows, err := a.findRows(ctx, detail)
+	if response.MissingRows = rows.Missing; err != nil {
+		response.MissingRows = []string{"perhaps some at a partition that does not answer"}
+	}
+	return response
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"strings"
 	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -71,6 +72,10 @@ func (a *Server) gather(ctx context.Context, root ident.Root, envelope []byte, r
 		page, err := a.ListAcceptances(ctx, request)
 		if err != nil {
 			return part, err
+		}
+		if len(page.MissingRows) > 0 && page.KnownUntil == "" {
+			return part, reason.Invalid.Errorf("a restore has lost rows that the certificate of %s counts (%s); "+
+				"leave it out of the bundle", root, strings.Join(page.MissingRows, "; "))
 		}
 		rows, err := jsonrows.Encode(page.Acceptances)
 		if room.Add(-int64(len(rows))) < 0 {

@@ -31,7 +31,11 @@ func (a *Server) GetCertificate(
 	if err != nil {
 		return nil, err
 	}
-	return a.newestCertificate(ctx, detail)
+	response, err := a.newestCertificate(ctx, detail)
+	if err != nil {
+		return nil, err
+	}
+	return a.withMissingRows(ctx, detail, response), nil
 }
 
 // GetCertificateRevision implements apiv1.AuthorityServer.
@@ -42,7 +46,11 @@ func (a *Server) GetCertificateRevision(
 	if err != nil {
 		return nil, err
 	}
-	return a.render(detail, r.Revision)
+	response, err := a.render(detail, r.Revision)
+	if err != nil {
+		return nil, err
+	}
+	return a.withMissingRows(ctx, detail, response), nil
 }
 
 func (a *Server) certifier() authority.Certifier {

@@ -58,7 +58,11 @@ func (a *Server) ListAcceptances(
 	if err != nil {
 		return nil, err
 	}
-	partitions, err := a.groups(detail.Partitions)
+	rows, err := a.findRows(ctx, detail)
+	if err != nil {
+		return nil, err
+	}
+	partitions, err := a.groups(rows.Partitions)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +72,7 @@ func (a *Server) ListAcceptances(
 		return nil, err
 	}
 	root, out := ident.NewRoot(r.Root, detail.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
+	out.MissingRows, out.KnownUntil = rows.Missing, rows.KnownUntil
 	cluster, generation := authority.RowsOf(detail, a.cluster)
 	for asked := 0; len(partitions) > 0 && len(out.Acceptances) < relay.FullPage &&
 		proto.Size(out) < relay.FullPageBytes && (generation == 0 || asked < maxRestoredReads); asked++ {

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -96,15 +97,35 @@ func (p *Plan) SetArchive(dir string, a *Archive) error {
 	return p.Save(dir)
 }
 
+// Setup returns what a restore point says of the service, before its URLs lose their secrets.
+func (s Service) Setup() *pb.ServiceSetup {
+	settings := &apiv1.ProxySettings{Upstream: s.Upstream, Resolver: s.Resolver, CredentialFile: s.CredentialFile}
+	if p := s.Proxy; p != nil {
+		settings.AllowHeaders, settings.VaryingHeaders = p.AllowHeaders, p.VaryingHeaders
+		settings.AllowParameters, settings.PublicUrl = p.AllowParameters, p.PublicURL
+	}
+	return &pb.ServiceSetup{Service: s.Name, Handler: s.Handler, Listener: s.Listen != "", Settings: settings}
+}
+
+// Setup is that of the service's nodes.
+func (s ServiceDescription) Setup() *pb.ServiceSetup {
+	setup := s.hosted().Setup()
+	setup.Listener = s.Listener
+	return setup
+}
+
 // Predecessor is a lost cluster, as its archive describes it.
 type Predecessor struct {
 	Map            *topology.Map
 	Trust          *certificate.Trust
 	NextGeneration uint32
+	Gaps           *apiv1.Restored
+	// Origin is as in Keys.
+	Origin []byte
 }
 
-// Succeed plans the cluster that takes a lost one's place. It has new secrets and the description's machines, and
-// the old services, groups and declarations, since the archive files everything by group.
+// Succeed plans the cluster that takes a lost one's place. It has the old services and groups, since the archive
+// files everything by group. All else is the description's, since a forged setting or declaration would do harm.
 func Succeed(d Description, old Predecessor) (*Plan, error) {
 	if old.NextGeneration > math.MaxInt16 {
 		return nil, errors.New("the archive has had as many generations as a token can name")
@@ -129,7 +150,8 @@ func Succeed(d Description, old Predecessor) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Map.Generation, p.Map.Services, p.Secrets.Earlier = old.NextGeneration, old.Map.Proto.Services, old.Trust
+	p.Map.Generation, p.Map.Restored = old.NextGeneration, append(slices.Clip(old.Map.Proto.Restored), old.Gaps)
+	p.Secrets.Earlier, p.Secrets.Origin = old.Trust, old.Origin
 	planned, err := topology.New(p.Map)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/replica/peer"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -60,6 +61,10 @@ type Keys struct {
 	Signing map[string]SecretList `json:"signing"`
 	// Trust has the cluster's public keys, if the node has an archive.
 	Trust *certificate.Trust `json:"trust,omitzero"`
+	// Changes has each later key of the authority, signed by the one before it.
+	Changes []*pb.KeyChange `json:"changes,omitempty"`
+	// Origin is the encoded pb.Origin of a restored cluster.
+	Origin []byte `json:"origin,omitempty"`
 }
 
 func readKeys(path string) (*Keys, error) {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica/peer"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
 // Step is one stage of a rotation. Every node restarts between one and the next, so
@@ -34,6 +36,8 @@ func (p *Plan) RotateTokens(step Step) (changed bool, err error) {
 // Of a retired key it keeps the public half.
 func (p *Plan) RotateSigning(step Step) (changed bool, err error) {
 	before := p.Secrets.trust(p.Map.ClusterId).Keys
+	p.signKeyChanges() // An earlier release may have taken the last step.
+	defer p.signKeyChanges()
 	for owner, list := range p.Secrets.Signing {
 		stepped, err := list.take(step, newSecret)
 		if err != nil {
@@ -48,6 +52,19 @@ func (p *Plan) RotateSigning(step Step) (changed bool, err error) {
 		}
 	}
 	return changed, nil
+}
+
+// signKeyChanges has each of the authority's keys vouch for the next, so that a restore can begin from an old trust file.
+func (p *Plan) signKeyChanges() {
+	seeds := p.Secrets.Signing[certificate.Authority].Keys
+	ids := slices.Sorted(maps.Keys(seeds))
+	for i := 1; i < len(ids); i++ {
+		before := newSigner(certificate.Authority, ids[i-1], seeds[ids[i-1]])
+		next := newSigner(certificate.Authority, ids[i], seeds[ids[i]]).Trusted(certificate.Authority)
+		if !slices.ContainsFunc(p.Secrets.Changes, func(c *pb.KeyChange) bool { return c.KeyId == next.ID }) {
+			p.Secrets.Changes = append(p.Secrets.Changes, archive.SignKeyChange(p.Map.ClusterId, before, next))
+		}
+	}
 }
 
 // ActiveAuthorityKey returns the id of the key that signs new certificates.

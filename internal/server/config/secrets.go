@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -27,6 +28,9 @@ type Secrets struct {
 	Authorities KeyList[KeyPair] `json:"authorities"`
 	// Earlier has the public keys of the cluster that this one was restored from.
 	Earlier *certificate.Trust `json:"earlier,omitzero"`
+	// Changes and Origin are as in Keys.
+	Changes []*pb.KeyChange `json:"changes,omitempty"`
+	Origin  []byte          `json:"origin,omitempty"`
 }
 
 func newSecrets(clusterID string) (*Secrets, error) {
@@ -65,7 +69,7 @@ func (s *Secrets) keysFor(clusterID string, node *Placement) (*Keys, error) {
 		Signing:     map[string]SecretList{},
 	}
 	if node.Archive != nil {
-		keys.Trust = s.trust(clusterID)
+		keys.Trust, keys.Changes, keys.Origin = s.trust(clusterID), s.Changes, s.Origin
 	}
 	for _, owner := range node.owners() {
 		keys.Tokens[owner], keys.Signing[owner] = s.tokenKeys(owner), s.Signing[owner]

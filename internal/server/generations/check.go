@@ -15,7 +15,6 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
-	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -37,26 +36,15 @@ type Report struct {
 	Certificates uint64 `json:"certificates"`
 	Ledgers      uint64 `json:"ledgers"`
 	AuditBlocks  uint64 `json:"auditBlocks"`
-	// KnownUntilMs is the time before which the archive has all that the newest generation did.
+	// Point is the newest generation's newest restore point, up to which all is counted. It is 0 if there is none.
+	Point uint64 `json:"point"`
+	// KnownUntilMs is the time before which that has all that the cluster did.
 	KnownUntilMs int64 `json:"knownUntilMs"`
+	// Replaced counts the batches that are lost, and whose content their group has uploaded again.
+	Replaced uint64 `json:"replaced"`
 	// Problems has the first few of ProblemCount.
 	Problems     []string `json:"problems"`
 	ProblemCount int      `json:"problemCount"`
-}
-
-// rowsKey names the rows of one root at one partition.
-type rowsKey struct {
-	generation uint32
-	partition  string
-	root       ident.Root
-}
-
-// itemKey names an item that the shard's notes may name many times.
-type itemKey struct {
-	group string
-	root  ident.Root
-	// digest is set for an audit block.
-	digest string
 }
 
 type checker struct {
@@ -67,10 +55,8 @@ type checker struct {
 	mu     sync.Mutex
 	report Report
 	// groups has those of every generation, which keep their ids.
-	groups  map[uint32]*topology.Group
-	epochs  map[itemKey]*pb.Location
-	blocks  map[itemKey]*pb.Location
-	extents map[rowsKey][]*pb.Extent
+	groups map[uint32]*topology.Group
+	items  *inventory
 }
 
 // Check reads a whole archive, and holds it against the public keys alone. An error means that it could not finish.
@@ -82,24 +68,35 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust) (
 	}
 	c := &checker{
 		ctx: ctx, store: store, trust: trust, report: Report{Problems: []string{}},
-		groups: map[uint32]*topology.Group{},
-		epochs: map[itemKey]*pb.Location{}, blocks: map[itemKey]*pb.Location{}, extents: map[rowsKey][]*pb.Extent{},
+		groups: map[uint32]*topology.Group{}, items: newInventory(),
 	}
-	for generation := uint32(1); generation <= newest; generation++ {
-		c.note(c.checkGeneration(folder{store, generation}))
+	// The newest generation goes first, since its point has the keys of the others.
+	points := make([]*archive.Point, newest+1)
+	for generation, next := newest, (*Origin)(nil); generation > 0; generation-- {
+		if next != nil && next.Generation < generation {
+			continue // It was claimed, and never used.
+		}
+		if points[generation], next, err = c.findPoint(folder{store, generation}, next); err != nil {
+			c.note(fmt.Errorf("generation %d: %w", generation, err))
+		}
 	}
-	each(c, slices.Collect(maps.Keys(c.blocks)), func(key itemKey) error {
-		_, err := c.folder(key.group).Read(c.blocks[key])
+	for _, p := range points {
+		if p != nil {
+			c.checkGeneration(p)
+		}
+	}
+	each(c, slices.Collect(maps.Keys(c.items.blocks)), func(key itemKey) error {
+		_, err := c.folder(key.group).Read(c.items.blocks[key])
 		return c.count(&c.report.AuditBlocks, err)
 	})
-	each(c, slices.Collect(maps.Keys(c.epochs)), func(key itemKey) error {
+	each(c, slices.Collect(maps.Keys(c.items.epochs)), func(key itemKey) error {
 		if err := c.checkEpoch(key); err != nil {
 			return fmt.Errorf("%s: %w", key.root, err)
 		}
 		return nil
 	})
 	// What is left has no certificate in the archive yet.
-	each(c, slices.Collect(maps.Keys(c.extents)), func(key rowsKey) error {
+	each(c, slices.Collect(maps.Keys(c.items.rows)), func(key rowsKey) error {
 		return c.eachPackedRow(key, func(*ledger.Row) error { return nil })
 	})
 	slices.Sort(c.report.Problems)
@@ -147,52 +144,83 @@ func (c *checker) folder(group string) archive.Folder {
 	return archive.Folder{Store: c.store, Group: group}
 }
 
-func (c *checker) checkGeneration(f folder) error {
+// findPoint returns the point that the next generation began from, or else the newest, and this one's origin.
+// There may be a point beside an error.
+func (c *checker) findPoint(f folder, next *Origin) (*archive.Point, *Origin, error) {
 	record, err := f.record()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	trust := c.trust.Of(record.Cluster)
-	if trust == nil {
-		return fmt.Errorf("generation %d is the cluster %.40q, for which the trust file has no keys; "+
-			"use the trust.json of the newest generation", f.generation, record.Cluster)
+	if c.trust.Of(record.Cluster) == nil {
+		return nil, record.From, errOtherTrust(record)
 	}
-	m, err := f.clusterMap()
+	number, err := f.points().Newest()
+	if next != nil && next.Point != 0 {
+		number = next.Point
+	}
 	if err != nil {
-		return err
+		return nil, record.From, err
 	}
-	// A restore needs these, though nothing here rests on them.
-	_, err = f.source(record)
-	if errors.Is(err, errNotRestorable) && record.From != nil {
-		err = nil
+	if number == 0 {
+		p, err := c.pieceTogether(f, record)
+		return p, record.From, err
 	}
-	c.note(err)
-	c.report.Generations, c.report.KnownUntilMs = c.report.Generations+1, 0
-	for _, g := range m.Groups {
-		c.groups[uint32(g.ID)] = g
+	p, err := f.points().Open(number, c.trust)
+	if archive.IsLoss(err) {
+		p, _ = f.points().Find(c.trust, true, func(*archive.Point) error { return nil })
 	}
-	each(c, m.Groups, func(g *topology.Group) error { return c.checkStream(f.group(g.Name), g, trust) })
-	return nil
+	if p != nil && next == nil {
+		c.trust = p.Keys
+	}
+	return p, record.From, err
 }
 
-func (c *checker) checkStream(f archive.Folder, g *topology.Group, trust *certificate.Trust) error {
-	newest, err := f.NewestBatch()
-	var sequence uint64
-	for number := uint64(1); number <= newest && c.ctx.Err() == nil; number++ {
-		batch, err := f.OpenSigned(number, trust, archive.SignerOf(g))
-		if err == nil {
-			err = c.checkBatch(batch, g, &sequence)
-		}
-		if c.note(c.count(&c.report.Batches, err)); err != nil {
-			sequence = 0
-		} else if number == newest {
-			c.mu.Lock()
-			known := batch.Info.KnownUntilMs
-			c.report.KnownUntilMs = min(cmp.Or(c.report.KnownUntilMs, known), known)
-			c.mu.Unlock()
+// pieceTogether also looks for keys that a restore without a trust file would wrongly believe.
+func (c *checker) pieceTogether(f folder, record *Record) (*archive.Point, error) {
+	p, err := f.unsignedPoint(record, c.trust)
+	if err == nil {
+		err = f.findPositions(p, record, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	listed, err := f.unsignedKeys()
+	for ; err == nil && listed != nil; listed = listed.Earlier {
+		for _, key := range listed.Keys {
+			same := func(k certificate.TrustedKey) bool { return k.Signer == key.Signer && k.PublicKey.Equal(key.PublicKey) }
+			if known := c.trust.Of(listed.Cluster); known == nil || !slices.ContainsFunc(known.Keys, same) {
+				err = fmt.Errorf("%s has the key %.80q, which the trust file lacks", f.name(trustFolder), key.ID)
+			}
 		}
 	}
-	return err
+	return p, err
+}
+
+func (c *checker) checkGeneration(p *archive.Point) {
+	c.report.Generations++
+	c.report.Point, c.report.KnownUntilMs = p.Number, p.KnownUntilMs()
+	for _, g := range p.Layout.Groups {
+		c.groups[uint32(g.ID)] = g
+	}
+	each(c, p.Positions, func(at *pb.GroupPosition) error {
+		g, past := c.groups[at.Group], p.Past(topology.GroupID(at.Group), 0)
+		var sequence uint64
+		for number := uint64(1); number <= past.Last && c.ctx.Err() == nil; number++ {
+			batch, err := past.Open(number)
+			if err == nil {
+				err = c.checkBatch(batch, g, &sequence)
+			}
+			if err != nil {
+				sequence = 0
+			}
+			if archive.IsLoss(err) && number < at.Last.WholeFrom {
+				_ = c.count(&c.report.Replaced, nil)
+			} else {
+				c.note(c.count(&c.report.Batches, err))
+			}
+		}
+		return nil
+	})
 }
 
 // checkBatch checks that the rows follow the given sequence, unless that is 0, and advances it.
@@ -217,36 +245,15 @@ func (c *checker) checkBatch(batch *archive.Batch, g *topology.Group, sequence *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.report.Rows += count
-	take := func(n archive.Note) error { return c.take(g, n) }
+	take := func(n archive.Note) error { return c.items.take(g, n) }
 	if err := cmp.Or(err, gap, archive.EachNote(notes, take)); err != nil {
 		return fmt.Errorf("batch %d of %s: %w", batch.Info.Number, g.Name, err)
 	}
 	return nil
 }
 
-// take remembers the item that a note names, if it names one.
-func (c *checker) take(g *topology.Group, note archive.Note) error {
-	block, err := audit.BlockOf(note)
-	if block != nil {
-		c.blocks[itemKey{group: g.Name, digest: string(block.Digest)}] = block
-		return err
-	}
-	if g.Kind == topology.KindAuthority {
-		at, err := authority.CopyOf(note)
-		if at != nil {
-			c.epochs[itemKey{group: g.Name, root: ident.Root(note.Key)}] = at
-		}
-		return err
-	}
-	generation, root, rows, err := sink.RowsOf(note)
-	if rows.GetPacked() {
-		c.extents[rowsKey{generation, g.Name, root}] = rows.Extents
-	}
-	return err
-}
-
 func (c *checker) checkEpoch(key itemKey) error {
-	epoch, err := authority.ReadEpoch(c.folder(key.group), c.epochs[key])
+	epoch, err := authority.ReadEpoch(c.folder(key.group), c.items.epochs[key])
 	if err != nil {
 		return err
 	}
@@ -276,8 +283,7 @@ func (c *checker) checkLedger(root ident.Root, d *pb.RootDetail, verified *certi
 		if c.groups[partition] == nil {
 			return true
 		}
-		_, packed := c.extents[keyOf(partition)]
-		return !packed
+		return !c.items.rows[keyOf(partition)].GetPacked()
 	})
 	c.mu.Unlock()
 	if waiting {
@@ -302,8 +308,8 @@ func (c *checker) checkLedger(root ident.Root, d *pb.RootDetail, verified *certi
 // eachPackedRow visits a root's rows at one partition, and forgets where they are.
 func (c *checker) eachPackedRow(key rowsKey, visit func(*ledger.Row) error) error {
 	c.mu.Lock()
-	extents := c.extents[key]
-	delete(c.extents, key)
+	extents := c.items.rows[key].GetExtents()
+	delete(c.items.rows, key)
 	c.mu.Unlock()
 	for _, extent := range extents {
 		rows, err := c.folder(key.partition).ReadExtent(key.root, extent, 0)

@@ -32,7 +32,8 @@ func copyArchive(ctx context.Context, location string, to archive.Store) error {
 	var walk func(name string, depth int) error
 	walk = func(name string, depth int) (err error) {
 		var inside []string
-		if depth < maxDepth && path.Ext(name) != ".json" {
+		isPoint := path.Base(path.Dir(path.Dir(name))) == archive.PointsFolder
+		if depth < maxDepth && path.Ext(name) != ".json" && !isPoint {
 			inside, err = from.List(name)
 		} else {
 			copies.Go(func() error {

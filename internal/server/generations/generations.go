@@ -3,9 +3,7 @@
 // An archive belongs to one cluster and its successors, each of which is a generation with a folder of its own:
 //
 //	generation-N/generation.json   whose the folder is and, after a restore, what it began from
-//	generation-N/services.json     the services as they were described, without secrets
-//	generation-N/maps/VERSION      the cluster map
-//	generation-N/trust/REVISION    the public keys
+//	generation-N/_points/          the restore points: see package archive
 //	generation-N/GROUP/            one group's stream and packs: see package archive
 //
 // Only an operator's command claims a folder. A node writes nowhere else, so one whose directory is not
@@ -15,28 +13,18 @@ package generations
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
 	recordVersion = 1
 	recordFile    = "generation.json"
-	servicesFile  = "services.json"
-	mapsFolder    = "maps"
-	trustFolder   = "trust"
 	maxFileBytes  = 16 << 20
 )
 
@@ -48,15 +36,16 @@ type Record struct {
 	From *Origin `json:"from,omitzero"`
 }
 
-// Origin fixes what a restored generation began from, so that every replica begins alike.
+// Origin says what a restored generation began from. Its groups do not go by it, since it is not signed.
 type Origin struct {
 	Generation uint32 `json:"generation"`
 	Cluster    string `json:"cluster"`
+	Point      uint64 `json:"point,omitzero"`
 	// KnownUntilMs is the time before which the archive has all that the cluster did.
 	KnownUntilMs int64 `json:"knownUntilMs"`
 	RestoredMs   int64 `json:"restoredMs"`
-	// Batches has the first and the last batch to read, by group.
-	Batches map[string][2]uint64 `json:"batches"`
+	// Batches is from version 3, and has the first and the last batch that were read, by group.
+	Batches map[string][2]uint64 `json:"batches,omitempty"`
 }
 
 // folder is one generation's.
@@ -84,12 +73,13 @@ func (f folder) readJSON(name string, into any) error {
 	return nil
 }
 
-func (f folder) writeJSON(name string, value any) error {
-	text, err := json.Marshal(value, json.Deterministic(true), jsontext.WithIndent("  "))
+// claim fails with ErrExists if another cluster has the folder.
+func (f folder) claim(r *Record) error {
+	text, err := json.Marshal(r, json.Deterministic(true), jsontext.WithIndent("  "))
 	if err != nil {
 		return err
 	}
-	return archive.PutChecked(f.store, f.name(name), append(text, '\n'))
+	return f.store.Create(f.name(recordFile), append(text, '\n'))
 }
 
 func (f folder) record() (*Record, error) {
@@ -101,51 +91,6 @@ func (f folder) record() (*Record, error) {
 		return nil, fmt.Errorf("%s: %w, or is for a newer program", f.name(recordFile), archive.ErrDamaged)
 	}
 	return r, nil
-}
-
-func numbered(kind string, number uint64) string { return fmt.Sprintf("%s/%012d.json", kind, number) }
-
-// readNewest reads the file of a folder that has the highest number.
-func (f folder) readNewest(kind string) ([]byte, error) {
-	names, err := f.store.List(f.name(kind))
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range slices.Backward(names) {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(name, ".json"), 10, 64); err == nil {
-			return f.store.Get(f.name(numbered(kind, number)), 0, maxFileBytes)
-		}
-	}
-	return nil, fmt.Errorf("%s: %w", f.name(kind), archive.ErrMissing)
-}
-
-func (f folder) clusterMap() (*topology.Map, error) {
-	text, err := f.readNewest(mapsFolder)
-	if err != nil {
-		return nil, err
-	}
-	m := &apiv1.ClusterMap{}
-	if err := protojson.Unmarshal(text, m); err != nil {
-		return nil, fmt.Errorf("the newest of %s: %w: %w", f.name(mapsFolder), archive.ErrDamaged, err)
-	}
-	return topology.New(m)
-}
-
-func (f folder) writeMap(m *apiv1.ClusterMap) error {
-	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(m)
-	if err != nil {
-		return err
-	}
-	// Nodes may spell it differently, so one that another has replaced is not damaged.
-	return f.store.Put(f.name(numbered(mapsFolder, m.Version)), text)
-}
-
-func (f folder) trust() (*certificate.Trust, error) {
-	text, err := f.readNewest(trustFolder)
-	if err != nil {
-		return nil, err
-	}
-	return certificate.ParseTrust(text)
 }
 
 func newestGeneration(store archive.Store) (newest uint32, err error) {
@@ -169,40 +114,26 @@ func newestGeneration(store archive.Store) (newest uint32, err error) {
 // case, whatever nodes of the generation before still run will stop. Claiming again changes nothing.
 func Claim(store archive.Store, plan *config.Plan, from *Origin) error {
 	f, cluster := folder{store, plan.Map.Generation}, plan.Map.ClusterId
-	switch r, err := f.record(); {
-	case err == nil && r.Cluster == cluster:
-		return nil
-	case err == nil:
-		return errTaken(r)
-	case !errors.Is(err, archive.ErrMissing):
+	r, err := f.record()
+	if errors.Is(err, archive.ErrMissing) {
+		err = f.claim(&Record{Version: recordVersion, Cluster: cluster, From: from})
+		if err != nil && !errors.Is(err, archive.ErrExists) {
+			return fmt.Errorf("the archive cannot be written: %w", err)
+		}
+		r, err = f.record()
+	}
+	switch {
+	case err != nil:
 		return fmt.Errorf("the archive cannot be read: %w", err)
+	case r.Cluster == cluster:
+		return nil
+	case from != nil:
+		return fmt.Errorf("another restore has just taken the archive over, as the cluster %s; use that one", r.Cluster)
 	}
-	// The record goes first, so that a folder without one holds nothing.
-	err := f.writeJSON(recordFile, &Record{Version: recordVersion, Cluster: cluster, From: from})
-	if err == nil {
-		err = errors.Join(f.writeMap(plan.Map), f.writeJSON(servicesFile, withoutSecrets(plan.Description.Services)),
-			f.writeJSON(numbered(trustFolder, plan.Secrets.Revision), plan.Trust()))
-	}
-	if err != nil {
-		return fmt.Errorf("the archive cannot be written: %w", err)
-	}
-	return nil
+	return errTaken(r)
 }
 
 func errTaken(r *Record) error {
 	return fmt.Errorf("the archive belongs to the cluster %s; choose another directory or prefix, "+
 		"or use --restore-from to take that cluster's place", r.Cluster)
-}
-
-// withoutSecrets leaves out each address that may hold a secret.
-func withoutSecrets(services []config.ServiceDescription) []config.ServiceDescription {
-	services = slices.Clone(services)
-	for i := range services {
-		for _, address := range []*string{&services[i].Upstream, &services[i].Resolver} {
-			if secreturl.Hide(*address) != *address {
-				*address = ""
-			}
-		}
-	}
-	return services
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -27,9 +28,6 @@ type Keeper struct {
 	folder  folder
 	groups  *archive.Config
 	stopped chan error
-	// mapVersion and trustSaved say what this node has uploaded.
-	mapVersion uint64
-	trustSaved bool
 }
 
 // Keep opens a node's archive, and fails if that is another cluster's, or has a newer generation.
@@ -45,12 +43,15 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
 	k.groups = &archive.Config{
 		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust,
-		Signers: map[string]certificate.Signer{},
-		Go:      func(job func()) { go job() }, Together: together, Stop: k.stop,
+		Signers: map[string]certificate.Signer{}, KeyChanges: c.Keys.Changes, Setups: map[string]*pb.ServiceSetup{},
+		Go: func(job func()) { go job() }, Together: together, Stop: k.stop,
 	}
 	for owner := range c.Keys.Signing {
 		signers, active := c.Keys.Signers(owner)
 		k.groups.Signers[owner] = signers[active]
+	}
+	for _, s := range c.Services {
+		k.groups.Setups[s.Name] = s.Setup()
 	}
 	k.survey(m)
 	select {
@@ -116,24 +117,11 @@ func (k *Keeper) Stopped() <-chan error {
 	return k.stopped
 }
 
-// Run watches for a newer generation until ctx ends. An authority node also uploads each new map, and the public keys.
-func (k *Keeper) Run(ctx context.Context, current func() *topology.Map) {
-	if k == nil {
-		return
+// Run watches for a newer generation until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	if k != nil {
+		pause.Every(ctx, watchInterval, k.checkSuccessor)
 	}
-	own := folder{k.groups.Store, k.folder.generation}
-	pause.Every(ctx, watchInterval, func() {
-		k.checkSuccessor()
-		if !k.node.Authority {
-			return
-		}
-		// A failure here is the groups' too, which report it.
-		if m := current().Proto; m.Version != k.mapVersion && own.writeMap(m) == nil {
-			k.mapVersion = m.Version
-		}
-		k.trustSaved = k.trustSaved ||
-			own.writeJSON(numbered(trustFolder, k.node.Keys.Revision), k.node.Keys.Trust) == nil
-	})
 }
 
 // claimed writes only where the archive says that the folder is this cluster's.
@@ -142,12 +130,16 @@ type claimed struct {
 	keeper *Keeper
 }
 
-// Put asks again afterwards, since a directory that was unmounted in between has written to the node's own disk.
-func (c claimed) Put(name string, data []byte) error {
+func (c claimed) Put(name string, data []byte) error { return c.write(c.Store.Put, name, data) }
+
+func (c claimed) Create(name string, data []byte) error { return c.write(c.Store.Create, name, data) }
+
+// write asks again afterwards, since a directory that was unmounted in between has written to the node's own disk.
+func (c claimed) write(put func(string, []byte) error, name string, data []byte) error {
 	if err := c.checkClaim(); err != nil {
 		return err
 	}
-	if err := c.Store.Put(name, data); err != nil {
+	if err := put(name, data); err != nil {
 		return err
 	}
 	return c.checkClaim()

@@ -29,7 +29,7 @@ func TestAWriteBesideAnUnmountedArchiveFails(t *testing.T) {
 	store := must.Get(objectstore.Open(t.Context(), dir))
 	node := &config.Node{Map: &topology.Map{Proto: &apiv1.ClusterMap{ClusterId: "ours"}}}
 	keeper := &Keeper{node: node, folder: folder{store, 1}}
-	must.Do(t, keeper.folder.writeJSON(recordFile, &Record{Version: recordVersion, Cluster: "ours"}))
+	must.Do(t, keeper.folder.claim(&Record{Version: recordVersion, Cluster: "ours"}))
 	must.Do(t, claimed{store, keeper}.Put("pack", []byte("rows")))
 
 	for when, store := range []archive.Store{unmounting{store, dir}, store} {

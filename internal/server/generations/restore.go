@@ -7,6 +7,10 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
@@ -18,116 +22,151 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// Source is what an archive offers a new generation.
-type Source struct {
-	config.Predecessor
-	Origin   *Origin
-	location string
-	// Services may lack those that were added later, and addresses that had secrets.
-	Services []config.ServiceDescription
+// Restore says what to restore.
+type Restore struct {
+	Location string
+	// TrustFile, if set, has the only keys that are believed, besides those that they lead to.
+	TrustFile string
+	// Older lets it pass over restore points that are not whole, and generations that have none.
+	Older bool
 }
 
-// errNotRestorable says that a generation was lost before it had archived all that it began with.
-var errNotRestorable = errors.New("it had not finished its first copy")
+// Source is what an archive offers a new generation. All of its batches have been read.
+type Source struct {
+	// Point has the number 0 if it was pieced together from an archive without restore points.
+	*archive.Point
+	// Gaps says which rows it is known to lack.
+	Gaps *apiv1.Restored
+	// Missing has the objects that the point names and the store lacks. No group needs them to start.
+	Missing []string
+	// Pinned says that its keys were checked against a trust file, and PassedOver that the archive has a newer part.
+	Pinned, PassedOver bool
 
-// FindSource reads what the newest generation that can be restored has left. It changes nothing.
-func FindSource(ctx context.Context, location string) (*Source, error) {
-	setting, err := config.NewArchive(location, 0)
+	location       string
+	nextGeneration uint32
+}
+
+// groupsAtOnce is how many groups' batches are checked at a time.
+const groupsAtOnce = 4
+
+const olderAdvice = "add --older-point to restore what is whole, and lose the history after it"
+
+// FindSource reads and checks the newest restore point of an archive. It changes nothing.
+func FindSource(ctx context.Context, r Restore) (*Source, error) {
+	setting, err := config.NewArchive(r.Location, 0)
 	if err != nil {
 		return nil, err
+	}
+	var pinned *certificate.Trust
+	if r.TrustFile != "" {
+		if pinned, err = certificate.ReadTrust(r.TrustFile); err != nil {
+			return nil, err
+		}
 	}
 	store, err := objectstore.Open(ctx, setting.Location)
 	if err != nil {
 		return nil, err
 	}
+	source, err := findSource(store, pinned, r.Older)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was restored or changed: %w", err)
+	}
+	source.location = setting.Location
+	return source, nil
+}
+
+func findSource(store archive.Store, pinned *certificate.Trust, older bool) (*Source, error) {
 	newest, err := newestGeneration(store)
 	if err != nil {
 		return nil, err
 	}
 	for f := (folder{store, newest}); ; {
 		record, err := f.record()
-		var source *Source
-		if err == nil {
-			source, err = f.source(record)
+		if err != nil {
+			return nil, err
 		}
-		if errors.Is(err, errNotRestorable) && record.From != nil && record.From.Generation < f.generation {
+		source, err := f.source(record, pinned, older)
+		_, notWhole := errors.AsType[*archive.NotWholeError](err)
+		empty := errors.Is(err, archive.ErrNoPoint)
+		hasEarlier := record.From != nil && record.From.Generation < f.generation
+		switch {
+		case err == nil:
+			source.nextGeneration, source.PassedOver = newest+1, source.PassedOver || f.generation != newest
+			return source, nil
+		case older && hasEarlier && (empty || notWhole):
 			f.generation = record.From.Generation
 			continue
+		case empty && hasEarlier:
+			err = fmt.Errorf("the cluster %.40q took the archive over at %s, and %w yet; use that cluster or, if it "+
+				"is lost too, %s", record.Cluster, time.UnixMilli(record.From.RestoredMs).UTC().Format(time.RFC3339),
+				err, olderAdvice)
+		case notWhole && !older:
+			err = fmt.Errorf("%w; put a good copy back, or %s", err, olderAdvice)
+		case notWhole:
+			err = fmt.Errorf("%w, and no older one is; put a good copy back", err)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("generation %d of the archive cannot be restored: %w", f.generation, err)
-		}
-		source.NextGeneration, source.location = newest+1, setting.Location
-		return source, nil
+		return nil, fmt.Errorf("generation %d of the archive: %w", f.generation, err)
 	}
 }
 
-func (f folder) source(record *Record) (*Source, error) {
-	m, err := f.clusterMap()
-	if err != nil {
-		return nil, err
-	}
-	s := &Source{Predecessor: config.Predecessor{Map: m}}
-	if s.Trust, err = f.trust(); err != nil {
-		return nil, err
-	}
-	if err := f.readJSON(servicesFile, &s.Services); err != nil {
-		return nil, err
-	}
-	now := time.Now().UnixMilli()
-	s.Origin = &Origin{
-		Generation: f.generation, Cluster: record.Cluster, RestoredMs: now, Batches: map[string][2]uint64{},
-	}
-	for _, g := range m.Groups {
-		if g.Kind == topology.KindControl {
-			continue
-		}
-		last, err := f.lastBatch(g, record, s.Trust)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", g.Name, err)
-		}
-		s.Origin.Batches[g.Name] = [2]uint64{last.GetRestoreFrom(), last.GetNumber()}
-		if last != nil && (s.Origin.KnownUntilMs == 0 || last.KnownUntilMs < s.Origin.KnownUntilMs) {
-			s.Origin.KnownUntilMs = last.KnownUntilMs
-		}
-	}
-	return s, nil
+func (f folder) points() archive.Points {
+	return archive.Points{Store: f.store, Generation: f.generation}
 }
 
-// lastBatch returns nil for a partition that was added in the last moments.
-func (f folder) lastBatch(g *topology.Group, record *Record, trust *certificate.Trust) (*pb.BatchInfo, error) {
-	number, err := f.group(g.Name).NewestBatch()
+func (f folder) source(record *Record, pinned *certificate.Trust, older bool) (*Source, error) {
+	newest, err := f.points().Newest()
 	if err != nil {
 		return nil, err
 	}
-	if number == 0 {
-		if g.Kind == topology.KindAuthority || record.From.restores(g) {
-			return nil, errNotRestorable
-		}
-		return nil, nil
+	if newest != 0 && pinned != nil && pinned.Of(record.Cluster) == nil {
+		return nil, errOtherTrust(record)
 	}
-	batch, err := f.group(g.Name).OpenSigned(number, trust, archive.SignerOf(g))
+	s := &Source{Pinned: pinned != nil}
+	var items *inventory
+	check := func(p *archive.Point) (err error) {
+		items, err = readBatches(p)
+		return err
+	}
+	if newest == 0 {
+		err = f.pieceTogether(s, record, pinned, older, check)
+	} else if s.Point, err = f.points().Find(pinned, older, check); err == nil {
+		s.Gaps, s.PassedOver = s.Restored(), s.Number < newest
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; put a good copy back, or move it away to restore without it", err)
+		return nil, err
 	}
-	if batch.Info.RestoreFrom == 0 {
-		return nil, errNotRestorable
-	}
-	return batch.Info, nil
+	s.Missing, err = items.missing(s.Point)
+	return s, err
 }
 
-func (o *Origin) restores(g *topology.Group) bool {
-	if o == nil {
-		return false
+func errOtherTrust(record *Record) error {
+	return fmt.Errorf("it is the cluster %.40q, for which the trust file has no keys; "+
+		"use the trust.json of the newest generation", record.Cluster)
+}
+
+// readBatches reads all that the next generation's groups will, and returns what those batches name in packs.
+func readBatches(p *archive.Point) (*inventory, error) {
+	items := newInventory()
+	var reads errgroup.Group
+	reads.SetLimit(groupsAtOnce)
+	for _, g := range p.Layout.Groups {
+		if past := p.Past(g.ID, 0); past != nil {
+			reads.Go(func() error { return past.Check(func(n archive.Note) error { return items.take(g, n) }) })
+		}
 	}
-	_, listed := o.Batches[g.Name]
-	return listed
+	return items, reads.Wait()
 }
 
 // Seeds returns the function that fills a group's first store from the generation before. It is nil in the first.
 func Seeds(ctx context.Context, c *config.Node) (func(*topology.Group, store.DB) error, error) {
 	if c.Keys.Trust == nil || c.Keys.Trust.Earlier == nil || c.Archive == nil {
 		return nil, nil
+	}
+	if c.Keys.Origin == nil {
+		if c.Map.Proto.Version > 1 {
+			return nil, nil // It is a new service's node.
+		}
+		return nil, errors.New("an earlier release began this restore; bootstrap with that one, or restore again")
 	}
 	objects, err := objectstore.Open(ctx, c.Archive.Location)
 	if err != nil {
@@ -137,33 +176,27 @@ func Seeds(ctx context.Context, c *config.Node) (func(*topology.Group, store.DB)
 	if err != nil {
 		return nil, fmt.Errorf("a restored cluster begins from its archive, which cannot be read: %w", err)
 	}
-	from := record.From
-	if record.Cluster != c.Map.Proto.ClusterId || from == nil {
+	if record.Cluster != c.Map.Proto.ClusterId {
 		return nil, errTaken(record)
 	}
-	pastOf := func(g *topology.Group) *archive.Past {
-		return &archive.Past{
-			Folder: folder{objects, from.Generation}.group(g.Name),
-			First:  from.Batches[g.Name][0], Last: from.Batches[g.Name][1], RestoredMs: from.RestoredMs,
-			Loss:  &pb.Loss{Cluster: from.Cluster, Generation: from.Generation, KnownUntilMs: from.KnownUntilMs},
-			Trust: c.Keys.Trust.Earlier, Signer: archive.SignerOf(g),
-		}
+	origin := &pb.Origin{}
+	if err := proto.Unmarshal(c.Keys.Origin, origin); err != nil {
+		return nil, fmt.Errorf("the origin in keys.json is malformed: %w", err)
+	}
+	point := &archive.Point{RestorePoint: origin.Point, Keys: c.Keys.Trust.Earlier, Store: objects}
+	if point.Layout, err = topology.New(origin.Point.GetMap()); err != nil {
+		return nil, err
 	}
 	return func(g *topology.Group, db store.DB) error {
-		if !from.restores(g) {
+		switch past := point.Past(g.ID, origin.RestoredMs); {
+		case past == nil:
 			return nil
-		}
-		past := pastOf(g)
-		if g.Kind == topology.KindSink {
+		case g.Kind == topology.KindSink:
 			return sink.Restore(db, past, c.Map.Proto.Generation)
+		default:
+			_, keyID := c.Keys.Signers(certificate.Authority)
+			return authority.Restore(db, c.Map, g, past, keyID)
 		}
-		for _, shard := range c.Map.Shards {
-			if shard.Name != g.Name {
-				past.Peers = append(past.Peers, *pastOf(shard))
-			}
-		}
-		_, keyID := c.Keys.Signers(certificate.Authority)
-		return authority.Restore(db, c.Map, g, past, keyID)
 	}, nil
 }
 
@@ -176,8 +209,18 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 	if source == nil {
 		plan, err = config.Generate(d)
 	} else {
-		from, d.Archive = source.Origin, cmp.Or(d.Archive, &config.Archive{Location: source.location})
-		plan, err = config.Succeed(d, source.Predecessor)
+		d.Archive = cmp.Or(d.Archive, &config.Archive{Location: source.location})
+		from = &Origin{
+			Generation: source.Map.Generation, Cluster: source.Map.ClusterId, Point: source.Number,
+			KnownUntilMs: source.KnownUntilMs(), RestoredMs: time.Now().UnixMilli(),
+		}
+		plan, err = config.Succeed(d, config.Predecessor{
+			Map: source.Layout, Trust: source.Keys, NextGeneration: source.nextGeneration, Gaps: source.Gaps,
+			Origin: store.Encode(&pb.Origin{
+				Point:      &pb.RestorePoint{TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions},
+				RestoredMs: from.RestoredMs,
+			}),
+		})
 	}
 	claim := func() error {
 		if d.Archive == nil {

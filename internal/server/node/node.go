@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -144,7 +145,7 @@ func (n *node) startHost(services Services) (err error) {
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
 		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: n.files.tables},
 		Open: map[string]replica.Open{
-			topology.KindControl: control.Open(c.State),
+			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
 			topology.KindAuthority: authority.Open(
 				authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
 			topology.KindSink: sink.Open(sink.Config{
@@ -238,7 +239,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
 		n.admin.Run,
 		func(ctx context.Context) { n.disk.run(ctx, n.config.DataDir) },
-		func(ctx context.Context) { n.keeper.Run(ctx, n.cache.Map) },
+		n.keeper.Run,
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(n.apiServers(ports)...)()

@@ -166,7 +166,10 @@ type BatchInfo struct {
 	RowsBytes   uint64 `protobuf:"varint,5,opt,name=rows_bytes,json=rowsBytes,proto3" json:"rows_bytes,omitempty"`
 	// The batches up to this one have all that the group did before this time. A certificate that is not yet
 	// in a pack keeps it earlier than time_ms.
-	KnownUntilMs  int64 `protobuf:"varint,6,opt,name=known_until_ms,json=knownUntilMs,proto3" json:"known_until_ms,omitempty"`
+	KnownUntilMs int64 `protobuf:"varint,6,opt,name=known_until_ms,json=knownUntilMs,proto3" json:"known_until_ms,omitempty"`
+	// Since version 4. What was in the batches before this one is all in later ones, or in packs. 0 means that
+	// a full sweep has yet to see to that. A batch that has it ends between two entries.
+	WholeFrom     uint64 `protobuf:"varint,7,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +242,13 @@ func (x *BatchInfo) GetRowsBytes() uint64 {
 func (x *BatchInfo) GetKnownUntilMs() int64 {
 	if x != nil {
 		return x.KnownUntilMs
+	}
+	return 0
+}
+
+func (x *BatchInfo) GetWholeFrom() uint64 {
+	if x != nil {
+		return x.WholeFrom
 	}
 	return 0
 }
@@ -408,8 +418,14 @@ type StreamState struct {
 	Taken []uint64 `protobuf:"varint,9,rep,packed,name=taken,proto3" json:"taken,omitempty"`
 	Added []uint64 `protobuf:"varint,10,rep,packed,name=added,proto3" json:"added,omitempty"`
 	// The queue of owed roots has some from before the stream began, up to this place. None is older than the time.
-	OldDebts      uint64 `protobuf:"varint,11,opt,name=old_debts,json=oldDebts,proto3" json:"old_debts,omitempty"`
-	OldDebtsMs    int64  `protobuf:"varint,12,opt,name=old_debts_ms,json=oldDebtsMs,proto3" json:"old_debts_ms,omitempty"`
+	OldDebts   uint64 `protobuf:"varint,11,opt,name=old_debts,json=oldDebts,proto3" json:"old_debts,omitempty"`
+	OldDebtsMs int64  `protobuf:"varint,12,opt,name=old_debts_ms,json=oldDebtsMs,proto3" json:"old_debts_ms,omitempty"`
+	// As in BatchInfo.
+	WholeFrom uint64 `protobuf:"varint,13,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	// The store has lost something from before the end of this batch.
+	LackedThrough uint64 `protobuf:"varint,14,opt,name=lacked_through,json=lackedThrough,proto3" json:"lacked_through,omitempty"`
+	// The size at which a batch is full, if it is not the default.
+	BatchBytes    uint64 `protobuf:"varint,15,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +544,27 @@ func (x *StreamState) GetOldDebtsMs() int64 {
 	return 0
 }
 
+func (x *StreamState) GetWholeFrom() uint64 {
+	if x != nil {
+		return x.WholeFrom
+	}
+	return 0
+}
+
+func (x *StreamState) GetLackedThrough() uint64 {
+	if x != nil {
+		return x.LackedThrough
+	}
+	return 0
+}
+
+func (x *StreamState) GetBatchBytes() uint64 {
+	if x != nil {
+		return x.BatchBytes
+	}
+	return 0
+}
+
 // An entry of a shard's or a partition's log. Any field may be unset.
 type ArchiveEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +588,18 @@ type ArchiveEntry struct {
 	AuditBlock       *Location `protobuf:"bytes,11,opt,name=audit_block,json=auditBlock,proto3" json:"audit_block,omitempty"`
 	AuditBlockNumber uint64    `protobuf:"varint,12,opt,name=audit_block_number,json=auditBlockNumber,proto3" json:"audit_block_number,omitempty"`
 	// Encoded ArchivedEpochs without their details, whose records a shard needs again.
-	Recalled      [][]byte `protobuf:"bytes,13,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	Recalled [][]byte `protobuf:"bytes,13,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	// The rest is from version 4.
+	// The store has lost something, so a full sweep is due. It goes with seal.
+	Lacks bool `protobuf:"varint,14,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// Roots that a full sweep has found, which are to be copied to packs again.
+	Again [][]byte `protobuf:"bytes,15,rep,name=again,proto3" json:"again,omitempty"`
+	// Those of them whose rows so far are now in packs, and stay in the ledger.
+	Copies []*CopiedRows `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The sweep that ends leaves no need for the batches before it.
+	Whole bool `protobuf:"varint,17,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Goes with start. See StreamState.
+	BatchBytes    uint64 `protobuf:"varint,18,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +725,93 @@ func (x *ArchiveEntry) GetRecalled() [][]byte {
 	return nil
 }
 
+func (x *ArchiveEntry) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
+}
+
+func (x *ArchiveEntry) GetAgain() [][]byte {
+	if x != nil {
+		return x.Again
+	}
+	return nil
+}
+
+func (x *ArchiveEntry) GetCopies() []*CopiedRows {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *ArchiveEntry) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *ArchiveEntry) GetBatchBytes() uint64 {
+	if x != nil {
+		return x.BatchBytes
+	}
+	return 0
+}
+
+type CopiedRows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Rows          *ArchivedRows          `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopiedRows) Reset() {
+	*x = CopiedRows{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopiedRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopiedRows) ProtoMessage() {}
+
+func (x *CopiedRows) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopiedRows.ProtoReflect.Descriptor instead.
+func (*CopiedRows) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CopiedRows) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *CopiedRows) GetRows() *ArchivedRows {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type ArchivedRoot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -693,7 +828,7 @@ type ArchivedRoot struct {
 
 func (x *ArchivedRoot) Reset() {
 	*x = ArchivedRoot{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +840,7 @@ func (x *ArchivedRoot) String() string {
 func (*ArchivedRoot) ProtoMessage() {}
 
 func (x *ArchivedRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +853,7 @@ func (x *ArchivedRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRoot.ProtoReflect.Descriptor instead.
 func (*ArchivedRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArchivedRoot) GetRoot() []byte {
@@ -775,7 +910,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +922,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +935,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extent) GetIndex() *Location {
@@ -830,7 +965,7 @@ type ExtentIndex struct {
 
 func (x *ExtentIndex) Reset() {
 	*x = ExtentIndex{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +977,7 @@ func (x *ExtentIndex) String() string {
 func (*ExtentIndex) ProtoMessage() {}
 
 func (x *ExtentIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +990,7 @@ func (x *ExtentIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentIndex.ProtoReflect.Descriptor instead.
 func (*ExtentIndex) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtentIndex) GetRows() []byte {
@@ -885,16 +1020,19 @@ type ArchivedRows struct {
 	// They have been packed into these, which are none if it has no rows.
 	Packed  bool      `protobuf:"varint,1,opt,name=packed,proto3" json:"packed,omitempty"`
 	Extents []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
-	// Otherwise they are in these batches of the stream. The last is 0 while more may come.
-	FirstBatch    uint64 `protobuf:"varint,3,opt,name=first_batch,json=firstBatch,proto3" json:"first_batch,omitempty"`
-	LastBatch     uint64 `protobuf:"varint,4,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
+	// Otherwise the extents have the first rows, if a full sweep has copied those, and the rest are in these batches
+	// of the stream. The last is 0 while more may come.
+	FirstBatch uint64 `protobuf:"varint,3,opt,name=first_batch,json=firstBatch,proto3" json:"first_batch,omitempty"`
+	LastBatch  uint64 `protobuf:"varint,4,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
+	// Set by a restore: the partition had fenced the root and closed its permits, so it never had later rows.
+	Drained       bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedRows) Reset() {
 	*x = ArchivedRows{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1044,7 @@ func (x *ArchivedRows) String() string {
 func (*ArchivedRows) ProtoMessage() {}
 
 func (x *ArchivedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1057,7 @@ func (x *ArchivedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRows.ProtoReflect.Descriptor instead.
 func (*ArchivedRows) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchivedRows) GetPacked() bool {
@@ -950,6 +1088,13 @@ func (x *ArchivedRows) GetLastBatch() uint64 {
 	return 0
 }
 
+func (x *ArchivedRows) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 // Says that an epoch had not ended, as far as the archive knows, when its cluster was lost.
 type Loss struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1108,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1120,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1133,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loss) GetCluster() string {
@@ -1024,7 +1169,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04pack\x18\x02 \x01(\x06R\x04pack\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\xc5\x01\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"\xe4\x01\n" +
 	"\tBatchInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -1033,7 +1178,9 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"notesBytes\x12\x1d\n" +
 	"\n" +
 	"rows_bytes\x18\x05 \x01(\x04R\trowsBytes\x12$\n" +
-	"\x0eknown_until_ms\x18\x06 \x01(\x03R\fknownUntilMs\"Z\n" +
+	"\x0eknown_until_ms\x18\x06 \x01(\x03R\fknownUntilMs\x12\x1d\n" +
+	"\n" +
+	"whole_from\x18\a \x01(\x04R\twholeFrom\"Z\n" +
 	"\vSignedBatch\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
@@ -1047,7 +1194,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\v2 .rootfence.internal.v1.BatchInfoR\x04info\x12!\n" +
 	"\fnotes_sha256\x18\x05 \x01(\fR\vnotesSha256\x12\x1f\n" +
 	"\vrows_sha256\x18\x06 \x01(\fR\n" +
-	"rowsSha256\"\xf3\x02\n" +
+	"rowsSha256\"\xda\x03\n" +
 	"\vStreamState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1065,7 +1212,12 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	" \x03(\x04R\x05added\x12\x1b\n" +
 	"\told_debts\x18\v \x01(\x04R\boldDebts\x12 \n" +
 	"\fold_debts_ms\x18\f \x01(\x03R\n" +
-	"oldDebtsMs\"\xaf\x03\n" +
+	"oldDebtsMs\x12\x1d\n" +
+	"\n" +
+	"whole_from\x18\r \x01(\x04R\twholeFrom\x12%\n" +
+	"\x0elacked_through\x18\x0e \x01(\x04R\rlackedThrough\x12\x1f\n" +
+	"\vbatch_bytes\x18\x0f \x01(\x04R\n" +
+	"batchBytes\"\xcd\x04\n" +
 	"\fArchiveEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +
@@ -1082,7 +1234,17 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\vaudit_block\x18\v \x01(\v2\x1f.rootfence.internal.v1.LocationR\n" +
 	"auditBlock\x12,\n" +
 	"\x12audit_block_number\x18\f \x01(\x04R\x10auditBlockNumber\x12\x1a\n" +
-	"\brecalled\x18\r \x03(\fR\brecalled\"\xe3\x01\n" +
+	"\brecalled\x18\r \x03(\fR\brecalled\x12\x14\n" +
+	"\x05lacks\x18\x0e \x01(\bR\x05lacks\x12\x14\n" +
+	"\x05again\x18\x0f \x03(\fR\x05again\x129\n" +
+	"\x06copies\x18\x10 \x03(\v2!.rootfence.internal.v1.CopiedRowsR\x06copies\x12\x14\n" +
+	"\x05whole\x18\x11 \x01(\bR\x05whole\x12\x1f\n" +
+	"\vbatch_bytes\x18\x12 \x01(\x04R\n" +
+	"batchBytes\"Y\n" +
+	"\n" +
+	"CopiedRows\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
+	"\x04rows\x18\x02 \x01(\v2#.rootfence.internal.v1.ArchivedRowsR\x04rows\"\xe3\x01\n" +
 	"\fArchivedRoot\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
 	"\aextents\x18\x02 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12\x1d\n" +
@@ -1097,14 +1259,15 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\vExtentIndex\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12!\n" +
 	"\fbucket_bytes\x18\x02 \x03(\rR\vbucketBytes\x12%\n" +
-	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\x9f\x01\n" +
+	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\xb9\x01\n" +
 	"\fArchivedRows\x12\x16\n" +
 	"\x06packed\x18\x01 \x01(\bR\x06packed\x127\n" +
 	"\aextents\x18\x02 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12\x1f\n" +
 	"\vfirst_batch\x18\x03 \x01(\x04R\n" +
 	"firstBatch\x12\x1d\n" +
 	"\n" +
-	"last_batch\x18\x04 \x01(\x04R\tlastBatch\"f\n" +
+	"last_batch\x18\x04 \x01(\x04R\tlastBatch\x12\x18\n" +
+	"\adrained\x18\x05 \x01(\bR\adrained\"f\n" +
 	"\x04Loss\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -1129,7 +1292,7 @@ func file_rootfence_internal_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rootfence_internal_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rootfence_internal_v1_archive_proto_goTypes = []any{
 	(Residence)(0),       // 0: rootfence.internal.v1.Residence
 	(*Location)(nil),     // 1: rootfence.internal.v1.Location
@@ -1138,25 +1301,28 @@ var file_rootfence_internal_v1_archive_proto_goTypes = []any{
 	(*BatchHeader)(nil),  // 4: rootfence.internal.v1.BatchHeader
 	(*StreamState)(nil),  // 5: rootfence.internal.v1.StreamState
 	(*ArchiveEntry)(nil), // 6: rootfence.internal.v1.ArchiveEntry
-	(*ArchivedRoot)(nil), // 7: rootfence.internal.v1.ArchivedRoot
-	(*Extent)(nil),       // 8: rootfence.internal.v1.Extent
-	(*ExtentIndex)(nil),  // 9: rootfence.internal.v1.ExtentIndex
-	(*ArchivedRows)(nil), // 10: rootfence.internal.v1.ArchivedRows
-	(*Loss)(nil),         // 11: rootfence.internal.v1.Loss
+	(*CopiedRows)(nil),   // 7: rootfence.internal.v1.CopiedRows
+	(*ArchivedRoot)(nil), // 8: rootfence.internal.v1.ArchivedRoot
+	(*Extent)(nil),       // 9: rootfence.internal.v1.Extent
+	(*ExtentIndex)(nil),  // 10: rootfence.internal.v1.ExtentIndex
+	(*ArchivedRows)(nil), // 11: rootfence.internal.v1.ArchivedRows
+	(*Loss)(nil),         // 12: rootfence.internal.v1.Loss
 }
 var file_rootfence_internal_v1_archive_proto_depIdxs = []int32{
-	2, // 0: rootfence.internal.v1.BatchHeader.info:type_name -> rootfence.internal.v1.BatchInfo
-	7, // 1: rootfence.internal.v1.ArchiveEntry.roots:type_name -> rootfence.internal.v1.ArchivedRoot
-	1, // 2: rootfence.internal.v1.ArchiveEntry.audit_block:type_name -> rootfence.internal.v1.Location
-	8, // 3: rootfence.internal.v1.ArchivedRoot.extents:type_name -> rootfence.internal.v1.Extent
-	1, // 4: rootfence.internal.v1.ArchivedRoot.epoch:type_name -> rootfence.internal.v1.Location
-	1, // 5: rootfence.internal.v1.Extent.index:type_name -> rootfence.internal.v1.Location
-	8, // 6: rootfence.internal.v1.ArchivedRows.extents:type_name -> rootfence.internal.v1.Extent
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: rootfence.internal.v1.BatchHeader.info:type_name -> rootfence.internal.v1.BatchInfo
+	8,  // 1: rootfence.internal.v1.ArchiveEntry.roots:type_name -> rootfence.internal.v1.ArchivedRoot
+	1,  // 2: rootfence.internal.v1.ArchiveEntry.audit_block:type_name -> rootfence.internal.v1.Location
+	7,  // 3: rootfence.internal.v1.ArchiveEntry.copies:type_name -> rootfence.internal.v1.CopiedRows
+	11, // 4: rootfence.internal.v1.CopiedRows.rows:type_name -> rootfence.internal.v1.ArchivedRows
+	9,  // 5: rootfence.internal.v1.ArchivedRoot.extents:type_name -> rootfence.internal.v1.Extent
+	1,  // 6: rootfence.internal.v1.ArchivedRoot.epoch:type_name -> rootfence.internal.v1.Location
+	1,  // 7: rootfence.internal.v1.Extent.index:type_name -> rootfence.internal.v1.Location
+	9,  // 8: rootfence.internal.v1.ArchivedRows.extents:type_name -> rootfence.internal.v1.Extent
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_archive_proto_init() }
@@ -1170,7 +1336,7 @@ func file_rootfence_internal_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_archive_proto_rawDesc), len(file_rootfence_internal_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -499,6 +499,8 @@ func (*GetGauges) Descriptor() ([]byte, []int) {
 
 type Gauges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the control group, which has nothing else.
+	RestorePoint *apiv1.RestorePointHealth `protobuf:"bytes,200,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
 	// Of a partition.
 	ViewCurrent    bool   `protobuf:"varint,1,opt,name=view_current,json=viewCurrent,proto3" json:"view_current,omitempty"`
 	ViewAgeMs      uint64 `protobuf:"varint,2,opt,name=view_age_ms,json=viewAgeMs,proto3" json:"view_age_ms,omitempty"`
@@ -548,6 +550,13 @@ func (x *Gauges) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Gauges.ProtoReflect.Descriptor instead.
 func (*Gauges) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Gauges) GetRestorePoint() *apiv1.RestorePointHealth {
+	if x != nil {
+		return x.RestorePoint
+	}
+	return nil
 }
 
 func (x *Gauges) GetViewCurrent() bool {
@@ -685,8 +694,9 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\v\n" +
-	"\tGetGauges\"\xaa\x05\n" +
-	"\x06Gauges\x12!\n" +
+	"\tGetGauges\"\xf2\x05\n" +
+	"\x06Gauges\x12F\n" +
+	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x12!\n" +
 	"\fview_current\x18\x01 \x01(\bR\vviewCurrent\x12\x1e\n" +
 	"\vview_age_ms\x18\x02 \x01(\x04R\tviewAgeMs\x12!\n" +
 	"\fopen_permits\x18\x03 \x01(\x04R\vopenPermits\x12'\n" +
@@ -721,28 +731,30 @@ func file_rootfence_internal_v1_partition_proto_rawDescGZIP() []byte {
 
 var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rootfence_internal_v1_partition_proto_goTypes = []any{
-	(*Ops)(nil),                 // 0: rootfence.internal.v1.Ops
-	(*Results)(nil),             // 1: rootfence.internal.v1.Results
-	(*ListAcceptances)(nil),     // 2: rootfence.internal.v1.ListAcceptances
-	(*AcceptancePage)(nil),      // 3: rootfence.internal.v1.AcceptancePage
-	(*ListPermits)(nil),         // 4: rootfence.internal.v1.ListPermits
-	(*AwaitFence)(nil),          // 5: rootfence.internal.v1.AwaitFence
-	(*PermitPage)(nil),          // 6: rootfence.internal.v1.PermitPage
-	(*GetGauges)(nil),           // 7: rootfence.internal.v1.GetGauges
-	(*Gauges)(nil),              // 8: rootfence.internal.v1.Gauges
-	nil,                         // 9: rootfence.internal.v1.Gauges.UndeliveredEntry
-	(*commonv1.Permit)(nil),     // 10: rootfence.v1.Permit
-	(*apiv1.ArchiveHealth)(nil), // 11: rootfence.v1.ArchiveHealth
+	(*Ops)(nil),                      // 0: rootfence.internal.v1.Ops
+	(*Results)(nil),                  // 1: rootfence.internal.v1.Results
+	(*ListAcceptances)(nil),          // 2: rootfence.internal.v1.ListAcceptances
+	(*AcceptancePage)(nil),           // 3: rootfence.internal.v1.AcceptancePage
+	(*ListPermits)(nil),              // 4: rootfence.internal.v1.ListPermits
+	(*AwaitFence)(nil),               // 5: rootfence.internal.v1.AwaitFence
+	(*PermitPage)(nil),               // 6: rootfence.internal.v1.PermitPage
+	(*GetGauges)(nil),                // 7: rootfence.internal.v1.GetGauges
+	(*Gauges)(nil),                   // 8: rootfence.internal.v1.Gauges
+	nil,                              // 9: rootfence.internal.v1.Gauges.UndeliveredEntry
+	(*commonv1.Permit)(nil),          // 10: rootfence.v1.Permit
+	(*apiv1.RestorePointHealth)(nil), // 11: rootfence.v1.RestorePointHealth
+	(*apiv1.ArchiveHealth)(nil),      // 12: rootfence.v1.ArchiveHealth
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
 	10, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
-	9,  // 1: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
-	11, // 2: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	11, // 1: rootfence.internal.v1.Gauges.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	9,  // 2: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
+	12, // 3: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_partition_proto_init() }

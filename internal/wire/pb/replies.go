@@ -82,6 +82,11 @@ func (*Subscribe) ReplyType() *Empty      { return nil }
 func (*ReadEvents) ReplyType() *EventPage { return nil }
 func (*EventsSent) ReplyType() *Empty     { return nil }
 
+// Requests about the archive, to a shard or a partition.
+
+func (*GetPosition) ReplyType() *Position  { return nil }
+func (*FindRows) ReplyType() *ArchivedRows { return nil }
+
 // Requests to any group.
 
 func (*GetGauges) ReplyType() *Gauges    { return nil }

@@ -91,28 +91,28 @@ func declarationFlag(declaration string) string {
 	if declaration == "finished-within" {
 		return "--finished-within DURATION"
 	}
-	return shellQuote("--" + declaration)
+	return ShellQuote("--" + declaration)
 }
 
 // CommandLine spells a command for the same cluster. The operand may be users' text, or empty. No key is repeated.
 func CommandLine(cluster, command, operand string) string {
 	line := "rootfence " + command
 	if cluster != "" {
-		line += " --cluster " + shellQuote(cluster)
+		line += " --cluster " + ShellQuote(cluster)
 	}
 	if strings.HasPrefix(operand, "-") {
 		line += " --"
 	}
 	if operand != "" {
-		line += " " + shellQuote(operand)
+		line += " " + ShellQuote(operand)
 	}
 	return line
 }
 
 var plainWord = regexp.MustCompile(`^[\w./:-][\w./:=-]*$`)
 
-// shellQuote makes text one word of a POSIX shell's command, in characters that a terminal shows as they are.
-func shellQuote(text string) string {
+// ShellQuote makes text one word of a POSIX shell's command, in characters that a terminal shows as they are.
+func ShellQuote(text string) string {
 	switch {
 	case plainWord.MatchString(text):
 		return text

@@ -51,14 +51,16 @@ var archiveMutants = []mutant{
 	}},
 	{"SUSPICION_STAYS", []edit{{"internal/replica/runs.go", " || e.health&healthSuspect == 0", ""}}},
 	{"SHIP_OVER_OTHER_HISTORY", []edit{
-		{archive + "batch.go", "case there.Info.TimeMs != s.info.TimeMs &&", "case false &&"},
+		{archive + "batch.go", "err == nil && there.Info.TimeMs != s.info.TimeMs", "false"},
 	}},
-	{"DAMAGE_STOPS_A_NODE", []edit{{archive + "batch.go", " && there.Verify(config.Trust, owner) == nil:", ":"}}},
+	{"DAMAGE_STOPS_A_NODE", []edit{
+		{archive + "batch.go", "err == nil && there.Info.TimeMs !=", "there != nil && there.Info.TimeMs !="},
+	}},
 	{"SWEEP_SKIPS_UNSAVED", []edit{
-		{archive + "sweep.go", "entry.SweptFrom = next.from", "entry.SweptFrom = w.host.Stream.Open()"},
+		{archive + "sweep.go", "SweptFrom: w.sweeper.from,", "SweptFrom: s.Open(),"},
 	}},
 	{"KNOWN_UNTIL_THE_SEAL", []edit{
-		{archive + "stream.go", "KnownUntilMs: s.knownUntilMs()", "KnownUntilMs: s.state.TimeMs"},
+		{archive + "stream.go", "KnownUntilMs: s.knownAt(s.state.TimeMs)", "KnownUntilMs: s.state.TimeMs"},
 	}},
 	{"SNAPSHOT_HOLDS_NOTHING", []edit{
 		{"internal/replica/checkpoint.go", "room = max(room, minSnapshotHold)", ""},

@@ -39,7 +39,10 @@ function summary(envelope, predicate, name) {
   const [verdict = "", meaning] = VERDICTS[predicate.verdict];
   const rebound = predicate.carriers.filter((carrier) => carrier.bucket === "rebound" && !hasStopped(carrier)).length;
   const { amendments = [], revision } = predicate;
-  const totals = ` ${count(predicate.carriers.length, "carrier")}, ${count(predicate.counts.effects, "known effect")} before the cut.`;
+  const effects = predicate.incomplete
+    ? "whose effects it does not count, since its cluster was lost"
+    : `${count(predicate.counts.effects, "known effect")} before the cut`;
+  const totals = ` ${count(predicate.carriers.length, "carrier")}, ${effects}.`;
   const howToVerify = el(
     "p",
     {},

@@ -35,6 +35,7 @@
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
  *   carriers: Carrier[], observed?: string[],
+ *   incomplete?: object,
  *   counts: {effects: number}, grounds?: Ground[], revision?: number, amendments?: Amendment[]}} Predicate
  * @typedef {{service: string, carrier: string, outcome: string, amendedBy: string, note: string,
  *   amendedAt: string}} Amendment

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+func addRestoreFlags(command *cobra.Command, from, trustFile *string, older *bool) {
+	flags := command.Flags()
+	flags.StringVar(from, "restore-from", "",
+		"take the place of a lost cluster, whose archive is at this `DIR` or s3:// URL")
+	flags.StringVar(trustFile, "trust", "",
+		"the lost cluster's trust.json `FILE`: believe only its keys, and those that they lead to")
+	flags.BoolVar(older, "older-point", false, "if the newest restore point is not whole, restore an older one")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		switch {
+		case *from == "" && (flags.Changed("trust") || *older):
+			return errors.New("--trust and --older-point are for a restore; add --restore-from")
+		case flags.Changed("trust") && *trustFile == "":
+			return errors.New("--trust is empty; give it the lost cluster's trust.json")
+		}
+		return nil
+	}
+}
+
+// shownMissing bounds the lost objects that a restore names.
+const shownMissing = 20
+
+// writeRestored says what an operator must know of a cluster that has taken a lost one's place.
+func writeRestored(w io.Writer, s *generations.Source) {
+	if s == nil {
+		return
+	}
+	say(w, "Restored from the cluster %s, whose history is known until %s.", s.Map.ClusterId, timeText(s.KnownUntilMs()))
+	if s.PassedOver {
+		say(w, "The archive has later history, which is not whole and was left out.")
+	}
+	say(w, "All its roots have ended, and its tokens and API keys work no more. Those that had no certificate")
+	say(w, "are forced, and get an incomplete one: see `rootfence root list --state forced`.")
+	say(w, "A block from after that time may be missing, so check `rootfence blocks` first.")
+	writeGaps(w, s)
+	if !s.Pinned {
+		say(w, "\nWithout --trust, the archive's own keys were believed. Anyone who can write to it can change them,")
+		say(w, "so compare them with the lost cluster's trust.json before you rely on a certificate:")
+		for keys := s.Keys; keys != nil; keys = keys.Earlier {
+			for _, k := range keys.Keys {
+				say(w, "  %s %s SHA-256 %x", keys.Cluster, k.ID, sha256.Sum256(k.PublicKey))
+			}
+		}
+	}
+	say(w, "\nNo setting, declaration, webhook or identity provider was applied, and no service is in observe mode.")
+	if s.Number == 0 {
+		say(w, "This archive has no restore point, so its map is not signed, and it lacks what `service set` changed,")
+		say(w, "the webhooks and the providers. Set those up again.")
+	}
+	if commands := setupCommands(s.RestorePoint); len(commands) > 0 {
+		say(w, "The lost cluster had these. Check each, and run it before you reauthorize a root:")
+		for _, words := range commands {
+			writeCommand(w, words)
+		}
+	}
+	say(w, "")
+}
+
+func writeGaps(w io.Writer, s *generations.Source) {
+	for _, gap := range s.Gaps.Gaps {
+		g := s.Layout.Group(topology.GroupID(gap.Group))
+		if s.Position(g.ID).Last == nil {
+			say(w, "Nothing of %s had reached the archive, so all its rows and state are lost.", g.Name)
+		} else if s.Number != 0 || gap.Stale {
+			say(w, "%s was behind, so its rows and state after %s are lost.", g.Name, timeText(gap.AfterMs))
+		}
+		if gap.BeforeMs != 0 {
+			say(w, "%s lacks the rows from before %s of roots that were live.", g.Name, timeText(gap.BeforeMs))
+		}
+	}
+	if len(s.Missing) > 0 {
+		say(w, "\nThe archive lacks %d objects. Until they are put back, the certificates and exports that need them",
+			len(s.Missing))
+		say(w, "are UNAVAILABLE. `rootfence archive check` names their roots.")
+		writeList(w, s.Missing[:min(len(s.Missing), shownMissing)])
+	}
+}
+
+// writeCommand makes a comment of one that would not do as it is.
+func writeCommand(w io.Writer, words []string) {
+	line := "rootfence"
+	for _, word := range words {
+		line += " " + stopreport.ShellQuote(word)
+	}
+	if strings.Contains(line, secreturl.Hidden) {
+		line = "# " + line + "    # first put back what is " + secreturl.Hidden
+	}
+	say(w, "  %s", line)
+}
+
+// setupCommands returns the commands that would set a cluster up as the restore point's was.
+func setupCommands(p *pb.RestorePoint) (commands [][]string) {
+	add := func(flags []string, words ...string) {
+		if len(flags) > 0 {
+			commands = append(commands, append(words, flags...))
+		}
+	}
+	for _, service := range p.Map.Services {
+		settings := &apiv1.ProxySettings{}
+		for _, setup := range p.Services {
+			if setup.Service == service.Name && setup.Handler == local.HandlerHTTP {
+				proto.Merge(settings, setup.Settings)
+			}
+		}
+		for _, changes := range p.Changes {
+			if changes.Service == service.Name {
+				proto.Merge(settings, changes.Settings)
+			}
+		}
+		// A new upstream inherits no declaration, so those come second.
+		add(flagsOf(settings.ProtoReflect()), "service", "set", service.Name)
+		add(flagsOf(service.Declarations.ProtoReflect()), "service", "declare", service.Name)
+	}
+	for _, webhook := range p.Webhooks {
+		add([]string{webhook.Url}, "webhook", "set", webhook.Name)
+	}
+	for _, provider := range p.Providers {
+		add(flagsOf(provider.ProtoReflect()), "provider", "set", provider.Name)
+	}
+	return commands
+}
+
+// otherFlags has the fields whose flag is not spelled as they are. One without a flag has "".
+var otherFlags = map[protoreflect.Name]string{
+	"name": "", "former": "", "final_statuses": "final-status", "not_processed_statuses": "not-processed-status",
+	"audiences": "audience", "events": "event",
+}
+
+func flagOf(field protoreflect.FieldDescriptor) string {
+	if flag, other := otherFlags[field.Name()]; other {
+		return flag
+	}
+	flag := strings.ReplaceAll(strings.TrimSuffix(string(field.Name()), "_ms"), "_", "-")
+	if field.Parent().Name() == "Jobs" {
+		return "job-" + flag
+	}
+	return flag
+}
+
+// flagsOf spells the fields that are set, so that a new setting is printed without a change here.
+func flagsOf(message protoreflect.Message) (words []string) {
+	fields := message.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		flag, value := "--"+flagOf(field), message.Get(field)
+		switch {
+		case flag == "--" || !message.Has(field):
+		case field.IsList():
+			for j := range value.List().Len() {
+				if item := value.List().Get(j).String(); !slices.Contains(words, flag+"="+item) {
+					words = append(words, flag+"="+item)
+				}
+			}
+		case field.Message() != nil:
+			words = append(words, flagsOf(value.Message())...)
+		case field.Kind() == protoreflect.BoolKind:
+			words = append(words, flag)
+		case strings.HasSuffix(string(field.Name()), "_ms"):
+			words = append(words, flag, fmt.Sprint(time.Duration(value.Uint())*time.Millisecond))
+		default:
+			words = append(words, flag, value.String())
+		}
+	}
+	return words
+}

@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// A leader keeps looking whether the store still has what the group wrote. A store that was moved, or has lost its
+// last seconds, would otherwise keep a hole that no restore gets past.
+
+const (
+	// minAuditPause and periodsPerAudit bound the listings that an audit costs.
+	minAuditPause   = 250 * time.Millisecond
+	periodsPerAudit = 2
+	// A leader remembers its last keptPacks packs, and looks for packsPerAudit at a time.
+	keptPacks     = 4096
+	packsPerAudit = 4
+)
+
+type auditor struct {
+	// passed says that the store had every batch that a restore reads, and that nothing has put that in doubt since.
+	passed bool
+	// failed is the last probe, if that found a loss. It is made again, since one wrong answer must not cost a sweep.
+	failed *probe
+	// lacks is the loss that both found, until the log says so.
+	lacks error
+	turn  uint64
+	// doubts counts the calls of auditAll.
+	doubts int
+	packs  []uint64
+}
+
+func (a *auditor) notePack(pack uint64) {
+	a.packs = append(a.packs[max(len(a.packs)+1-keptPacks, 0):], pack)
+}
+
+// probe is one look at the store. It lists some batches, reads one whole, and looks for some packs.
+type probe struct {
+	first, last, whole uint64
+	packs              []uint64
+}
+
+// auditAll holds the group's position back until all the batches that a restore reads have been looked for.
+func (w *Worker) auditAll() {
+	w.auditor.passed, w.audit.dueAt = false, 0
+	w.auditor.doubts++
+}
+
+// nextProbe takes turns between the batches that a restore reads, and one folder of those that only have rows.
+func (w *Worker) nextProbe() *probe {
+	a, s := &w.auditor, w.host.Stream.state
+	if a.failed != nil {
+		return a.failed
+	}
+	a.turn++
+	p := &probe{first: s.RestoreFrom, last: w.uploaded, whole: s.WholeFrom + a.turn%(w.uploaded-s.WholeFrom+1)}
+	if older := (s.RestoreFrom - s.WholeFrom) >> folderBits; a.passed && a.turn%2 == 0 {
+		p.first = s.WholeFrom + (a.turn/2%(older+1))<<folderBits
+		p.last = min(p.first+1<<folderBits, w.uploaded)
+	}
+	for i := range min(len(a.packs), packsPerAudit) {
+		p.packs = append(p.packs, a.packs[(int(a.turn)*packsPerAudit+i)%len(a.packs)])
+	}
+	return p
+}
+
+func (w *Worker) auditStore() {
+	a, s, period := &w.auditor, w.host.Stream.state, w.config.period()
+	if w.host.Leader.Version() < topology.FourthVersion || a.lacks != nil ||
+		s.WholeFrom == 0 || w.uploaded < s.RestoreFrom {
+		w.end(&w.audit, min(period, firstPointPause), nil)
+		return
+	}
+	p, doubts, again := w.nextProbe(), a.doubts, a.failed != nil
+	folder := w.folder
+	var err error
+	w.start(uploadPoll, func() { err = folder.probe(p) }, func() {
+		pause := max(periodsPerAudit*period, minAuditPause)
+		switch {
+		case IsLoss(err) && again:
+			a.lacks, w.sweep.dueAt = err, 0
+		case IsLoss(err):
+			a.passed, a.failed, pause = false, p, period/2
+		case err != nil:
+			pause = period
+		case again || doubts != a.doubts:
+			a.failed, pause = nil, 0
+		default:
+			a.passed = true
+		}
+		w.end(&w.audit, pause, nil)
+	})
+}
+
+func (f Folder) probe(p *probe) error {
+	if err := f.HasBatches(p.first, p.last); err != nil {
+		return err
+	}
+	for _, pack := range p.packs {
+		if err := f.has(f.packName(pack)); err != nil {
+			return err
+		}
+	}
+	batch, err := f.OpenSigned(p.whole, f.trust, f.signer)
+	if err != nil {
+		return err
+	}
+	return batch.checkContent()
+}
+
+func (f Folder) has(name string) error {
+	_, err := f.Store.Get(name, 0, 1)
+	return err
+}
+
+// HasBatches returns an error unless the store has an object for each of these batches.
+func (f Folder) HasBatches(first, last uint64) error {
+	var listed []string
+	for number := first; number <= last; number++ {
+		folder, name := path.Split(f.batchName(number))
+		var err error
+		if number == first || number%(1<<folderBits) == 0 {
+			listed, err = f.Store.List(path.Clean(folder))
+		}
+		// A listing may be older than the object.
+		if _, found := slices.BinarySearch(listed, name); err == nil && !found {
+			err = f.has(folder + name)
+		}
+		if err != nil {
+			return fmt.Errorf("batch %d of %s: %w", number, f.Group, err)
+		}
+	}
+	return nil
+}

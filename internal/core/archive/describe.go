@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// describeCluster returns a restore point's share of the control state, without the secrets of its URLs.
+func describeCluster(state *pb.ControlState) *pb.RestorePoint {
+	p := &pb.RestorePoint{Map: proto.CloneOf(state.Map)}
+	for _, s := range p.Map.Services {
+		if d := s.Declarations; d != nil {
+			d.Upstream, d.Former = "", nil
+		}
+	}
+	for _, s := range state.Settings {
+		p.Changes = append(p.Changes, withoutSecrets(&pb.ServiceSetup{Service: s.Service, Settings: s.Settings}))
+	}
+	for _, w := range state.Webhooks {
+		p.Webhooks = append(p.Webhooks, &apiv1.Webhook{Name: w.Name, Url: secreturl.Hide(w.Url)})
+	}
+	for _, provider := range state.Providers {
+		provider = proto.CloneOf(provider)
+		provider.KeysUrl, provider.PollUrl = secreturl.Hide(provider.KeysUrl), secreturl.Hide(provider.PollUrl)
+		p.Providers = append(p.Providers, provider)
+	}
+	return p
+}
+
+func withoutSecrets(setup *pb.ServiceSetup) *pb.ServiceSetup {
+	setup = proto.CloneOf(setup)
+	s := setup.GetSettings()
+	if s == nil {
+		return setup
+	}
+	s.Former = nil
+	for _, address := range []*string{&s.Upstream, &s.Resolver, &s.PublicUrl} {
+		*address = secreturl.Hide(*address)
+	}
+	// A job's URL may also be a header's name, or a path with fields in it.
+	if strings.Contains(s.Jobs.GetUrl(), "://") {
+		s.Jobs.Url = secreturl.Hide(s.Jobs.Url)
+	} else if path, _, hasQuery := strings.Cut(s.Jobs.GetUrl(), "?"); hasQuery {
+		s.Jobs.Url = path + "?" + secreturl.Hidden
+	}
+	return setup
+}

@@ -1,0 +1,126 @@
+package generations
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/audit"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// rowsKey names the rows of one root at one partition.
+type rowsKey struct {
+	generation uint32
+	partition  string
+	root       ident.Root
+}
+
+// itemKey names an item that a group's notes may name many times.
+type itemKey struct {
+	group string
+	root  ident.Root
+	// number is set for an audit block.
+	number string
+}
+
+// inventory has what the newest notes say is in packs.
+type inventory struct {
+	mu     sync.Mutex
+	epochs map[itemKey]*pb.Location
+	blocks map[itemKey]*pb.Location
+	rows   map[rowsKey]*pb.ArchivedRows
+}
+
+func newInventory() *inventory {
+	return &inventory{
+		epochs: map[itemKey]*pb.Location{}, blocks: map[itemKey]*pb.Location{}, rows: map[rowsKey]*pb.ArchivedRows{},
+	}
+}
+
+// take remembers the item that a note names, if it names one.
+func (v *inventory) take(g *topology.Group, note archive.Note) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	block, err := audit.BlockOf(note)
+	if block != nil {
+		v.blocks[itemKey{group: g.Name, number: string(note.Key)}] = block
+		return err
+	}
+	if g.Kind == topology.KindAuthority {
+		at, err := authority.CopyOf(note)
+		if at != nil {
+			v.epochs[itemKey{group: g.Name, root: ident.Root(note.Key)}] = at
+		}
+		return err
+	}
+	generation, root, rows, err := sink.RowsOf(note)
+	if rows.GetPacked() || len(rows.GetExtents()) > 0 {
+		v.rows[rowsKey{generation, g.Name, root}] = rows
+	}
+	return err
+}
+
+// packs returns the names of the packs that have the items, by their folder.
+func (v *inventory) packs() map[string]map[string]bool {
+	folders := map[string]map[string]bool{}
+	add := func(group string, at *pb.Location) {
+		folder, name := path.Split(archive.PackName(group, at))
+		if folders[folder] == nil {
+			folders[folder] = map[string]bool{}
+		}
+		folders[folder][name] = true
+	}
+	for _, items := range []map[itemKey]*pb.Location{v.epochs, v.blocks} {
+		for key, at := range items {
+			add(key.group, at)
+		}
+	}
+	for key, rows := range v.rows {
+		for _, extent := range rows.Extents {
+			add(key.partition, extent.Index)
+		}
+	}
+	return folders
+}
+
+// missing returns the packs that the store lacks, and each group's first such batch of those that only have rows.
+func (v *inventory) missing(p *archive.Point) (missing []string, err error) {
+	var looks errgroup.Group
+	looks.SetLimit(copiesAtOnce)
+	note := func(err error) error {
+		if !errors.Is(err, archive.ErrMissing) {
+			return err
+		}
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		missing = append(missing, err.Error())
+		return nil
+	}
+	for folder, names := range v.packs() {
+		looks.Go(func() error {
+			listed, err := p.Store.List(path.Clean(folder))
+			for name := range names {
+				if _, found := slices.BinarySearch(listed, name); err == nil && !found {
+					_, err = p.Store.Get(folder+name, 0, 1)
+					err = note(err)
+				}
+			}
+			return err
+		})
+	}
+	for _, g := range p.Layout.Groups {
+		looks.Go(func() error { return note(p.HasOlderRows(g)) })
+	}
+	err = looks.Wait()
+	slices.Sort(missing)
+	return missing, err
+}
