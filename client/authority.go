@@ -54,7 +54,8 @@ func (c *Client) Spawn(ctx context.Context, request *apiv1.SpawnRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	return spawned(g.await(spawn))
+	answer, err := g.await(spawn)
+	return spawned(answer, err, firstScoped(request))
 }
 
 // SpawnFunc is Spawn with a callback, under the rules of CommitFunc.
@@ -63,7 +64,8 @@ func (c *Client) SpawnFunc(
 ) {
 	g, spawn, err := c.spawnCall(ctx, request)
 	if err == nil {
-		spawn.options, spawn.done = options, func(answer any, err error) { done(spawned(answer, err)) }
+		scoped := firstScoped(request)
+		spawn.options, spawn.done = options, func(answer any, err error) { done(spawned(answer, err, scoped)) }
 		err = g.submit(spawn)
 	}
 	if err != nil {
@@ -71,7 +73,10 @@ func (c *Client) SpawnFunc(
 	}
 }
 
-func spawned(answer any, err error) (*apiv1.SpawnResponse, error) {
+func spawned(answer any, err error, scoped int) (*apiv1.SpawnResponse, error) {
+	if err == nil {
+		err = checkScoped(answer.(*apiv1.SpawnAnswer).Carriers, scoped)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -252,7 +257,8 @@ func (c *Client) ListAcceptances(
 }
 
 // Acceptances yields an epoch's whole ledger, and reads one page ahead. An error is the
-// last thing that it yields. Receipts share memory, as those of ListAcceptances do.
+// last thing that it yields, also after the rows of a ledger that a restore has left incomplete.
+// Receipts share memory, as those of ListAcceptances do.
 func (c *Client) Acceptances(ctx context.Context, epoch *apiv1.RootEpoch) iter.Seq2[*apiv1.Receipt, error] {
 	return func(yield func(*apiv1.Receipt, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -267,11 +273,17 @@ func (c *Client) Acceptances(ctx context.Context, epoch *apiv1.RootEpoch) iter.S
 			read <- err
 		}
 		ask("")
+		var missing []string
 		pages(func(string) ([]*apiv1.Receipt, string, error) {
+			if len(missing) > 0 {
+				return nil, "", reason.NotFound.Errorf("a restore has lost rows: %s", strings.Join(missing, "; "))
+			}
 			err := <-read
 			rows, next := page.GetAcceptances(), page.GetNextPageToken()
 			if next != "" {
 				go ask(next)
+			} else if missing = page.GetMissingRows(); len(missing) > 0 {
+				next = "the error"
 			}
 			return rows, next, err
 		})(yield)

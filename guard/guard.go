@@ -65,12 +65,14 @@ type Effect struct {
 	Payload []byte
 	// Operation is an optional label for the ledger, such as "POST /charges".
 	Operation string
+	// Call is what a carrier's scope is checked against: "METHOD /path" or "tool:NAME". By default it is Operation.
+	Call string
 	// PayloadDigest, if set, is the SHA-256 of a payload that is too large to hold. Payload is then not digested.
 	PayloadDigest []byte
 	// Voidable says that the service's Resolver can decide the attempt, even while this process is paused.
 	// No resolver touches any other. It is implied if the Upstream is itself a Resolver.
 	Voidable bool
-	// VoidScope tells the Resolver where the attempt can be voided, in at most 128 bytes of text.
+	// VoidScope tells the Resolver where the attempt can be voided, in at most 1,024 bytes of text.
 	VoidScope string
 	// Read says that the request only reads. That counts only if the service declares that reads have no effects.
 	Read bool

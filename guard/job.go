@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -30,7 +31,7 @@ type job struct {
 	index int
 	turn  sync.WaitGroup
 
-	token                    string
+	token, call              string
 	digest                   [sha256.Size]byte
 	voidable, read, distinct bool
 
@@ -72,6 +73,9 @@ func (g *Guard) newJob(ctx context.Context, effect *Effect, upstream Upstream) (
 		Carrier: parsed.Carrier, Key: e.Key, Operation: e.Operation, PayloadDigest: e.digest(&j.digest),
 		KeyScope: scopeFor(parsed, &e), VoidScope: e.VoidScope, running: j,
 	}}
+	if parsed.Caveats != "" {
+		j.call = e.Call // Nodes before the fourth version may refuse the field.
+	}
 	j.holder = g.lock.newHolder(j.act.KeyScope)
 	j.step.Store(admitting)
 	return j, nil
@@ -86,6 +90,7 @@ func (a *admission) write(r *request) context.Context {
 	r.admit.Token, r.admit.Key, r.admit.PayloadDigest = a.token, act.Key, act.PayloadDigest
 	r.admit.Holder, r.admit.Operation, r.admit.VoidScope = a.holder, act.Operation, act.VoidScope
 	r.admit.Voidable, r.admit.Read, r.admit.Exclusive = a.voidable, a.read, !a.distinct
+	r.admit.Call = a.call
 	return a.ctx
 }
 
@@ -152,7 +157,7 @@ func (j *job) begin(b *burst) {
 // acted takes what the upstream returned.
 func (j *job) acted(result Result, actErr error) {
 	g := j.guard
-	j.verdict, j.actErr = Classify(observe(result, actErr, j.read), j.owner), actErr
+	j.verdict, j.actErr = Classify(observe(result, actErr, j.read), declared.At(j.owner, j.act.VoidScope)), actErr
 	if j.verdict.Holds && !j.voidable && g.hasResolver.Load() {
 		g.warnUnvoidable.Do(func() { g.log.Warn(unvoidableWarning, "attempt", j.act.ID) })
 	}

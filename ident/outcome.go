@@ -15,7 +15,7 @@ const (
 	Unknown Outcome = 4
 	// Abandoned means that an operator gave up on the attempt, which may still land.
 	Abandoned Outcome = 5
-	// Refused means that the upstream gave a whole answer that says no: a 3xx, a 4xx or a tool's error.
+	// Refused means that the upstream gave a whole answer that says no: a 3xx, a 4xx or MCP's refusal.
 	Refused Outcome = 6
 	// Read means that the request was a read, at a service whose owner declared that reads have no effects.
 	Read Outcome = 7
@@ -74,5 +74,5 @@ const (
 // so the sink lets nobody who found one in a list settle it as its holder.
 const GuardMark = "~g"
 
-// ExclusiveMark ends a holder in place of the field "exclusive", which the JSON API of version 2 refuses.
+// ExclusiveMark ends a holder in place of the field "exclusive", as the guards of release 0.3.0 send it.
 const ExclusiveMark = "~x" + GuardMark

@@ -211,7 +211,10 @@ type CarrierSpec struct {
 	// "task", "job", "callback", "reservation" or "call".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// A subset of the parent's, and not empty.
-	Services      []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	Services []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	// The only calls that the carrier's token and its descendants' may make, such as "POST /v1/mail/*" or
+	// "tool:read_*". They must lie within the parent's scope, which is the default.
+	Allow         []string `protobuf:"bytes,320,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +266,13 @@ func (x *CarrierSpec) GetKind() string {
 func (x *CarrierSpec) GetServices() []string {
 	if x != nil {
 		return x.Services
+	}
+	return nil
+}
+
+func (x *CarrierSpec) GetAllow() []string {
+	if x != nil {
+		return x.Allow
 	}
 	return nil
 }
@@ -1301,7 +1311,9 @@ type GetCertificateResponse struct {
 	Envelope string `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	Final    bool   `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// How many final certificates of the epoch come before this one.
-	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ListAcceptancesResponse. The certificate is still true.
+	MissingRows   []string `protobuf:"bytes,200,rep,name=missing_rows,json=missingRows,proto3" json:"missing_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1367,13 @@ func (x *GetCertificateResponse) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GetCertificateResponse) GetMissingRows() []string {
+	if x != nil {
+		return x.MissingRows
+	}
+	return nil
 }
 
 type GetCertificateRevisionRequest struct {
@@ -1697,6 +1716,10 @@ type ListAcceptancesResponse struct {
 	// Committed, unknown and abandoned effects, partition by partition, each in its log's order.
 	Acceptances   []*commonv1.Receipt `protobuf:"bytes,1,rep,name=acceptances,proto3" json:"acceptances,omitempty"`
 	NextPageToken string              `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// For an epoch from before a restore: which of its rows did not reach the archive, in words.
+	MissingRows []string `protobuf:"bytes,200,rep,name=missing_rows,json=missingRows,proto3" json:"missing_rows,omitempty"`
+	// For an epoch that a restore ended: rows from after this time may be missing too. RFC 3339.
+	KnownUntil    string `protobuf:"bytes,201,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,6 +1764,20 @@ func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
 func (x *ListAcceptancesResponse) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListAcceptancesResponse) GetMissingRows() []string {
+	if x != nil {
+		return x.MissingRows
+	}
+	return nil
+}
+
+func (x *ListAcceptancesResponse) GetKnownUntil() string {
+	if x != nil {
+		return x.KnownUntil
 	}
 	return ""
 }
@@ -2162,11 +2199,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\tRootGrant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"Q\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"h\n" +
 	"\vCarrierSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
-	"\bservices\x18\x03 \x03(\tR\bservices\"[\n" +
+	"\bservices\x18\x03 \x03(\tR\bservices\x12\x15\n" +
+	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"[\n" +
 	"\fSpawnRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x125\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bcarriers\"6\n" +
@@ -2239,11 +2277,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\apermits\x18\x01 \x03(\tR\apermits\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"K\n" +
 	"\x16AbandonPermitsResponse\x121\n" +
-	"\breceipts\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\breceipts\"f\n" +
+	"\breceipts\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\breceipts\"\x8a\x01\n" +
 	"\x16GetCertificateResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\tR\benvelope\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"e\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12\"\n" +
+	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\"e\n" +
 	"\x1dGetCertificateRevisionRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2264,10 +2303,13 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"z\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xc0\x01\n" +
 	"\x17ListAcceptancesResponse\x127\n" +
 	"\vacceptances\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\vacceptances\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe6\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\"\n" +
+	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\x12 \n" +
+	"\vknown_until\x18\xc9\x01 \x01(\tR\n" +
+	"knownUntil\"\xe6\x02\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2310,7 +2352,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xa4\x12\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf3\x12\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2340,7 +2382,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"ListBlocks\x12\x1f.rootfence.v1.ListBlocksRequest\x1a .rootfence.v1.ListBlocksResponse\x12K\n" +
 	"\fListCarriers\x12\x17.rootfence.v1.RootEpoch\x1a\".rootfence.v1.ListCarriersResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12G\n" +
-	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12X\n" +
+	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12M\n" +
+	"\rGetStopReport\x12\".rootfence.v1.GetStopReportRequest\x1a\x18.rootfence.v1.StopReport\x12X\n" +
 	"\rListIncidents\x12\".rootfence.v1.ListIncidentsRequest\x1a#.rootfence.v1.ListIncidentsResponse\x12R\n" +
 	"\vGetIncident\x12 .rootfence.v1.GetIncidentRequest\x1a!.rootfence.v1.GetIncidentResponse\x12L\n" +
 	"\tGetBundle\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.GetBundleResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
@@ -2411,18 +2454,20 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*ListBlocksRequest)(nil),             // 49: rootfence.v1.ListBlocksRequest
 	(*commonv1.ListPermitsRequest)(nil),   // 50: rootfence.v1.ListPermitsRequest
 	(*GetActivityRequest)(nil),            // 51: rootfence.v1.GetActivityRequest
-	(*ListIncidentsRequest)(nil),          // 52: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 53: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 54: rootfence.v1.RenewResponse
-	(*UnblockResponse)(nil),               // 55: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 56: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 57: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 58: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 59: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 60: rootfence.v1.Activity
-	(*ListIncidentsResponse)(nil),         // 61: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 62: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 63: rootfence.v1.GetBundleResponse
+	(*GetStopReportRequest)(nil),          // 52: rootfence.v1.GetStopReportRequest
+	(*ListIncidentsRequest)(nil),          // 53: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 54: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 55: rootfence.v1.RenewResponse
+	(*UnblockResponse)(nil),               // 56: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 57: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 58: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 59: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 60: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 61: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 62: rootfence.v1.StopReport
+	(*ListIncidentsResponse)(nil),         // 63: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 64: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 65: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2476,41 +2521,43 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	41, // 48: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
 	50, // 49: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
 	51, // 50: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	52, // 51: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	53, // 52: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	26, // 53: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 54: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 55: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	54, // 56: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 57: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 58: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 59: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 60: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 61: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 62: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	55, // 63: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	56, // 64: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	57, // 65: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	21, // 66: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 67: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 68: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 69: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 70: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 71: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 72: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 73: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 74: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 75: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 76: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	58, // 77: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	34, // 78: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	59, // 79: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	60, // 80: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	61, // 81: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	62, // 82: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	63, // 83: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	54, // [54:84] is the sub-list for method output_type
-	24, // [24:54] is the sub-list for method input_type
+	52, // 51: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	53, // 52: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	54, // 53: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	26, // 54: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 55: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 56: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	55, // 57: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 58: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 59: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 60: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 61: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 62: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 63: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	56, // 64: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	57, // 65: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	58, // 66: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	21, // 67: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 68: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 69: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 70: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 71: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 72: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 73: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 74: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 75: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 76: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 77: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	59, // 78: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	34, // 79: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	60, // 80: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	61, // 81: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	62, // 82: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	63, // 83: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	64, // 84: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	65, // 85: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	55, // [55:86] is the sub-list for method output_type
+	24, // [24:55] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

@@ -188,7 +188,7 @@ type Revocation struct {
 	Observed []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`
 	// It is forced because its cluster was lost, and a restore ended it.
 	Incomplete bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// Set while a live epoch is suspended. Only the answer to Suspend says whether that has taken hold everywhere.
+	// Set while a live epoch is suspended. Its state says whether that has taken hold everywhere.
 	Suspension    *Suspension `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -383,11 +383,16 @@ type Suspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It counts the epoch's suspensions from 1. A new one takes the place of one that still stands.
-	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	SuspendedBy   string `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	SuspendedAt   string `protobuf:"bytes,6,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	// It counts the epoch's suspensions from 1. A new one takes the place of one that the same key made.
+	Number      uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	SuspendedBy string `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
+	Reason      string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	SuspendedAt string `protobuf:"bytes,6,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	// The suspensions of other keys that also stand, newest first. The epoch runs again once all have ended.
+	Others []*Suspension `protobuf:"bytes,140,rep,name=others,proto3" json:"others,omitempty"`
+	// Only Suspend and GetStopReport ask the services, and set this: "acknowledged" if nothing can commit under the
+	// epoch, "pending" while effects may still land, or "forced" if an abandoned permit's may.
+	State         string `protobuf:"bytes,260,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +465,20 @@ func (x *Suspension) GetReason() string {
 func (x *Suspension) GetSuspendedAt() string {
 	if x != nil {
 		return x.SuspendedAt
+	}
+	return ""
+}
+
+func (x *Suspension) GetOthers() []*Suspension {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *Suspension) GetState() string {
+	if x != nil {
+		return x.State
 	}
 	return ""
 }
@@ -682,8 +701,13 @@ type Declarations struct {
 	ReadsHaveNoEffects bool    `protobuf:"varint,2,opt,name=reads_have_no_effects,json=readsHaveNoEffects,proto3" json:"reads_have_no_effects,omitempty"`
 	// A request is delivered and finished within this long after its holder stopped sending. 0 declares nothing.
 	FinishedWithinMs uint32 `protobuf:"varint,3,opt,name=finished_within_ms,json=finishedWithinMs,proto3" json:"finished_within_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster sets the next two, from version 4, once a proxy has been given another upstream.
+	// Which upstream these facts are about. They hold only for the permits that were admitted for it.
+	Upstream string `protobuf:"bytes,6,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	// What was declared about earlier upstreams, newest first.
+	Former        []*Declarations `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Declarations) Reset() {
@@ -735,6 +759,20 @@ func (x *Declarations) GetFinishedWithinMs() uint32 {
 		return x.FinishedWithinMs
 	}
 	return 0
+}
+
+func (x *Declarations) GetUpstream() string {
+	if x != nil {
+		return x.Upstream
+	}
+	return ""
+}
+
+func (x *Declarations) GetFormer() []*Declarations {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // The first and only answer to one (carrier, service, key), and a row of the ledger.
@@ -1319,7 +1357,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"incomplete\x128\n" +
 	"\n" +
 	"suspension\x18d \x01(\v2\x18.rootfence.v1.SuspensionR\n" +
-	"suspension\"\xac\x01\n" +
+	"suspension\"\xf6\x01\n" +
 	"\n" +
 	"Suspension\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1327,7 +1365,9 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12!\n" +
 	"\fsuspended_by\x18\x04 \x01(\tR\vsuspendedBy\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
-	"\fsuspended_at\x18\x06 \x01(\tR\vsuspendedAt\"\xab\x01\n" +
+	"\fsuspended_at\x18\x06 \x01(\tR\vsuspendedAt\x121\n" +
+	"\x06others\x18\x8c\x01 \x03(\v2\x18.rootfence.v1.SuspensionR\x06others\x12\x15\n" +
+	"\x05state\x18\x84\x02 \x01(\tR\x05state\"\xab\x01\n" +
 	"\bSurvivor\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1349,11 +1389,13 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\twould_end\x18\t \x01(\tR\bwouldEnd\x12\x1c\n" +
 	"\n" +
 	"ends_in_ms\x18\n" +
-	" \x01(\x04R\bendsInMs\"\x96\x01\n" +
+	" \x01(\x04R\bendsInMs\"\xe6\x01\n" +
 	"\fDeclarations\x12%\n" +
 	"\x0efinal_statuses\x18\x01 \x03(\x11R\rfinalStatuses\x121\n" +
 	"\x15reads_have_no_effects\x18\x02 \x01(\bR\x12readsHaveNoEffects\x12,\n" +
-	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\"\xc8\x03\n" +
+	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\x12\x1a\n" +
+	"\bupstream\x18\x06 \x01(\tR\bupstream\x122\n" +
+	"\x06former\x18\a \x03(\v2\x1a.rootfence.v1.DeclarationsR\x06former\"\xc8\x03\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x14\n" +
@@ -1444,12 +1486,14 @@ var file_rootfence_v1_common_proto_depIdxs = []int32{
 	5, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
 	4, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
 	3, // 3: rootfence.v1.Revocation.suspension:type_name -> rootfence.v1.Suspension
-	8, // 4: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 4: rootfence.v1.Suspension.others:type_name -> rootfence.v1.Suspension
+	6, // 5: rootfence.v1.Declarations.former:type_name -> rootfence.v1.Declarations
+	8, // 6: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }

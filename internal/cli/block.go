@@ -10,6 +10,8 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -24,7 +26,7 @@ func (r *revokeCommand) setBlock(command *cobra.Command, c *client.Client) (inci
 	if err != nil {
 		return nil, fmt.Errorf("the labels may not be blocked, so run this again: %w", err)
 	}
-	say(command.ErrOrStderr(), "Blocked %s, until `rootfence unblock`.", labelsText(r.selection.labels))
+	r.blocked = r.selection.labels
 	return cut, nil
 }
 
@@ -48,7 +50,7 @@ func (r *revokeCommand) blockAhead(command *cobra.Command, c *client.Client) err
 	say(command.ErrOrStderr(), "No root with these labels is still to be revoked.")
 	if !r.dryRun {
 		if !r.yes {
-			if err := confirm(command, "Block "+labelsText(r.selection.labels)+"?"); err != nil {
+			if err := confirm(command, "Block "+selector.Spell(r.selection.labels)+"?"); err != nil {
 				return fmt.Errorf("%w\nnothing was blocked", err)
 			}
 		}
@@ -61,7 +63,24 @@ func (r *revokeCommand) blockAhead(command *cobra.Command, c *client.Client) err
 			return r.run(command, nil)
 		}
 	}
-	return r.output.print(command, newRevokeReport(nil), func(io.Writer) error { return nil })
+	report := r.cluster.report(command.Context(), nil)
+	report.Blocked = r.blocked
+	return errors.Join(r.output.print(command, report, report.writeText), r.checkResemblance(command, c))
+}
+
+// checkResemblance is for a block, which succeeds although no root matches. It fails if live roots have
+// nearly the same labels.
+func (r *revokeCommand) checkResemblance(command *cobra.Command, c *client.Client) error {
+	similar, err := incident.Resembling(command.Context(), c, r.selection.labels)
+	if err != nil {
+		return fmt.Errorf("no live root has these labels, and those with similar ones could not be looked for: %w", err)
+	}
+	if len(similar) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these labels stop nothing, and %s with similar ones can still act: %s has %s\n"+
+		"if you meant those, give the labels as they are spelled here, and lift the other block with `rootfence unblock`",
+		count(len(similar), "root"), revocation.Name(similar[0]), selector.Spell(similar[0].Labels))
 }
 
 func newBlocksCommand() *cobra.Command {
@@ -79,7 +98,7 @@ func newBlocksCommand() *cobra.Command {
 			return err
 		}
 		return printList(command, output, list.Blocks, func(rows *table, b *apiv1.Block) {
-			rows.row(labelsText(b.Labels), b.BlockedAt, b.BlockedBy, b.Reason)
+			rows.row(selector.Spell(b.Labels), b.BlockedAt, b.BlockedBy, b.Reason)
 		}, "LABELS", "BLOCKED", "BY", "REASON")
 	}
 	return command
@@ -103,9 +122,9 @@ func newUnblockCommand() *cobra.Command {
 			return err
 		}
 		return output.print(command, lifted, func(w io.Writer) error {
-			say(w, "Lifted the block of %s.", labelsText(request.Labels))
+			say(w, "Lifted the block of %s.", selector.Spell(request.Labels))
 			for _, b := range lifted.Remaining {
-				say(w, "Such roots are still refused by the block of %s.", labelsText(b.Labels))
+				say(w, "Such roots are still refused by the block of %s.", selector.Spell(b.Labels))
 			}
 			return nil
 		})

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +44,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 		RunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("services") || !local.Exists(spec.Dir) && spec.RestoreFrom == "" {
 				for _, name := range services {
-					spec.Services = append(spec.Services, local.StandIn(strings.TrimSpace(name)))
+					spec.Services = append(spec.Services, local.StandIn(name))
 				}
 			}
 			if err := proxies.addTo(&spec); err != nil {
@@ -59,7 +58,8 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	}
 	flags := command.Flags()
 	flags.StringVar(&spec.Dir, "dir", "", "the `DIR` for the cluster's configuration, data and logs")
-	flags.StringSliceVar(&services, "services", []string{"payments", "tickets", "mail", "jobs"},
+	services = []string{"payments", "tickets", "mail", "jobs"}
+	flags.Var(namesOf(&services), "services",
 		"the services' `names`")
 	proxies.register(command)
 	declarations.register(command)
@@ -69,7 +69,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.BoolVar(&spec.Isolate, "isolate", false, isolateUsage)
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
-	flags.StringVar(&spec.RestoreFrom, "restore-from", "", restoreFromUsage)
+	addRestoreFlags(command, &spec.RestoreFrom, &spec.RestoreTrust, &spec.RestoreOlder)
 	flags.StringVar(&spec.Webhook, "webhook", "", "a `URL` for events, signed with cluster.json's webhookSecret")
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))

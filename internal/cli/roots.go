@@ -15,6 +15,8 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/selector"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
 )
 
 func newRootsCommand() *cobra.Command {
@@ -51,7 +53,7 @@ func newRootCreateCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 }
 
 func addServicesFlag(command *cobra.Command, cluster *clusterFlags, services *[]string, usage string) {
-	command.Flags().StringSliceVar(services, "service", nil, usage+"; repeat it, or separate `names` by commas")
+	command.Flags().Var(namesOf(services), "service", usage+"; repeat it, or separate `names` by commas")
 	completeFlag(command, "service", cluster.completeServices)
 	requireFlags(command, "service")
 }
@@ -105,15 +107,15 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			return printList(command, output, roots, func(rows *table, r *apiv1.Root) {
 				state := r.Revocation
 				rows.row(r.Root, r.Epoch, revocation.State(state), state.GetCarriers(), r.Services, r.Issuer,
-					r.CreatedAt, labelsText(r.Labels), revocation.Remainder(state))
+					r.CreatedAt, selector.Spell(r.Labels), revocation.Remainder(state))
 			}, "ROOT", "EPOCH", "STATE", "CARRIERS", "SERVICES", "ISSUER", "CREATED", "LABELS", "NOT STOPPED")
 		},
 	}
 	flags := command.Flags()
 	flags.Var(labelsFlag(filter.Labels), "label", "only roots with this label; repeat it, and all must match")
-	flags.Var((*onceFlag)(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
+	flags.Var(single(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
 	flags.Var((*onceFlag)(&filter.Contains), "contains", "only roots whose id has this `text`")
-	flags.StringSliceVar(&filter.States, "state", nil,
+	flags.Var(namesOf(&filter.States), "state",
 		"only epochs in one of these `states`: live, "+strings.Join(incident.CutStates, ", "))
 	flags.BoolVar(&asCSV, "csv", false, "print CSV, for a spreadsheet")
 	completeFlag(command, "state", oneOf(append([]string{"live"}, incident.CutStates...)...))
@@ -146,7 +148,7 @@ func writeRootSheet(w io.Writer, roots []*apiv1.Root) error {
 	for _, r := range roots {
 		state := r.Revocation
 		sheet.Row(r.Root, number(r.Epoch), revocation.State(state), number(state.GetCarriers()),
-			strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, labelsText(r.Labels),
+			strings.Join(r.Services, " "), r.Issuer, r.CreatedAt, selector.Spell(r.Labels),
 			number(state.GetRebound()), number(state.GetIndeterminate()), number(state.GetOpenPermits()))
 	}
 	return sheet.Flush()
@@ -175,18 +177,20 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			return err
 		}
 		return output.print(command, root, func(w io.Writer) error {
-			state := root.Revocation
+			set := incident.Epochs{root.Revocation}
+			incident.AskSuspended(command.Context(), cluster.connected, set)
+			state, report := set[0], cluster.report(command.Context(), set)
 			facts := newTable(w, "root", root.Root)
 			facts.row("epoch", root.Epoch)
 			facts.row("state", revocation.Describe(state))
 			facts.row("created", root.CreatedAt+" by "+root.Issuer)
 			facts.row("services", root.Services)
-			facts.row("labels", labelsText(root.Labels))
+			facts.row("labels", selector.Spell(root.Labels))
 			facts.row("carriers", state.GetCarriers())
 			if root.ExpiresAt != "" {
 				facts.row("expires", root.ExpiresAt)
 			}
-			if s := state.GetSuspension(); s != nil {
+			for _, s := range revocation.Suspensions(state) {
 				facts.row("suspension", fmt.Sprintf("number %d, %s by %s", s.Number, s.SuspendedAt, s.SuspendedBy))
 				facts.row("reason", s.Reason)
 			}
@@ -195,17 +199,17 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 				facts.row("reason", state.Reason)
 			}
 			for _, wait := range state.GetWaitingOn() {
-				if wait.Step != "permit" || state.OpenPermits <= namedPermits {
-					facts.row("waits for", waitText(wait))
+				if wait.Step != "permit" || state.OpenPermits <= stopreport.NamedPermits {
+					facts.row("waits for", stopreport.WaitText(wait))
 				}
-			}
-			for _, survivor := range state.GetSurvivors() {
-				facts.row("not stopped", survivorText(survivor, nil))
 			}
 			if err := facts.flush(); err != nil {
 				return err
 			}
-			writeAdvice(w, cluster.nextSteps(incident.Epochs{state}))
+			for _, line := range report.known.Carriers() {
+				say(w, "%s", line)
+			}
+			report.writeAdvice(w)
 			epoch.Epoch = root.Epoch
 			if activity := cluster.activityOf(command, epoch); activity != nil {
 				say(w, "")

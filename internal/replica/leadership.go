@@ -232,6 +232,9 @@ func (l *leadership) LowOnDisk() bool {
 	})
 }
 
+func (l *leadership) Suspect() bool   { return !l.r.restart.cleared }
+func (l *leadership) ClearSuspicion() { l.r.restart.cleared = true }
+
 func (l *leadership) Propose(data []byte, applied func(result any)) {
 	if len(data) == 0 || len(data) > MaxFrame-maxMessageBytes {
 		panic("replica: a proposal is empty or does not fit in a frame")
@@ -244,6 +247,8 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 func (l *leadership) Hurry() { l.hurried = len(l.unsent) > 0 }
 
 func (l *leadership) Round() bool { return l.r.mailbox.Round() }
+
+func (l *leadership) CheckpointSoon() { l.r.dueAt = 0 }
 
 func (l *leadership) Read(ready func()) {
 	if l.taking == nil || l.taking.priority != Background {

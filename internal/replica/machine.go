@@ -81,6 +81,11 @@ type Leader interface {
 	// LowOnDisk reports that a member is short of space, so new work should be
 	// refused to keep room for fences and evidence.
 	LowOnDisk() bool
+	// Suspect reports that every member has restarted, so that all their disks may be old copies. It ends for the
+	// whole group with ClearSuspicion or an operator's vouch, and stays ended for as long as one member stays up.
+	Suspect() bool
+	// ClearSuspicion says that something outside the group has shown its history to be current.
+	ClearSuspicion()
 
 	// Propose appends data, which is not empty, and takes ownership of it.
 	// Proposals are applied in order. The callback, which may be nil, gets Apply's
@@ -92,6 +97,8 @@ type Leader interface {
 	// Round reports whether this step is part of one of the node's rounds. If not, the Role has a step in the next.
 	// What a node's groups propose in one round shares each message and sync, so work that can wait should.
 	Round() bool
+	// CheckpointSoon has this replica store what it has applied, without waiting for that to be due.
+	CheckpointSoon()
 	// Read calls back once a majority has confirmed this leadership after the
 	// call, and all that was committed at the call is applied.
 	Read(ready func())

@@ -2,13 +2,16 @@
 //
 // A group writes two kinds of object. Its stream is a numbered series of signed batches that say what has
 // changed, from which a lost cluster is restored. Packs hold ended roots, which then leave the nodes.
+// The control group's leader writes restore points, each of which names batches that agree.
 //
 // Invariants:
-//   - Apply never touches the object store, and neither an effect of a live carrier nor a revoke waits for it.
+//   - Apply never touches the object store, and a cut never waits for it. Effects and acknowledgements wait for it
+//     only after a start in which no member stayed up (rollback.go).
 //   - Nothing leaves the nodes before its object has been read back, and its location committed.
 //   - Every read is checked against a digest that the group holds. It gives those bytes, or UNAVAILABLE.
 //   - A batch is sealed in the group's log before it is uploaded, so one number has one content. A leader that
 //     finds another content, or a number that it never sealed, has lost history and stops.
+//   - A batch ends between two entries of the log, and a restore point is written after all that it names.
 package archive
 
 import (
@@ -25,6 +28,9 @@ import (
 type Store interface {
 	// Put creates or replaces an object, which is whole and durable on return. After an error it may exist or not.
 	Put(name string, data []byte) error
+	// Create is Put for a name that must be new. If an object with other bytes has it, that stays, and the error is
+	// ErrExists. So of several callers only one succeeds, and it may repeat its call.
+	Create(name string, data []byte) error
 	// Get reads up to length bytes of an object, or fewer if that ends first. Its error may be ErrMissing.
 	Get(name string, offset, length int64) ([]byte, error)
 	// List returns the names of the objects and folders in a folder, ascending and without its own.
@@ -34,8 +40,14 @@ type Store interface {
 // ErrMissing says that the store answered, and has no such object.
 var ErrMissing = errors.New("the object is missing")
 
+// ErrExists says that another object has the name.
+var ErrExists = errors.New("the object exists already")
+
 // ErrDamaged says that an object is not the one that was written.
 var ErrDamaged = errors.New("the object is damaged")
+
+// IsLoss reports that the store has answered, and no longer has what was written. Any other error may pass.
+func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
 // MaxObject bounds an object, in bytes.
 const MaxObject = 1 << 30
@@ -49,12 +61,17 @@ type Config struct {
 	Signers map[string]certificate.Signer
 	// Trust has the cluster's public keys. Only a batch that one of them has signed can stop a node.
 	Trust *certificate.Trust
-	// Newest has each group's last batch, as far as the store said before any replica started.
-	Newest map[topology.GroupID]*pb.BatchInfo
-	// SweepBytes is the least that changes between two sweeps. Zero is the default, which only a simulator shrinks.
-	SweepBytes uint64
+	// KeyChanges lead from the authority's first key to its others.
+	KeyChanges []*pb.KeyChange
+	// Setups says how the node runs each hosted service.
+	Setups map[string]*pb.ServiceSetup
+	// A sweep is due after SweepBytes of changes or SweepBatches batches at least, and a batch is full at BatchBytes.
+	// Zero is the default, which only tests shrink.
+	SweepBytes, SweepBatches, BatchBytes uint64
 	// Go runs a job that may wait for the store, beside the groups.
 	Go func(job func())
+	// Together runs n parts of such a job at once, and waits for them. Without it they take turns.
+	Together func(n int, do func(i int))
 	// Stop ends the node, because its history is not the archive's.
 	Stop func(error)
 }
@@ -85,6 +102,9 @@ type Folder struct {
 	Store      Store
 	Generation uint32
 	Group      string
+	// trust and signer are set in a Worker's.
+	trust  *certificate.Trust
+	signer string
 }
 
 func (f Folder) path(format string, args ...any) string {

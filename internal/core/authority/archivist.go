@@ -32,16 +32,17 @@ type archivist struct {
 	recalls map[ident.Root][]func()
 }
 
-func newArchivist(l *leadership, r reporter) (a *archivist, err error) {
-	a = &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
-	a.Worker, err = archive.NewWorker(l.config.Archive, archive.Host{
-		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, RootsPrefix: rootsPrefix, Move: a.move,
+func newArchivist(l *leadership, r reporter) *archivist {
+	a := &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
+	a.Worker = archive.NewWorker(l.config.Archive, archive.Host{
+		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, Move: a.move,
+		RootsPrefix: rootsPrefix, AgainPrefix: evidencePrefix,
 		Propose: func(e *pb.ArchiveEntry, applied func()) {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Archive{Archive: e}}
-			l.submit(entry, len(e.Roots)+len(e.Sweep), archiveDelay, func(result) { applied() })
+			l.submit(entry, len(e.Roots)+len(e.Sweep)+len(e.Again), archiveDelay, func(result) { applied() })
 		},
 	})
-	return a, err
+	return a
 }
 
 func (a *archivist) step(now replica.Instant) replica.Instant {
@@ -69,7 +70,7 @@ func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.A
 				a.upload(c, moved, done)
 				return
 			}
-			a.consider(c, roots[moved], from == archive.Later)
+			a.consider(c, roots[moved], from)
 			moved++
 		}
 		a.after(copyPause, gather)
@@ -78,8 +79,8 @@ func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.A
 }
 
 // consider decides whether an epoch is copied, dropped, looked at again later, or left until its next revision.
-func (a *archivist) consider(c *copying, root ident.Root, waited bool) {
-	record := a.root(root)
+func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
+	record, waited := a.root(root), from == archive.Later
 	if hasLeft(record) {
 		if waited && !isTombstone(record) {
 			c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true})
@@ -89,7 +90,7 @@ func (a *archivist) consider(c *copying, root ident.Root, waited bool) {
 	}
 	revisions := uint32(len(a.revisions.Get(string(root)).GetRevisions()))
 	held := slices.ContainsFunc(record.Holdings, func(h *pb.Holding) bool { return len(h.Holders) > 0 })
-	copied := record.ArchivedRevisions == revisions
+	copied := record.ArchivedRevisions == revisions && from != archive.Again
 	if revisions == 0 {
 		return
 	}
@@ -141,6 +142,10 @@ func ReadEpoch(f archive.Folder, at *pb.Location) (*pb.ArchivedEpoch, error) {
 	if err := f.ReadMessage(at, epoch); err != nil {
 		return nil, err
 	}
+	return completeEpoch(epoch)
+}
+
+func completeEpoch(epoch *pb.ArchivedEpoch) (*pb.ArchivedEpoch, error) {
 	if epoch.Record == nil || epoch.Detail.GetRoot() == nil || !archive.IsRoot(epoch.Root) {
 		return nil, archive.ErrDamaged
 	}
@@ -150,16 +155,12 @@ func ReadEpoch(f archive.Folder, at *pb.Location) (*pb.ArchivedEpoch, error) {
 
 // read calls done with an epoch that has left the shard.
 func (a *archivist) read(record *pb.RootRecord, done func(*pb.ArchivedEpoch, error)) {
-	var epoch *pb.ArchivedEpoch
-	at := record.Archive
-	a.Run(func(f archive.Folder) (err error) {
-		epoch, err = ReadEpoch(f, at)
-		return err
-	}, func(err error) {
+	epoch := &pb.ArchivedEpoch{}
+	a.ReadMessage(record.Archive, epoch, func(err error) {
 		if err != nil {
 			done(nil, err)
 		} else {
-			done(epoch, nil)
+			done(completeEpoch(epoch))
 		}
 	})
 }

@@ -6,10 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -69,10 +67,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.releaser, r.reporter = releaser{l, r.revoker.revokes}, reporter{r.revoker}
 	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
 	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
-	var err error
-	if l.archivist, err = newArchivist(l, r.reporter); err != nil {
-		return archive.Refusal{Cause: err}
-	}
+	l.archivist = newArchivist(l, r.reporter)
 	r.revoker.resume()
 	r.announcer = &announcer{reporter: r.reporter}
 	r.announcer.keepTicking()
@@ -87,8 +82,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 			"shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
 		return
 	}
-	if needsThirdVersion(request) && r.leader.Version() < topology.ThirdVersion {
-		reply(nil, r.errNotRisen())
+	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
+		reply(nil, err)
 		return
 	}
 	if !r.archivist.recallFor(request, reply, r) {
@@ -137,6 +132,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
 	case *pb.SignalDone:
 		r.takeSignalDone(request, replica.AnswerTo(request, reply))
+	case *pb.ClaimSignal:
+		r.takeClaimSignal(request, replica.AnswerTo(request, reply))
 	case *pb.MarkObserved:
 		r.takeMarkObserved(request, replica.AnswerTo(request, reply))
 	case *pb.Subscribe:
@@ -147,6 +144,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.announcer.takeSent(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
 		reply(r.archivist.Measure(r.outbox.measure(r.reporter.gauges())), nil)
+	case *pb.GetPosition:
+		r.archivist.Position(replica.AnswerTo(request, reply))
 	case *pb.Pin:
 		r.takePin(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFinal:
@@ -156,6 +155,17 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 	default:
 		r.leader.Read(func() { r.reporter.read(request, reply) })
 	}
+}
+
+// servedWhileSuspect has what it takes to find roots and cut them, and renewals, without which healthy roots would expire.
+func servedWhileSuspect(request proto.Message) bool {
+	switch request.(type) {
+	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,
+		*pb.SetBlock, *pb.BlockRecord, *pb.ListBlocks, *pb.Await, *pb.AwaitFinal, *pb.ListRoots, *pb.Inspect,
+		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot:
+		return true
+	}
+	return false
 }
 
 // owns checks the keys in a request that changes state, since a malformed one
@@ -184,6 +194,8 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Carriers, carrier)
 	case *pb.AwaitFinal:
 		return len(request.Roots) > 0 && all(request.Roots, root)
+	case *pb.ListShared:
+		return all(request.Roots, root)
 	case *pb.CheckRoots:
 		return all(request.Roots, root)
 	case *pb.Cut:
@@ -202,21 +214,6 @@ func (r *role) owns(request proto.Message) bool {
 	return true
 }
 
-// needsThirdVersion has the requests that would put into the log what version 2 does not know.
-func needsThirdVersion(request proto.Message) bool {
-	switch request := request.(type) {
-	case *pb.Authorize:
-		return request.TtlMs != 0
-	case *pb.RenewRoot, *pb.Finish, *pb.SetBlock, *pb.BlockRecord, *pb.Suspend, *pb.Resume:
-		return true
-	}
-	return false
-}
-
-func (r *leadership) errNotRisen() error {
-	return reason.Unavailable.Errorf("shard %s has not yet risen to the cluster's version; try again", r.group.Name)
-}
-
 func all[T any](items []T, ok func(T) bool) bool {
 	for _, item := range items {
 		if !ok(item) {
@@ -230,8 +227,13 @@ func (r *role) Step() replica.Instant {
 	r.trim()
 	now := r.leader.Now()
 	r.timers.fire(now)
-	wake := r.archivist.step(now)
-	wake = min(wake, r.expirer.step(now), r.revoker.step(now))
+	wake := min(r.archivist.step(now), r.expirer.step(now))
+	// On old disks, manifests may be short, and a new item could take the place of a lost one in a partition's feed.
+	// So it acknowledges and delivers nothing. Its roots cannot act meanwhile, since it renews no view.
+	if r.leader.Suspect() {
+		return min(wake, r.scheduler.Step(now), r.timers.next())
+	}
+	wake = min(wake, r.revoker.step(now))
 	r.sendQuestions()
 	wake = min(wake, r.rebinder.step(now))
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())

@@ -23,8 +23,6 @@ package authority
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
@@ -106,11 +104,11 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		pending:        openRootSet(state, 'w'),
 		manifests:      newManifests(state, 'm'),
 		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
-		evidence:       openRecords[pb.Evidence](state, 'e', cachedRecordBytes),
+		evidence:       openRecords[pb.Evidence](state, evidencePrefix, cachedRecordBytes),
 		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
 		routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
 		feeds:          openFeeds(state, 'f'),
-		reserves:       store.NewTable[pb.Reserve](state, 'q', 1).Immutable(),
+		reserves:       store.NewTable[pb.Reserve](state, 'q', 1),
 		expiries:       openExpiries(state, 'x'),
 		blocks:         openBlocks(state, blocksPrefix),
 		audit:          audit.Open(state),
@@ -146,7 +144,7 @@ func (m *machine) trim() {
 }
 
 func (m *machine) Checkpoint() store.Checkpoint {
-	m.reserves.Put(reserveKey, proto.CloneOf(m.reserve))
+	m.reserves.Put(reserveKey, m.reserve)
 	all := store.Checkpoints{
 		m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint(),
 	}
@@ -185,6 +183,7 @@ func (m *machine) Apply(entry replica.Entry) any {
 		panic(fmt.Sprintf("authority: entry %d, of format %d, is unreadable: %v", entry.Index, entry.Data[0], err))
 	}
 	m.version, m.manifestLimit = entry.Version, int(e.ManifestLimit)
+	m.stream.BeginEntry(entry.Version)
 	batch := e.GetBatch()
 	if batch == nil {
 		return []result{m.run(&e, entry, e.TimeMs)}
@@ -232,8 +231,10 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.applyArchive(c.Archive)
 		return result{}
 	case *pb.ShardEntry_SignalDone:
-		m.signals.add(c.SignalDone.Digest, timeMs)
+		m.signals.add(c.SignalDone.Digest, member, timeMs)
 		return result{}
+	case *pb.ShardEntry_ClaimSignal:
+		return result{refusal: m.signals.claim(c.ClaimSignal, timeMs)}
 	case *pb.ShardEntry_MarkObserved:
 		m.observed.apply(c.MarkObserved)
 		return result{}

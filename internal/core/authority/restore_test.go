@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -22,6 +23,13 @@ type objects map[string][]byte
 func (o objects) Put(name string, data []byte) error {
 	o[name] = data
 	return nil
+}
+
+func (o objects) Create(name string, data []byte) error {
+	if old, exists := o[name]; exists && !slices.Equal(old, data) {
+		return archive.ErrExists
+	}
+	return o.Put(name, data)
 }
 
 func (o objects) Get(name string, offset, length int64) ([]byte, error) {
@@ -189,7 +197,7 @@ func TestARestoredShardEnforcesEveryBlockInTheArchive(t *testing.T) {
 			g := newArchivingRig(t)
 			story(g)
 			restored, _ := g.restore(g.nameIn("run", 0))
-			g.want(restored.blocks.check("run", labels), reason.Forbidden)
+			g.want(restored.blocks.check("run", labels, topology.HighestVersion), reason.Forbidden)
 		})
 	}
 }

@@ -103,6 +103,9 @@ func (s *shard) Map() *topology.Map        { return s.rig.layout }
 func (s *shard) Version() topology.Version { return s.rig.version }
 func (s *shard) Hurry()                    {}
 func (s *shard) Round() bool               { return true }
+func (s *shard) Suspect() bool             { return false }
+func (s *shard) ClearSuspicion()           {}
+func (s *shard) CheckpointSoon()           {}
 func (s *shard) LowOnDisk() bool           { return false }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }
 

@@ -260,8 +260,17 @@ func (g *Group) Hurry() {}
 // Round implements replica.Leader. Every step is part of one.
 func (g *Group) Round() bool { return true }
 
+// CheckpointSoon implements replica.Leader.
+func (g *Group) CheckpointSoon() {}
+
 // LowOnDisk implements replica.Leader.
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }
+
+// Suspect implements replica.Leader.
+func (g *Group) Suspect() bool { return false }
+
+// ClearSuspicion implements replica.Leader.
+func (g *Group) ClearSuspicion() {}
 
 // Read implements replica.Leader.
 func (g *Group) Read(ready func()) { g.later(ready) }

@@ -4,7 +4,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -62,14 +61,24 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	}
 	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
 	r.scheduler.InRounds(leader.Round)
-	var err error
-	if r.archivist, err = newArchivist(r); err != nil {
-		return archive.Refusal{Cause: err}
-	}
+	r.archivist = newArchivist(r)
 	return r
 }
 
+// servedWhileSuspect has what cannot be false on old disks. A delivery is applied, and not answered.
+func servedWhileSuspect(request proto.Message) bool {
+	switch request.(type) {
+	case *pb.Deliver, *pb.GetGauges:
+		return true
+	}
+	return false
+}
+
 func (r *role) Request(request proto.Message, reply replica.Reply) {
+	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
+		reply(nil, err)
+		return
+	}
 	switch request := request.(type) {
 	case *pb.Ops:
 		r.takeOps(request, replica.AnswerTo(request, reply))
@@ -93,6 +102,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 			func(rows *ledger.Rows) *pb.PartitionAmendments { return r.amendments(request, rows) })
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
+	case *pb.GetPosition:
+		r.archivist.Position(replica.AnswerTo(request, reply))
+	case *pb.FindRows:
+		reply(r.findRows(request), nil)
 	case *pb.GetGauges:
 		reply(r.archivist.Measure(r.gauges()), nil)
 	default:
@@ -104,6 +117,9 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 func (r *role) Step() replica.Instant {
 	r.roots.Trim()
 	now := r.leader.Now()
+	if r.leader.Suspect() {
+		return min(r.archivist.Worker.Step(now), r.scheduler.Step(now))
+	}
 	r.reportDrained()
 	defer r.answerSuspended()
 	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),

@@ -16,8 +16,9 @@ func (s *Server) GetNodeStatus(ctx context.Context, _ *apiv1.GetNodeStatusReques
 		return nil, err
 	}
 	status := s.status()
-	status.Caller, _ = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Auditor, access.Revoker)
-	_, refusal := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Revoker)
+	status.Caller, _ = s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx),
+		access.Auditor, access.Revoker, access.LimitedRevoker)
+	_, refusal := s.config.Cache.AuthorizeLastKnown(rpc.Key(ctx), access.Revoker, access.LimitedRevoker)
 	status.CallerMayRevoke = refusal == nil
 	return status, nil
 }
@@ -37,6 +38,7 @@ func (s *Server) status() *apiv1.NodeStatus {
 	if s.config.Unfenced != nil {
 		status.UnfencedRequests = s.config.Unfenced()
 	}
+	status.Problems = append(status.Problems, s.settingsProblems()...)
 	if s.config.Cache.Diverged() {
 		status.Problems = append(status.Problems, "node "+status.Name+" has a map or keys that the cluster never had, "+
 			"so it refuses API keys; restore its state.json, delete control.state in its data directory, "+

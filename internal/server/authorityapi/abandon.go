@@ -25,7 +25,7 @@ import (
 func (a *Server) ListPermits(
 	ctx context.Context, r *apiv1.ListPermitsRequest,
 ) (*apiv1.ListPermitsResponse, error) {
-	if err := a.authorizeRead(ctx); err != nil {
+	if err := a.mayRead(ctx, &apiv1.RootEpoch{Root: r.Root}); err != nil {
 		return nil, err
 	}
 	partitions, err := sinkapi.ExternalPartitions(a.config.Caller.Map(), r.Service)
@@ -34,10 +34,11 @@ func (a *Server) ListPermits(
 	}
 	page, err := a.config.Sinks.Permits(ctx, r, partitions)
 	for i, permit := range page.GetPermits() {
-		if public := externalref.Public(permit.ExternalRef); public != permit.ExternalRef {
+		ref, scope := externalref.Public(permit.ExternalRef), externalref.Public(permit.VoidScope)
+		if ref != permit.ExternalRef || scope != permit.VoidScope {
 			// A partition shares one reply among all who ask the same, so the reply must not be changed.
 			page.Permits[i] = proto.CloneOf(permit)
-			page.Permits[i].ExternalRef = public
+			page.Permits[i].ExternalRef, page.Permits[i].VoidScope = ref, scope
 		}
 	}
 	return page, err

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -25,12 +26,12 @@ func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, act
 	if !r.Block {
 		return a.targets(ctx, r)
 	}
+	if limit := a.reachOf(ctx); limit != nil {
+		return nil, limit.refuse("a block, which holds for every issuer,")
+	}
 	if len(r.Labels) == 0 || r.Issuer != "" {
 		return nil, reason.Invalid.Errorf(
 			"a block goes by labels alone, so nothing was revoked; send labels, and neither roots nor an issuer")
-	}
-	if err := a.checkThirdVersion(); err != nil {
-		return nil, err
 	}
 	if r.DryRun {
 		return a.match(ctx, r.Labels, "")
@@ -79,7 +80,7 @@ func afterBlock(err error) error {
 func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.UnblockResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
 	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID))
-	if err := cmp.Or(err, a.checkThirdVersion()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if len(r.Labels) == 0 {
@@ -94,13 +95,13 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 		return nil, afterBlock(err)
 	}
 	return &apiv1.UnblockResponse{Remaining: slices.DeleteFunc(standing, func(b *apiv1.Block) bool {
-		return !authority.HasLabels(r.Labels, b.Labels)
+		return !selector.Matches(r.Labels, b.Labels)
 	})}, nil
 }
 
 // ListBlocks implements apiv1.AuthorityServer.
 func (a *Server) ListBlocks(ctx context.Context, _ *apiv1.ListBlocksRequest) (*apiv1.ListBlocksResponse, error) {
-	if err := cmp.Or(a.authorizeRead(ctx), a.checkThirdVersion()); err != nil {
+	if err := a.authorizeRead(ctx); err != nil {
 		return nil, err
 	}
 	standing, err := a.standingBlocks(ctx)

@@ -31,17 +31,13 @@ const (
 func (a *Server) StreamCertificates(
 	r *apiv1.StreamCertificatesRequest, s apiv1.Authority_StreamCertificatesServer,
 ) error {
-	if err := cmp.Or(a.authorizeRead(s.Context()), checkEpochs(r.Roots)); err != nil {
+	if err := cmp.Or(a.mayRead(s.Context(), r.Roots...), checkEpochs(r.Roots)); err != nil {
 		return err
 	}
 	if !allHaveEpochs(r.Roots) {
 		return errNoEpoch
 	}
 	m := a.config.Caller.Map()
-	if m.ClusterVersion() < topology.ThirdVersion {
-		return reason.Unavailable.Errorf("the cluster streams certificates once all its nodes are upgraded; " +
-			"use GetCertificate until then")
-	}
 	ctx, cancel := context.WithCancel(s.Context())
 	defer context.AfterFunc(a.config.Life, cancel)()
 	var heartbeats sync.WaitGroup

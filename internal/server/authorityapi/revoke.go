@@ -38,7 +38,7 @@ const (
 
 // Revoke implements apiv1.AuthorityServer.
 func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
-	actor, err := a.authorize(ctx, access.Revoker)
+	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, checkRevoke(r)); err != nil {
 		return nil, err
 	}
@@ -231,7 +231,7 @@ func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 			Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
 			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), waits)],
 			Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared, OpenPermits: s.OpenPermits,
-			Unconfirmed: s.Unconfirmed, Brief: s.Brief, Incomplete: s.Incomplete,
+			Unconfirmed: s.Unconfirmed, Brief: s.Brief, Incomplete: s.Incomplete, Observed: s.Observed,
 		}
 	}
 	return short

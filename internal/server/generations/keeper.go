@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"maps"
 	"sync"
 	"time"
 
@@ -19,8 +17,7 @@ import (
 )
 
 const (
-	// startPatience is how long a node's start waits for the store. After that it serves, since a revoke
-	// must not depend on the store, and its groups compare their history once the store is back.
+	// startPatience is how long a node's start waits for the store, since a cut must not depend on it.
 	startPatience = 2 * time.Second
 	watchInterval = time.Second
 )
@@ -31,34 +28,32 @@ type Keeper struct {
 	folder  folder
 	groups  *archive.Config
 	stopped chan error
-	// mapVersion and trustSaved say what this node has uploaded.
-	mapVersion uint64
-	trustSaved bool
 }
 
-// Keep opens a node's archive, and asks it what the node's groups must have. It fails if the archive is
-// another cluster's, or has a newer generation. The store's calls end with ctx.
-func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger) (*Keeper, error) {
+// Keep opens a node's archive, and fails if that is another cluster's, or has a newer generation.
+// The store's calls end with ctx.
+func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error) {
 	if c.Archive == nil {
 		return nil, nil
 	}
-	store, err := objectstore.Open(ctx, c.Archive.Location)
+	store, err := objectstore.OpenForNode(ctx, c.Archive.Location)
 	if err != nil {
 		return nil, err
 	}
 	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
 	k.groups = &archive.Config{
 		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust,
-		Signers: map[string]certificate.Signer{},
-		Go:      func(job func()) { go job() }, Stop: k.stop,
+		Signers: map[string]certificate.Signer{}, KeyChanges: c.Keys.Changes, Setups: map[string]*pb.ServiceSetup{},
+		Go: func(job func()) { go job() }, Together: together, Stop: k.stop,
 	}
 	for owner := range c.Keys.Signing {
 		signers, active := c.Keys.Signers(owner)
 		k.groups.Signers[owner] = signers[active]
 	}
-	if k.groups.Newest, err = k.survey(m); err != nil {
-		log.Warn("starting without the archive's word that the disks are current", "error", err)
+	for _, s := range c.Services {
+		k.groups.Setups[s.Name] = s.Setup()
 	}
+	k.survey(m)
 	select {
 	case err := <-k.stopped:
 		return nil, err
@@ -67,41 +62,28 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map, log *slog.Logger
 	}
 }
 
-// survey returns what it has found in time.
-func (k *Keeper) survey(m *topology.Map) (map[topology.GroupID]*pb.BatchInfo, error) {
-	var asking sync.WaitGroup
-	var mu sync.Mutex
-	var failure error
-	newest := map[topology.GroupID]*pb.BatchInfo{}
-	asking.Go(k.checkSuccessor)
-	asking.Go(func() {
+func together(n int, do func(i int)) {
+	var parts sync.WaitGroup
+	for i := range n {
+		parts.Go(func() { do(i) })
+	}
+	parts.Wait()
+}
+
+// survey stops the node if the store says in time that the archive is not its own.
+func (k *Keeper) survey(m *topology.Map) {
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		k.checkSuccessor()
 		if r, err := k.folder.record(); err == nil && r.Cluster != m.Proto.ClusterId {
 			k.stop(errTaken(r))
 		}
-	})
-	for _, g := range k.node.Groups(m) {
-		asking.Go(func() {
-			info, err := k.folder.group(g.Name).Newest(k.node.Keys.Trust, archive.SignerOf(g))
-			mu.Lock()
-			defer mu.Unlock()
-			if newest[g.ID] = info; err != nil {
-				failure = err
-			}
-		})
-	}
-	answered, late := make(chan struct{}), error(nil)
-	go func() {
-		asking.Wait()
-		close(answered)
 	}()
 	select {
 	case <-answered:
 	case <-time.After(startPatience):
-		late = errors.New("the store has not answered in time")
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	return maps.Clone(newest), errors.Join(failure, late)
 }
 
 func (k *Keeper) checkSuccessor() {
@@ -135,24 +117,11 @@ func (k *Keeper) Stopped() <-chan error {
 	return k.stopped
 }
 
-// Run watches for a newer generation until ctx ends. An authority node also uploads each new map, and the public keys.
-func (k *Keeper) Run(ctx context.Context, current func() *topology.Map) {
-	if k == nil {
-		return
+// Run watches for a newer generation until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	if k != nil {
+		pause.Every(ctx, watchInterval, k.checkSuccessor)
 	}
-	own := folder{k.groups.Store, k.folder.generation}
-	pause.Every(ctx, watchInterval, func() {
-		k.checkSuccessor()
-		if !k.node.Authority {
-			return
-		}
-		// A failure here is the groups' too, which report it.
-		if m := current().Proto; m.Version != k.mapVersion && own.writeMap(m) == nil {
-			k.mapVersion = m.Version
-		}
-		k.trustSaved = k.trustSaved ||
-			own.writeJSON(numbered(trustFolder, k.node.Keys.Revision), k.node.Keys.Trust) == nil
-	})
 }
 
 // claimed writes only where the archive says that the folder is this cluster's.
@@ -161,15 +130,28 @@ type claimed struct {
 	keeper *Keeper
 }
 
-// Put asks again afterwards, since a directory that was unmounted in between has written to the node's own disk.
-func (c claimed) Put(name string, data []byte) error {
+func (c claimed) Put(name string, data []byte) error { return c.write(c.Store.Put, name, data) }
+
+func (c claimed) Create(name string, data []byte) error { return c.write(c.Store.Create, name, data) }
+
+// write asks again afterwards, since a directory that was unmounted in between has written to the node's own disk.
+func (c claimed) write(put func(string, []byte) error, name string, data []byte) error {
 	if err := c.checkClaim(); err != nil {
 		return err
 	}
-	if err := c.Store.Put(name, data); err != nil {
+	if err := put(name, data); err != nil {
 		return err
 	}
 	return c.checkClaim()
+}
+
+// List lets no directory that is not mounted pass for one without batches.
+func (c claimed) List(folder string) ([]string, error) {
+	names, err := c.Store.List(folder)
+	if err != nil {
+		return nil, err
+	}
+	return names, c.checkClaim()
 }
 
 func (c claimed) checkClaim() error {

@@ -16,9 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -44,6 +46,8 @@ type Services struct {
 	Handlers map[string]func(*guard.Guard) http.Handler
 	// Resolvers decide the attempts that those leave open.
 	Resolvers map[string]guard.Resolver
+	// CheckSettings, if set, returns why a service's handler could not use the settings.
+	CheckSettings func(service string, settings *apiv1.ProxySettings) error
 	// Watch, if set, is given the node's view of the control group before any of those is used.
 	Watch func(*control.Cache)
 }
@@ -91,7 +95,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	// The store's calls outlast the drain of the clients', which may need them.
 	storeLife, closeStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeStore()
-	if n.keeper, err = generations.Keep(storeLife, c, n.cache.Map(), log); err != nil {
+	if n.keeper, err = generations.Keep(storeLife, c, n.cache.Map()); err != nil {
 		return err
 	}
 	growFileTable()
@@ -141,7 +145,7 @@ func (n *node) startHost(services Services) (err error) {
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
 		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: n.files.tables},
 		Open: map[string]replica.Open{
-			topology.KindControl: control.Open(c.State),
+			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
 			topology.KindAuthority: authority.Open(
 				authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
 			topology.KindSink: sink.Open(sink.Config{
@@ -186,8 +190,9 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
-		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
-		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
+		CheckSettings: services.CheckSettings,
+		Unfenced:      func() map[string]uint64 { return n.front.Unfenced() },
+		Archives:      c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})
 	signers, active := c.Keys.Signers(certificate.Authority)
 	n.lock = n.holderLock(services)
@@ -234,7 +239,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
 		n.admin.Run,
 		func(ctx context.Context) { n.disk.run(ctx, n.config.DataDir) },
-		func(ctx context.Context) { n.keeper.Run(ctx, n.cache.Map) },
+		n.keeper.Run,
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(n.apiServers(ports)...)()

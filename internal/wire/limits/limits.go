@@ -20,8 +20,9 @@ const (
 	Key         = 256
 	Holder      = 128
 	Operation   = 256
+	Call        = 16 << 10
 	ExternalRef = 1024
-	VoidScope   = 128
+	VoidScope   = 1024
 	RequestID   = 128
 	Reason      = 1024
 	Note        = 512
@@ -41,6 +42,8 @@ const (
 // Counts.
 const (
 	ServicesPerRoot = 64
+	// SharedPerReport bounds the shared carriers that a stop report names.
+	SharedPerReport = 10_000
 	LabelsPerRoot   = 32
 	// Manifest is the default cap on a manifest. It bounds the depth of delegation too.
 	Manifest          = 10_000
@@ -103,7 +106,7 @@ func NewService(name string) error {
 	return nil
 }
 
-// SignalAge is the age past which an identity provider's event is refused.
+// SignalAge is the age past which an identity provider's event may be a replay that nobody remembers.
 const SignalAge = 24 * time.Hour
 
 // StreamHeartbeat is the longest that a stream of certificates sends nothing.

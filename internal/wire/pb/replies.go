@@ -36,6 +36,7 @@ func (*Finish) ReplyType() *Revocations            { return nil }
 func (*SetBlock) ReplyType() *BlockRecord          { return nil }
 func (*BlockRecord) ReplyType() *BlockRecord       { return nil }
 func (*ListBlocks) ReplyType() *Blocks             { return nil }
+func (*ListShared) ReplyType() *SharedLists        { return nil }
 func (*Suspend) ReplyType() *SuspensionStates      { return nil }
 func (*Resume) ReplyType() *SuspensionStates       { return nil }
 func (*AwaitSteps) ReplyType() *StepsReached       { return nil }
@@ -73,12 +74,18 @@ func (*MarkObserved) ReplyType() *Empty { return nil }
 func (*SelectSubject) ReplyType() *SubjectPage { return nil }
 func (*FindSignal) ReplyType() *SignalState    { return nil }
 func (*SignalDone) ReplyType() *Empty          { return nil }
+func (*ClaimSignal) ReplyType() *Empty         { return nil }
 
 // Requests to a shard, from the node that sends its events.
 
 func (*Subscribe) ReplyType() *Empty      { return nil }
 func (*ReadEvents) ReplyType() *EventPage { return nil }
 func (*EventsSent) ReplyType() *Empty     { return nil }
+
+// Requests about the archive, to a shard or a partition.
+
+func (*GetPosition) ReplyType() *Position  { return nil }
+func (*FindRows) ReplyType() *ArchivedRows { return nil }
 
 // Requests to any group.
 

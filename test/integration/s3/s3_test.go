@@ -32,7 +32,7 @@ func TestWithSeaweedFS(t *testing.T) {
 	t.Run("reads of many archived roots", store.readsManyRoots)
 	t.Run("a private bucket behind the proxy", store.isBehindTheProxy)
 	t.Run("the guide to credentials", store.runsTheCredentialsGuide)
-	t.Run("a store that hangs delays no revoke and no restart", store.hangs)
+	t.Run("a store that hangs delays no revoke, and a restart only until a vouch", store.hangs)
 }
 
 func (store *server) behavesLikeADirectory(t *testing.T) {
@@ -45,6 +45,10 @@ func (store *server) behavesLikeADirectory(t *testing.T) {
 			must.Get(objects.List("")), must.Get(objects.List("a")), must.Get(objects.List("z")))
 		if want := `234 89 "" [a] [b d] []`; got != want {
 			t.Errorf("%s: got %s, want %s", location, got, want)
+		}
+		must.Do(t, errors.Join(objects.Create("a/f", []byte("x")), objects.Create("a/f", []byte("x"))))
+		if err := objects.Create("a/f", []byte("y")); !errors.Is(err, archive.ErrExists) {
+			t.Errorf("%s: a second creator gets %v", location, err)
 		}
 		if _, err := objects.Get("a/e", 0, 1); !errors.Is(err, archive.ErrMissing) {
 			t.Errorf("%s: a missing object gives %v", location, err)
@@ -72,6 +76,7 @@ func (store *server) hangs(t *testing.T) {
 	s.Must(store.Process.Signal(syscall.SIGSTOP))
 	s.Must(local.AwaitStopped(store.Process.Pid))
 	s.Restart()
+	s.Vouch()
 	_, err := s.CommitAt(s.Nodes("payments")[0], "payments", replay)
 	s.Want(err, reason.Unavailable)
 	s.Commit("payments", archivestory.Deposit(s.Live, "two"))

@@ -43,12 +43,13 @@ var secret, oldSecret = strings.Repeat("n", 32), strings.Repeat("o", 32)
 type step struct {
 	// Do is "signal" (wait for one), "sleep" (for a day), "continue" (as new), "child", "abandon" (a child), or an
 	// activity: "once" and "local" file a ticket, "stream" files them until it fails, and "hang" and the
-	// local "flaky" file one, and hang or fail unless that was a replay.
+	// local "flaky" file one, and hang or fail unless that was a replay. "idle" takes no token, "key" returns its
+	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt.
 	Do string `json:"do"`
 	// ID and Steps are a child's.
 	ID    string `json:"id,omitempty"`
 	Steps []step `json:"steps,omitempty"`
-	// Attempts limits an activity's. 0 is no limit.
+	// Attempts limits an activity's, for which 0 is no limit, or a child's.
 	Attempts int `json:"attempts,omitempty"`
 	// Shielded keeps a cancellation from the step.
 	Shielded bool `json:"shielded,omitempty"`
@@ -181,7 +182,8 @@ func (r *rig) history(id, runID string) *historypb.History {
 var anyToken = regexp.MustCompile(token.Prefix + `[\w-]`)
 
 // replayAll requires that no run's history holds a token, and that the worker replays each of them.
-func (r *rig) replayAll() {
+// It must also replay that of an earlier release, in which a child is started with no spawn before it.
+func (r *rig) replayAll(earlierHistory string) {
 	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
 	r.Must(err)
 	dir, args := r.TempDir(), []string{"replay"}
@@ -196,7 +198,7 @@ func (r *rig) replayAll() {
 			r.Must(os.WriteFile(args[len(args)-1], text, 0o600))
 		}
 	}
-	if output, err := r.command(args...).CombinedOutput(); err != nil || len(args) == 1 {
+	if output, err := r.command(append(args, earlierHistory)...).CombinedOutput(); err != nil || len(args) == 1 {
 		r.Fatalf("replaying %d histories: %v\n%s", len(args)-1, err, output[max(0, len(output)-4000):])
 	}
 }

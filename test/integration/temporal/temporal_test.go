@@ -32,22 +32,24 @@ func TestGo(t *testing.T) {
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "worker")
 	sdksuite.Shell(t, ".", `go build -o "$1" ./worker`, program)
-	start(t, program).runScenarios(goClient)
+	start(t, program).runScenarios("testdata/0.3.0-go.json", goClient)
 }
 
 // runScenarios runs what every worker must pass, and one test of its language's client.
-func (r *rig) runScenarios(client func(*rig)) {
+func (r *rig) runScenarios(earlierHistory string, client func(*rig)) {
 	var running sync.WaitGroup
 	for name, scenario := range map[string]func(*rig){
 		"lineage": lineage, "revoked": revoked, "suspended": suspended, "suspended midway": suspendedMidway,
 		"sleepers": sleepers, "killed worker": killedWorker, "no parent": noParent, "wrong secret": wrongSecret,
-		"client": client,
+		"client": client, "rebound child": reboundChild, "reset": reset, "keys": keys, "full manifest": fullManifest,
+		"compensation": compensation, "reused id": reusedID,
+		"child of a stopped root": childOfAStoppedRoot,
 	} {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}
 	running.Wait()
 	r.Run("load", func(t *testing.T) { load(r.in(t)) })
-	r.Run("replay", func(t *testing.T) { r.in(t).replayAll() })
+	r.Run("replay", func(t *testing.T) { r.in(t).replayAll(earlierHistory) })
 }
 
 // wantTree revokes a root, and compares its certificate with lines of "PARENTS/NAME EFFECTS". An activity's name is
@@ -79,10 +81,15 @@ func lineage(r *rig) {
 
 func (r *rig) wantRevoked(run temporalclient.WorkflowRun) {
 	r.Helper()
+	r.wantFailure(run, "REVOKED")
+}
+
+func (r *rig) wantFailure(run temporalclient.WorkflowRun, want string) {
+	r.Helper()
 	err := run.Get(r.Ctx, nil)
 	failure, ok := errors.AsType[*temporal.ApplicationError](err)
-	if !ok || failure.Type() != "REVOKED" || !failure.NonRetryable() {
-		r.Fatalf("%s ended with %v, want a non-retryable REVOKED", run.GetID(), err)
+	if !ok || failure.Type() != want || !failure.NonRetryable() {
+		r.Fatalf("%s ended with %v, want a non-retryable %s", run.GetID(), err, want)
 	}
 }
 
@@ -129,6 +136,14 @@ func (r *rig) untilWaiting(id string, retries int32) (events int64) {
 	return events
 }
 
+func (r *rig) untilEvent(id string, kind enumspb.EventType) {
+	r.Until(id+" has the event "+kind.String(), func() bool {
+		return slices.ContainsFunc(r.history(id, "").Events, func(e *historypb.HistoryEvent) bool {
+			return e.EventType == kind
+		})
+	})
+}
+
 func suspended(r *rig) {
 	remote := r.run("suspended", "remote", signal, step{Do: "once", Attempts: 1})
 	local := r.run("suspended", "local", signal, step{Do: "local", Attempts: 1})
@@ -140,11 +155,7 @@ func suspended(r *rig) {
 	if first, later := r.untilWaiting("remote", 1), r.untilWaiting("remote", 2); first != later {
 		r.Errorf("the history grew from %d to %d events while the workflow waited", first, later)
 	}
-	r.Until("the local activity waits", func() bool {
-		return slices.ContainsFunc(r.history("local", "").Events, func(e *historypb.HistoryEvent) bool {
-			return e.EventType == enumspb.EVENT_TYPE_TIMER_FIRED
-		})
-	})
+	r.untilEvent("local", enumspb.EVENT_TYPE_TIMER_FIRED)
 	r.untilWaiting("dropped", 1)
 	r.Must(r.temporal.CancelWorkflow(r.Ctx, "dropped", ""))
 	r.wantCancelled("dropped")
