@@ -14,7 +14,6 @@ import (
 const (
 	// renewalsPerLease leaves most of the lease for an authority failover.
 	renewalsPerLease = 12
-	renewTimeout     = 400 * time.Millisecond
 	renewRetry       = 25 * time.Millisecond
 )
 
@@ -46,9 +45,9 @@ type shardView struct {
 	asOf      replica.Instant
 	confirmed bool
 	// behind has answers that count once the feed has been applied that far.
-	behind  []answer
-	asking  bool
-	nextAsk replica.Instant
+	behind []answer
+	// askedAt is when the last question was sent.
+	askedAt, nextAsk replica.Instant
 }
 
 type answer struct {
@@ -82,30 +81,32 @@ func (v *view) step(partition topology.GroupID, now replica.Instant) replica.Ins
 	}
 	wake := now + time.Second
 	for _, s := range v.shards {
-		if !s.asking && now >= s.nextAsk {
+		if now >= s.nextAsk {
 			v.ask(s, partition, now)
 		}
-		if !s.asking {
-			wake = min(wake, s.nextAsk)
-		}
+		wake = min(wake, s.nextAsk)
 	}
 	return wake
 }
 
 // ask counts the lease from before the question left. Counting from the answer
 // would make a delayed reply look fresh.
+//
+// All of a node's partitions ask at the same moments, so that a shard confirms its leadership once for them all.
+// A question does not wait for the last one: that may be lost, and a busy shard's late answer still counts.
 func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Instant) {
-	s.asking = true
-	options := replica.CallOptions{Timeout: renewTimeout, Urgent: true}
+	lease := v.leader.Map().Lease()
+	period := lease / renewalsPerLease
+	s.askedAt, s.nextAsk = askedAt, (askedAt/period+1)*period
+	options := replica.CallOptions{Timeout: lease, Urgent: true}
 	request := &pb.Renew{Partition: uint32(partition), LowOnDisk: v.leader.LowOnDisk()}
 	replica.Call(v.leader, s.shard.ID, request, options, func(reply *pb.Renewed, err error) {
-		s.asking = false
 		if err != nil {
-			s.nextAsk = askedAt + renewRetry
+			if askedAt == s.askedAt {
+				s.nextAsk = min(s.nextAsk, askedAt+renewRetry)
+			}
 			return
 		}
-		lease := v.leader.Map().Lease()
-		s.nextAsk = askedAt + lease/renewalsPerLease
 		s.behind = slices.DeleteFunc(s.behind, func(a answer) bool { return a.askedAt+lease <= askedAt })
 		s.behind = append(s.behind, answer{askedAt, reply.Length})
 		v.catchUp()
@@ -116,9 +117,13 @@ func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Ins
 // catchUp counts the answers whose fences are now applied.
 func (v *view) catchUp() {
 	for _, s := range v.shards {
-		for len(s.behind) > 0 && s.behind[0].length <= v.record.Applied[uint32(s.shard.ID)] {
-			s.asOf, s.confirmed, s.behind = s.behind[0].askedAt, true, s.behind[1:]
-		}
+		s.behind = slices.DeleteFunc(s.behind, func(a answer) bool {
+			counts := a.length <= v.record.Applied[uint32(s.shard.ID)]
+			if counts && (!s.confirmed || a.askedAt > s.asOf) {
+				s.asOf, s.confirmed = a.askedAt, true
+			}
+			return counts
+		})
 	}
 }
 

@@ -1,6 +1,8 @@
 package sink_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +25,7 @@ func holdRenewals(w *coretest.World) (deliver func()) {
 		}
 		return renewal
 	}
-	w.Run(coretest.Lease / 4)
+	w.Run(coretest.Lease / 12)
 	w.Check(len(held) == len(w.Layout.Groups)-len(w.Layout.Shards), "%d answers are held", len(held))
 	return func() {
 		for _, deliver := range held {
@@ -66,6 +68,27 @@ func TestFreshnessJudgedByArrivalTime(t *testing.T) {
 	w.Hold = nil
 	w.Acknowledge(r)
 	w.Certified(r, c, certificate.Rejected, 0)
+}
+
+func TestAViewOutlastsAShardThatAnswersSlowly(t *testing.T) {
+	w := coretest.NewWorld(t)
+	c := w.Carrier(w.Root("r", 0, "pay"), "c", "pay")
+	var held []func()
+	w.Intercept = func(request proto.Message, deliver func()) bool {
+		_, renewal := request.(*pb.Renew)
+		if renewal {
+			held = append(held, deliver)
+		}
+		return renewal
+	}
+	for i := range 9 {
+		w.Run(coretest.Lease / 3)
+		w.Expect(coretest.Commit(c, fmt.Sprint(i)), sink.Recorded)
+		for _, deliver := range slices.Backward(held) {
+			deliver()
+		}
+		held = nil
+	}
 }
 
 // On real processes the old leader steps down well within a lease, which would hide a renewal that asks no majority.
