@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,13 +14,17 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// command is a change that waits for the shard's next entry. It has either an entry or a birth.
+// command is a change that waits for the shard's next entry. One without an entry only asks that there be one.
 type command struct {
 	entry   *pb.ShardEntry
 	applied func(result)
+}
 
-	birth *pb.Birth
-	born  func(born)
+// waitingBirth is a spawn that has had its turn in the Authority API's queue, and only waits for an entry.
+type waitingBirth struct {
+	*pb.Birth
+	cost int
+	done func(born)
 }
 
 const (
@@ -30,6 +35,9 @@ const (
 	cutDebt, maxCutDebt = 2 * time.Millisecond, time.Second
 	// maxEvidenceBytes bounds the evidence that a cut can find ahead of it, but for the last command's.
 	maxEvidenceBytes = 512 << 10
+	// An entry takes births of up to birthsPerEntry in cost. The API's nodes bound what they have under way, except
+	// while the shard is silent, so only then can maxWaitingBirths be reached.
+	birthsPerEntry, maxWaitingBirths = 1 << 20, 16 << 20
 )
 
 // batcher puts the commands of all jobs into shared entries.
@@ -37,6 +45,10 @@ type batcher struct {
 	proposer       replica.Leader
 	scheduler      *schedule.Scheduler[command]
 	evidenceWindow window
+	births         []waitingBirth
+	birthsCost     int
+	// birthsAsked says that the scheduler has been asked for an entry for them.
+	birthsAsked bool
 	// begin is told of each root that an entry has cut.
 	begin func(ident.Root)
 	// hurried says that a revoke waits for the next entry.
@@ -63,11 +75,38 @@ func (r *batcher) cutsPileUp(now replica.Instant) bool { return r.cutsPaidAt > n
 var errTooManySpawns = reason.Overloaded.Errorf(
 	"too many spawns and new roots are waiting, for this root or in all; slow down and try again")
 
-// submitLive queues a spawn or a new root. These take turns by root, and are refused when they wait too long.
+// submitLive queues a new root, or the end of a run. These take turns by root, and are refused when they wait too long.
 func (r *batcher) submitLive(root ident.Root, cost int, c command) {
 	if !r.scheduler.Add(root, cost, r.proposer.Arrived(), c) {
 		shedCommands([]command{c})
 	}
+}
+
+func (r *batcher) submitBirth(b waitingBirth) {
+	if r.birthsCost >= maxWaitingBirths {
+		b.done(born{err: errTooManySpawns})
+		return
+	}
+	r.births, r.birthsCost = append(r.births, b), r.birthsCost+b.cost
+	r.askForBirths()
+}
+
+func (r *batcher) askForBirths() {
+	if len(r.births) > 0 && !r.birthsAsked {
+		r.birthsAsked = true
+		r.scheduler.AddRequired(schedule.Cost(1, 0), 0, command{})
+	}
+}
+
+// takeBirths removes those of one entry.
+func (r *batcher) takeBirths() (taken []waitingBirth) {
+	n, cost := 0, 0
+	for ; n < len(r.births) && cost < birthsPerEntry; n++ {
+		cost += r.births[n].cost
+	}
+	taken, r.birthsCost = slices.Clone(r.births[:n]), r.birthsCost-cost
+	r.births = slices.Delete(r.births, 0, n)
+	return taken
 }
 
 // submit queues a command about a number of roots or carriers. Such commands go ahead of live work, in order, and
@@ -87,16 +126,25 @@ func (r *batcher) submitNow(entry *pb.ShardEntry, items int, applied func(result
 
 // proposeBatch makes one entry of the commands. All the births are its last command.
 func (r *batcher) proposeBatch(commands []command, done func()) {
-	batch, births := &pb.Batch{}, &pb.Births{}
+	batch, births := &pb.Batch{}, r.takeBirths()
+	commands = slices.DeleteFunc(commands, func(c command) bool {
+		r.birthsAsked = r.birthsAsked && c.entry != nil
+		return c.entry == nil
+	})
+	r.askForBirths()
 	for _, c := range commands {
-		if c.birth != nil {
-			births.Births = append(births.Births, c.birth)
-		} else {
-			batch.Entries = append(batch.Entries, c.entry)
-		}
+		batch.Entries = append(batch.Entries, c.entry)
 	}
-	if len(births.Births) > 0 {
-		batch.Entries = append(batch.Entries, &pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: births}})
+	if len(births) > 0 {
+		last := &pb.Births{Births: make([]*pb.Birth, len(births))}
+		for i, b := range births {
+			last.Births[i] = b.Birth
+		}
+		batch.Entries = append(batch.Entries, &pb.ShardEntry{Command: &pb.ShardEntry_Births{Births: last}})
+	}
+	if len(batch.Entries) == 0 { // Its births went with an earlier entry.
+		done()
+		return
 	}
 	entry := &pb.ShardEntry{
 		TimeMs: r.proposer.WallTime().UnixMilli(), ManifestLimit: r.proposer.Map().Proto.ManifestLimit,
@@ -104,7 +152,6 @@ func (r *batcher) proposeBatch(commands []command, done func()) {
 	}
 	replica.Propose(r.proposer, store.AppendEncoded([]byte{entryFormat}, entry), func(results []result) {
 		done()
-		children := results[len(results)-1].born
 		// Cuts come first: no other callback may meet a root that is cut and has no revoke.
 		for i := range results {
 			for _, root := range results[i].cut {
@@ -112,14 +159,11 @@ func (r *batcher) proposeBatch(commands []command, done func()) {
 				r.cutsExpectedUntil = r.proposer.Now() + cutMemory
 			}
 		}
-		for _, c := range commands {
-			if c.birth != nil {
-				c.born(children[0])
-				children = children[1:]
-			} else {
-				c.applied(results[0])
-				results = results[1:]
-			}
+		for i, c := range commands {
+			c.applied(results[i])
+		}
+		for i, b := range births {
+			b.done(results[len(commands)].born[i])
 		}
 	})
 	if r.hurried {
@@ -130,10 +174,6 @@ func (r *batcher) proposeBatch(commands []command, done func()) {
 
 func shedCommands(commands []command) {
 	for _, c := range commands {
-		if c.birth != nil {
-			c.born(born{err: errTooManySpawns})
-		} else {
-			c.applied(result{refusal: errTooManySpawns})
-		}
+		c.applied(result{refusal: errTooManySpawns})
 	}
 }

@@ -224,7 +224,7 @@ func (r spawner) queueBirth(birth *pb.Birth, children int, done func(born)) {
 		done(born{err: errLowOnDisk})
 		return
 	}
-	r.submitLive(viewRoot(birth.Root), birthCost(children, len(birth.Entries)), command{birth: birth, born: done})
+	r.submitBirth(waitingBirth{birth, birthCost(children, len(birth.Entries)), done})
 }
 
 // birthCost counts a spawn as one operation, and each child as a further quarter of one.

@@ -7,7 +7,6 @@ package authorityapi
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +32,8 @@ type Config struct {
 	Keyring *token.Keyring
 	Access  access.Authorizer
 	Workers *relay.Workers
+	// Processors is the node's share of its machine's cores.
+	Processors int
 	// Authority says that the node has the authority's role. Without it every call is refused.
 	Authority bool
 	// Signers has the authority's keys, by id. ActiveSigner names the one that signs what is not yet final.
@@ -51,7 +52,10 @@ type Server struct {
 	unstored unstoredSignatures
 	// renders bounds the certificates that are made at once. Go has no priorities, and
 	// a shard's goroutine would queue for a processor behind all of a mass revoke's.
-	renders     chan struct{}
+	renders chan struct{}
+	// minters check and mint the tokens of spawns that were let in. They are apart from the
+	// workers that take or refuse new ones, so that neither can hold up the other.
+	minters     *relay.Workers
 	amended     amendedRoots
 	spawnQueues map[topology.GroupID]*spawnQueue
 	spawned     prometheus.Counter
@@ -63,7 +67,8 @@ type Server struct {
 func New(config Config) *Server {
 	a := &Server{
 		config:  config,
-		renders: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)),
+		renders: make(chan struct{}, max(config.Processors*3/4, 1)),
+		minters: relay.NewWorkers(config.Processors + 1),
 		cluster: config.Caller.Map().Proto.ClusterId,
 		spawned: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rootfence_tokens_minted_total", Help: "Carriers' tokens that Spawn has returned.",
@@ -71,7 +76,9 @@ func New(config Config) *Server {
 		spawnQueues: map[topology.GroupID]*spawnQueue{},
 	}
 	for _, shard := range config.Caller.Map().Shards {
-		a.spawnQueues[shard.ID] = newSpawnQueue(shard.ID, a.sendSpawns)
+		a.spawnQueues[shard.ID] = newSpawnQueue(func(spawns []*spawn, entered func()) {
+			a.sendSpawns(shard.ID, spawns, entered)
+		})
 	}
 	return a
 }

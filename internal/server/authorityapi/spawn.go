@@ -149,17 +149,19 @@ func answer(spawns []*spawn, via topology.GroupID) {
 }
 
 // sendSpawns takes spawns whose turn has come. It mints tokens only for carriers that are durably entered.
-func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn) {
+func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn, entered func()) {
 	defer answer(spawns, shard)
 	m := a.config.Caller.Map()
 	var sent []*spawn
 	var request *pb.Spawns
-	a.config.Workers.Do(func() { sent, request = a.checkSpawns(m, spawns) })
+	a.minters.Do(func() { sent, request = a.checkSpawns(m, spawns) })
 	if len(sent) == 0 {
+		entered()
 		return
 	}
 	call := &relay.Call{To: m.Group(shard), Writes: true}
 	reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
+	entered()
 	if err == nil {
 		err = checkAnswers(call.To, len(reply.Replies), len(sent))
 	}
@@ -170,7 +172,7 @@ func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn) {
 		}
 		return
 	}
-	a.config.Workers.Do(func() { a.mint(sent, reply.Replies, call) })
+	a.minters.Do(func() { a.mint(sent, reply.Replies, call) })
 }
 
 // checkSpawns returns the spawns that it does not refuse, and their request.

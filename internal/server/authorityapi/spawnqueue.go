@@ -7,18 +7,16 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/core/schedule"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// Spawns wait here, by the rule of a group's own queue, before most of their tokens' MACs are checked. So an excess
-// costs little, and the shard only ever has a few short requests, which a revoke's steps do not wait long behind.
+// This is a spawn's one queue, with its one deadline: the shard takes all that it is sent. Spawns wait here, by the rule
+// of a group's own queue, before most of their tokens' MACs are checked. So an excess costs little, and the shard only
+// ever has a few short requests, which a revoke's steps do not wait long behind.
 
 const (
-	// What the scheduler gives out at once, up to 2,048 spawns, is checked and sent in requests of spawnsPerRequest.
-	// It gives out no more while windowCost is under way.
-	spawnsPerRequest = 512
-	windowCost       = 384 << 10
+	// What the scheduler gives out at once is checked, sent and minted in requests of about this weight.
+	requestWeight = 512
 	// A shard that has answered nothing for silenceLimit is electing a leader, and more requests cost it nothing.
 	// Until it answers, a request holds up the next for only silentTurn.
 	silenceLimit = 100 * time.Millisecond
@@ -31,7 +29,7 @@ var errTooManySpawns = reason.Overloaded.Errorf(
 // spawnQueue is this node's for one shard.
 type spawnQueue struct {
 	began time.Time
-	send  func([]*spawn)
+	send  func(spawns []*spawn, entered func())
 
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler[*spawn]
@@ -46,13 +44,13 @@ type spawnQueue struct {
 
 type turn struct {
 	began time.Duration
-	cost  int
 	end   func()
 }
 
 // newSpawnQueue returns a queue that calls send, on a goroutine of its own, with each request's spawns.
-func newSpawnQueue(shard topology.GroupID, send func(topology.GroupID, []*spawn)) *spawnQueue {
-	q := &spawnQueue{began: time.Now(), send: func(spawns []*spawn) { send(shard, spawns) }}
+// Send calls entered once, when the shard has no more to do with them.
+func newSpawnQueue(send func(spawns []*spawn, entered func())) *spawnQueue {
+	q := &spawnQueue{began: time.Now(), send: send}
 	q.timer = time.AfterFunc(time.Hour, func() { q.step(func() {}) })
 	q.timer.Stop()
 	q.scheduler = schedule.New(q.start, func(late []*spawn) { refuse(late, errTooManySpawns) })
@@ -69,44 +67,32 @@ func (q *spawnQueue) start(all []*spawn, ended func()) {
 	if left == 0 {
 		ended()
 	}
-	for spawns := range slices.Chunk(all, spawnsPerRequest) {
+	for len(all) > 0 {
+		// A spawn of many children goes by itself, so that no other waits for its tokens.
+		n, weight := 1, all[0].weight()
+		for ; n < len(all) && weight+all[n].weight() <= requestWeight; n++ {
+			weight += all[n].weight()
+		}
 		t := &turn{began: now, end: func() {
-			if left -= len(spawns); left == 0 {
+			if left -= n; left == 0 {
 				ended()
 			}
 		}}
-		for _, s := range spawns {
-			t.cost += s.cost()
-		}
 		q.turns, q.asking = append(q.turns, t), q.asking+1
-		go func() {
-			q.send(spawns)
+		go q.send(all[:n], func() {
 			q.step(func() {
 				q.asking, q.heard = q.asking-1, time.Since(q.began)
 				q.endTurn(t)
 			})
-		}()
+		})
+		all = all[n:]
 	}
-	q.holdIfFull()
-}
-
-// holdIfFull uses the scheduler's own way to wait for work on other goroutines.
-func (q *spawnQueue) holdIfFull() {
-	cost, drafts := 0, 0
-	for _, t := range q.turns {
-		cost += t.cost
-	}
-	if cost >= windowCost {
-		drafts = math.MaxInt32
-	}
-	q.scheduler.Drafting(drafts)
 }
 
 func (q *spawnQueue) endTurn(t *turn) {
 	if at := slices.Index(q.turns, t); at >= 0 {
 		q.turns = slices.Delete(q.turns, at, at+1)
 		t.end()
-		q.holdIfFull()
 	}
 }
 

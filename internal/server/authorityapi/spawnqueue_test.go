@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/server/relay"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // offer queues spawns under the named roots, and returns how many were refused.
@@ -34,9 +33,10 @@ func offer(q *spawnQueue, n int, root func(i int) string) (refused int) {
 
 // queueFor returns the queue of a shard that takes that long for each request.
 func queueFor(roundTrip time.Duration) *spawnQueue {
-	return newSpawnQueue(1, func(shard topology.GroupID, spawns []*spawn) {
+	return newSpawnQueue(func(spawns []*spawn, entered func()) {
 		time.Sleep(roundTrip)
-		answer(spawns, shard)
+		entered()
+		answer(spawns, 1)
 	})
 }
 
@@ -44,12 +44,12 @@ func manyRoots(i int) string { return fmt.Sprint("root", i) }
 
 func TestABurstOfSpawnsWaitsAndAnOverloadIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := queueFor(20 * time.Millisecond)
+		q := queueFor(60 * time.Millisecond)
 		if refused := offer(q, 20_000, manyRoots); refused > 0 {
 			t.Errorf("%d of a burst that fits in 200 ms were refused", refused)
 		}
 		if refused := offer(q, 60_000, manyRoots); refused < 20_000 || refused > 40_000 {
-			t.Errorf("%d of 60,000 were refused, where about 27,000 fit", refused)
+			t.Errorf("%d of 60,000 were refused, where about 30,000 fit", refused)
 		}
 	})
 }

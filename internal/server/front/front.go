@@ -34,6 +34,8 @@ type Config struct {
 	Self    topology.NodeID
 	Keyring *token.Keyring
 	Access  access.Authorizer
+	// Processors is the node's share of its machine's cores. Zero is all that it may run on.
+	Processors int
 
 	// Authority says that the node serves Authority calls. It then needs the master keys and the signers.
 	Authority bool
@@ -70,7 +72,8 @@ type Front struct {
 func New(config Config) *Front {
 	log := cmp.Or(config.Log, slog.Default())
 	life, stop := context.WithCancel(context.Background())
-	workers := relay.NewWorkers(runtime.GOMAXPROCS(0))
+	processors := cmp.Or(config.Processors, runtime.GOMAXPROCS(0))
+	workers := relay.NewWorkers(processors)
 	f := &Front{cluster: config.Cluster, stop: stop}
 	f.calls = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_api_calls_total", Help: "Calls and streams that have ended, by method and by reason, or OK.",
@@ -83,7 +86,7 @@ func New(config Config) *Front {
 	})
 	f.authority = authorityapi.New(authorityapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
-		Workers:   workers,
+		Workers: workers, Processors: processors,
 		Authority: config.Authority, Signers: config.Signers, ActiveSigner: config.ActiveSigner,
 		Sinks: f.sinks, Log: log,
 	})

@@ -193,7 +193,7 @@ func (n *node) startFront(services Services) error {
 	n.lock = n.holderLock(services)
 	n.front = front.New(front.Config{
 		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache, Observes: n.cache.Observes,
-		Authority: c.Authority, Signers: signers, ActiveSigner: active,
+		Processors: processorsFor(c), Authority: c.Authority, Signers: signers, ActiveSigner: active,
 		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
 	})
 	n.startAutomation()

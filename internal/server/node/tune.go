@@ -8,10 +8,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -53,6 +55,22 @@ func threadsFor(cores, nodes int, authority bool) int {
 		threads *= 2
 	}
 	return min(threads, cores)
+}
+
+// processorsFor returns how many cores a node's tokens and certificates may count on. Authority nodes that share
+// a machine are all busy at the same time, and would together keep their own shards and the sinks from a core.
+func processorsFor(c *config.Node) int {
+	threads := runtime.GOMAXPROCS(0)
+	if !c.Authority || len(c.Services) > 0 {
+		return threads
+	}
+	authorities := slices.DeleteFunc(slices.Clone(c.Map.Proto.Nodes), func(n *apiv1.Node) bool {
+		return !slices.ContainsFunc(c.Map.Shards, func(shard *topology.Group) bool {
+			return slices.Contains(shard.Members, topology.NodeID(n.Id))
+		})
+	})
+	sharing := neighbours(authorities, c.Map.Node(c.ID))
+	return min((runtime.NumCPU()+sharing-1)/sharing, threads)
 }
 
 // neighbours counts the nodes whose peer address has the same host as self's, and is at least 1.
