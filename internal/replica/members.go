@@ -165,7 +165,7 @@ func (r *replica) allVote() bool {
 // chooseSuccessor returns the voter that should lead instead of this one, or 0.
 func (r *replica) chooseSuccessor() topology.NodeID {
 	wanted := r.group().Members
-	mustGo := r.node.resigned.Load() || r.now < r.steady.stalledUntil || !r.assigned() && r.mapIsCurrent() && r.allVote()
+	mustGo := r.node.resigned.Load() || r.diskHasStalled() || !r.assigned() && r.mapIsCurrent() && r.allVote()
 	for rank, id := range wanted {
 		if id == r.node.self || !slices.Contains(r.members.voters, id) {
 			continue

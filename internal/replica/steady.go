@@ -24,8 +24,6 @@ type steadiness struct {
 	beatAt, lateAt Instant
 	// slow has a bit for each of the last ticks that found a slow write waiting.
 	slow uint32
-	// stalledUntil is a while after the disk last stalled.
-	stalledUntil Instant
 }
 
 // beatIfLate runs between the events and the entries of a round. A leader that is stuck in one of them does
@@ -54,7 +52,9 @@ func (r *replica) watchDisk() {
 	if since := Instant(r.node.writer.waitingSince.Load()); since != 0 && r.now-since > slowDisk {
 		s.slow |= 1
 	}
-	if bits.OnesCount32(s.slow) >= stalledTicks && r.node.writer.delay(r.now) > stalledDisk {
-		s.stalledUntil = r.now + delayMemory
-	}
+}
+
+// diskHasStalled forgets a stall sooner than a follower's health does. So one that all shared causes no handover.
+func (r *replica) diskHasStalled() bool {
+	return bits.OnesCount32(r.steady.slow) >= stalledTicks && r.node.writer.delay(r.now) > stalledDisk
 }

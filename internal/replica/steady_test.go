@@ -82,3 +82,22 @@ func TestALeaderWhoseDiskHasStalledHandsOverWithinASecond(t *testing.T) {
 	}
 	w.heal(A, B, C)
 }
+
+func TestAStallThatAllDisksSharedMovesNoLeader(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.run(time.Second, A, B, C)
+	term := w.node(A).status().Term
+	for _, n := range w.nodes {
+		n.stalled = true
+	}
+	w.submit(A)
+	w.run(time.Second, A, B, C)
+	for _, id := range []nodeID{C, B, A} {
+		w.node(id).stalled = false
+		w.run(200*time.Millisecond, A, B, C)
+	}
+	w.run(5*time.Second, A, B, C)
+	if now := w.node(A).status().Term; now != term {
+		t.Errorf("the term went from %d to %d", term, now)
+	}
+}
