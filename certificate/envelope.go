@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+	vectorbase64 "github.com/segmentio/asm/base64"
 )
 
 // maxSignatures bounds the work that an envelope can ask for before one of its signatures holds.
@@ -76,8 +77,11 @@ func encodeEnvelope(payloadType string, content any, limit int, keyID string, si
 		return nil, errTooLarge(size, limit)
 	}
 	at := bytes.Index(empty, []byte(payloadOpens)) + len(payloadOpens)
-	out := append(make([]byte, 0, size), empty[:at]...)
-	return append(base64.StdEncoding.AppendEncode(out, payload), empty[at:]...), nil
+	out := make([]byte, size)
+	copy(out, empty[:at])
+	vectorbase64.StdEncoding.Encode(out[at:], payload)
+	copy(out[size-len(empty[at:]):], empty[at:])
+	return out, nil
 }
 
 func writeContent(buffer *bytes.Buffer, content any) error {

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -89,7 +93,8 @@ func (m missingCertificates) stream(
 	silence := time.AfterFunc(streamSilence, cancel)
 	defer silence.Stop()
 	request := &apiv1.StreamCertificatesRequest{Roots: m.first(limits.RootsPerRevoke)}
-	stream, failure := apiv1.NewAuthorityClient(n.keyedConn(keyed)).StreamCertificates(keyed, request)
+	stream, failure := apiv1.NewAuthorityClient(n.keyedConn(keyed)).StreamCertificates(keyed, request,
+		grpc.ForceCodecV2(certificateCodec{encoding.GetCodecV2(grpcproto.Name)}))
 	for failure == nil && len(m) > 0 {
 		var next *apiv1.StreamedCertificate
 		next, failure = stream.Recv()
@@ -103,6 +108,13 @@ func (m missingCertificates) stream(
 		silence.Reset(streamSilence)
 	}
 	return nil
+}
+
+// certificateCodec copies an envelope once. The usual codec would clear a MiB for each, and copy it twice.
+type certificateCodec struct{ encoding.CodecV2 }
+
+func (certificateCodec) Unmarshal(data mem.BufferSlice, into any) error {
+	return into.(*apiv1.StreamedCertificate).UnmarshalVTUnsafe(data.Materialize())
 }
 
 func (m missingCertificates) has(root ident.Root) bool {

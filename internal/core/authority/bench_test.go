@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/api/leafv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -123,5 +126,44 @@ func (f *fleet) deliverAll(leaves []*pb.Delivered) {
 	}
 	if pending := f.shardOf(f.roots[0]).machine.pending.all(); len(pending) > 0 {
 		f.t.Fatalf("%d are not final", len(pending))
+	}
+}
+
+// BenchmarkRender is the Authority API's work for one certificate of 300 carriers and 12 leaves.
+func BenchmarkRender(b *testing.B) {
+	f, key := &fleet{services: []string{"mail"}}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for i := range 11 {
+		f.services = append(f.services, fmt.Sprint("service-", i+10))
+	}
+	f.rig = newRig(b, f.services[1:]...)
+	root, signer := f.nameIn("drill-1-1000", 0), certificate.Signer{KeyID: "k", Key: key}
+	_, err := f.ask(root, &pb.Authorize{Root: root.Name(), Services: f.services, Actor: issuer.name})
+	f.want(err, "")
+	_, err = f.ask(root, &pb.Spawns{Spawns: []*pb.Spawn{f.spawnOf(itself(root), fleetCarriers)}})
+	f.want(cmp.Or(err, f.cut(root)), "")
+	delivered := &pb.Delivered{}
+	for _, g := range f.layout.Groups[len(f.layout.Shards):] {
+		batch := slices.Repeat([]*leafv1.SignedLeaf{{}}, leavesPerFetch)
+		batch[0] = &leafv1.SignedLeaf{Body: certificate.EncodeLeaf(&leafv1.Leaf{
+			ClusterId: "c", Service: g.Service, Partition: g.Name, LastSlot: uint32(g.Last), Root: root.Name(),
+			Epoch: 1, ManifestDigest: f.shardOf(root).machine.root(root).Cut.ManifestDigest, FenceIndex: 1,
+		})}
+		signer.SignBatch(batch)
+		delivered.Leaves = append(delivered.Leaves, &pb.PartitionLeaf{
+			Root: []byte(root), Partition: uint32(g.ID), Signed: batch[0], Unknown: &pb.UnknownOutcomes{},
+		})
+	}
+	_, err = f.ask(root, delivered)
+	f.want(err, "")
+	detail, err := f.ask(root, &pb.Inspect{Root: &apiv1.RootEpoch{Root: root.Name()}, Manifest: true, Evidence: true})
+	f.want(err, "")
+	certifier := Certifier{Cluster: "c", Signers: map[string]certificate.Signer{"": signer}}
+	certifier.Room = new([]certificate.Entry)
+	b.ReportAllocs()
+	for b.Loop() {
+		response, _, err := certifier.Render(detail.(*pb.RootDetail), 0)
+		if f.want(err, ""); !response.Final {
+			b.Fatal("it is not final")
+		}
 	}
 }

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
@@ -20,13 +21,15 @@ type Certifier struct {
 	// Signers has the authority's keys, by id. Active names the one that signs what is new.
 	Signers map[string]certificate.Signer
 	Active  string
+	// Room, if set, keeps a manifest's memory from one certificate to the next. That is a quarter of what one allocates.
+	Room *[]certificate.Entry
 }
 
 // Certify returns the RootDetail's newest certificate.
 func Certify(
 	cluster string, d *pb.RootDetail, signers map[string]certificate.Signer, active string,
 ) (*apiv1.GetCertificateResponse, error) {
-	response, _, err := Certifier{cluster, signers, active}.Render(d, NewestRevision(d))
+	response, _, err := Certifier{cluster, signers, active, nil}.Render(d, NewestRevision(d))
 	return response, err
 }
 
@@ -141,9 +144,11 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
 		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
 		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
-		Layouts:  manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
-		Manifest: make([]certificate.Entry, 0, d.Root.Revocation.Carriers),
+		Layouts: manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
 	}
+	room := cmp.Or(c.Room, new([]certificate.Entry))
+	clear(*room)
+	in.Manifest = slices.Grow((*room)[:0], int(d.Root.Revocation.Carriers))
 	in.Incomplete, in.Observed = incomplete(d.Loss), d.Root.Revocation.Observed
 	if d.Cut.Packed {
 		in.Services = d.Root.Services
@@ -151,6 +156,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	for entry := range entriesOfDetail(d) {
 		in.Manifest = append(in.Manifest, *entry)
 	}
+	*room = in.Manifest
 	in.Leaves, _ = SignedLeaves(e) // A certificate that lacks a leaf is refused.
 	for _, r := range e.GetReleases() {
 		in.Releases = append(in.Releases, certificate.Release{

@@ -24,17 +24,24 @@ func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRe
 	if left == 0 {
 		reply(out, nil)
 	}
-	finish := func(i int, parent ident.Carrier, b born) {
-		out.Replies[i] = r.replyToSpawn(parent, request.Spawns[i].Children, b)
+	give := func(i int, answer *pb.SpawnReply) {
+		out.Replies[i] = answer
 		if left--; left == 0 {
 			reply(out, nil)
 		}
+	}
+	finish := func(i int, parent ident.Carrier, b born) {
+		give(i, r.replyToSpawn(parent, request.Spawns[i].Children, b))
 	}
 	for i, s := range request.Spawns {
 		if i%warmBatch == 0 {
 			r.warmSpawns(request.Spawns[i:min(i+warmBatch, len(request.Spawns))])
 		}
 		parent := ident.CarrierFromKey(codec.View(s.Parent))
+		if request.OnlyPrompt && r.isRebound(parent) {
+			give(i, &pb.SpawnReply{PassedOver: true})
+			continue
+		}
 		r.spawn(parent, s.Children, false, func(b born) {
 			if b.err != nil || !r.restsOnHolders(parent) {
 				finish(i, parent, r.withholdSpared(parent, b).qualified(b.enrolled))
@@ -62,6 +69,11 @@ func (b born) qualified(enrolled bool) born {
 		b.err = reason.OutcomeUnknown.Errorf("the children may exist: %s", reason.ToProto(b.err).Message)
 	}
 	return b
+}
+
+func (m *machine) isRebound(carrier ident.Carrier) bool {
+	birth := m.peek(carrier.Birth)
+	return birth != nil && len(holdingOf(birth, carrier.Ordinal).GetHolders()) > 0
 }
 
 // restsOnHolders reports that the parent has authority only if a root that it was rebound to has.

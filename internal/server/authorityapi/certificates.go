@@ -50,9 +50,10 @@ func (a *Server) certifier() authority.Certifier {
 }
 
 func (a *Server) render(detail *pb.RootDetail, revision uint32) (*apiv1.GetCertificateResponse, error) {
-	a.renders <- struct{}{}
-	response, unstored, err := a.certifier().Render(detail, revision)
-	<-a.renders
+	certifier := a.certifier()
+	certifier.Room = <-a.renders
+	response, unstored, err := certifier.Render(detail, revision)
+	a.renders <- certifier.Room
 	if unstored != nil {
 		a.unstored.add(unstored)
 	}

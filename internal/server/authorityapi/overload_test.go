@@ -26,48 +26,65 @@ import (
 type steadyShard struct {
 	layout        *topology.Map
 	spawn, commit time.Duration
-	mu            sync.Mutex
-	busyUntil     time.Time
+	// A request with a spawn under the root rebound takes holderTakes.
+	rebound     ident.Root
+	holderTakes time.Duration
+	mu          sync.Mutex
+	busyUntil   time.Time
 }
 
 func (s *steadyShard) Map() *topology.Map                        { return s.layout }
 func (s *steadyShard) LeaderOf(topology.GroupID) topology.NodeID { return 1 }
 
 func (s *steadyShard) Call(_ topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
-	out := &pb.SpawnReplies{}
+	out, commit := &pb.SpawnReplies{}, s.commit
 	for _, spawn := range request.(*pb.Spawns).Spawns {
 		child := ident.Carrier{Birth: ident.CarrierFromKey(spawn.Parent).Birth, Ordinal: 1}
-		out.Replies = append(out.Replies, &pb.SpawnReply{Carriers: [][]byte{child.Key()}})
+		reply := &pb.SpawnReply{Carriers: [][]byte{child.Key()}}
+		if child.Birth == s.rebound && request.(*pb.Spawns).OnlyPrompt {
+			reply = &pb.SpawnReply{PassedOver: true}
+		} else if child.Birth == s.rebound {
+			commit = s.holderTakes
+		}
+		out.Replies = append(out.Replies, reply)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	wait := max(time.Until(s.busyUntil), 0) + time.Duration(len(out.Replies))*s.spawn
 	s.busyUntil = time.Now().Add(wait)
-	time.AfterFunc(wait+s.commit, func() { done(out, nil) })
+	time.AfterFunc(wait+commit, func() { done(out, nil) })
 }
 
-func TestAStreamOfThreeTimesWhatAShardCarriesIsAnsweredInTime(t *testing.T) {
-	const perMillisecond, onset, length = 100, 500, 2000
+const perMillisecond = 100
+
+func newSteadyShard() *steadyShard {
 	layout := proto.CloneOf(replicatest.Map(1, 1, 1).Proto)
-	layout.Services = []*apiv1.Service{{Name: "mail"}}
+	layout.ClusterVersion, layout.Services = uint32(topology.HighestVersion), []*apiv1.Service{{Name: "mail"}}
 	layout.Groups = append(layout.Groups, &apiv1.Group{
 		Id: 9, Name: "mail.0", Kind: topology.KindSink, Service: "mail", LastSlot: uint32(ident.LastSlot),
 		Members: []uint64{1},
 	})
-	shard := &steadyShard{
+	return &steadyShard{
 		layout: must.Get(topology.New(layout)), spawn: time.Millisecond / perMillisecond, commit: 2 * time.Millisecond,
 	}
+}
+
+// streamSpawns offers a spawn under each of that many roots in each millisecond, on a simulated clock.
+// It passes on each answer, with when its call was due and how long it waited.
+func streamSpawns(
+	t *testing.T, shard *steadyShard, roots int, length time.Duration,
+	take func(answer *apiv1.SpawnAnswer, due, waited time.Duration),
+) {
 	keyring := &token.Keyring{Masters: map[uint16][]byte{0: make([]byte, 32)}}
-	tokens := make([]string, 3*perMillisecond)
+	tokens := make([]string, roots)
 	for i := range tokens {
 		tokens[i] = keyring.Mint(ident.Carrier{Birth: ident.NewRoot(manyRoots(i), 1)}, nil)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		a := New(Config{Caller: shard, Keyring: keyring, Workers: relay.NewWorkers(2), Authority: true})
-		began, confirmed, answered := time.Now(), 0, 0
-		var slowest, slowestRefusal time.Duration
+		began, answered := time.Now(), 0
 		err := relay.Stream[[]*apiv1.SpawnCall, *apiv1.SpawnAnswer]{
-			Receive: offerEachMillisecond(tokens, length),
+			Receive: offerEachMillisecond(tokens, uint64(length.Milliseconds())),
 			Calls:   func(calls []*apiv1.SpawnCall) int { return len(calls) },
 			Take: func(calls []*apiv1.SpawnCall, out *relay.Outbox[*apiv1.SpawnAnswer]) {
 				a.takeSpawns(&spawnCaller{t.Context(), out}, calls)
@@ -75,32 +92,59 @@ func TestAStreamOfThreeTimesWhatAShardCarriesIsAnsweredInTime(t *testing.T) {
 			Size: func(*apiv1.SpawnAnswer) int { return 1 },
 			Send: func(answers []*apiv1.SpawnAnswer, _ map[uint32]uint64) error {
 				for _, answer := range answers {
-					waited := time.Since(began) - time.Duration(answer.Id)*time.Millisecond
-					slowest, answered = max(slowest, waited), answered+1
-					switch {
-					case answer.Error == nil && time.Since(began) <= length*time.Millisecond:
-						confirmed++
-					case answer.Error == nil:
-					case answer.Error.Reason != string(reason.Overloaded):
-						return reason.FromProto(answer.Error)
-					case answer.Id >= onset:
-						slowestRefusal = max(slowestRefusal, waited)
-					}
+					due := time.Duration(answer.Id) * time.Millisecond
+					take(answer, due, time.Since(began)-due)
 				}
+				answered += len(answers)
 				return nil
 			},
 		}.Serve(t.Context(), shard, 1)
-		if err != nil || answered != length*len(tokens) {
+		if err != nil || answered != int(length.Milliseconds())*roots {
 			t.Fatalf("%d were answered: %v", answered, err)
 		}
-		// The deadline is for the queue. What is under way then takes the shard up to 65 ms.
-		if slowest > schedule.MaxWait+100*time.Millisecond || slowestRefusal > 100*time.Millisecond {
-			t.Errorf("an answer took %v, and after the onset a refusal took %v", slowest, slowestRefusal)
-		}
-		if confirmed < length*perMillisecond*95/100 {
-			t.Errorf("%d were confirmed, where %d fit", confirmed, length*perMillisecond)
+	})
+}
+
+func TestAStreamOfThreeTimesWhatAShardCarriesIsAnsweredInTime(t *testing.T) {
+	const onset, length = 500 * time.Millisecond, 2 * time.Second
+	var confirmed int64
+	var slowest, slowestRefusal time.Duration
+	reasons := map[string]bool{}
+	streamSpawns(t, newSteadyShard(), 3*perMillisecond, length, func(a *apiv1.SpawnAnswer, due, waited time.Duration) {
+		slowest, reasons[a.Error.GetReason()] = max(slowest, waited), true
+		if a.Error == nil && due+waited <= length {
+			confirmed++
+		} else if a.Error != nil && due >= onset {
+			slowestRefusal = max(slowestRefusal, waited)
 		}
 	})
+	// The deadline is for the queue. What is under way then takes the shard up to 65 ms.
+	if slowest > schedule.MaxWait+100*time.Millisecond || slowestRefusal > 100*time.Millisecond {
+		t.Errorf("an answer took %v, and after the onset a refusal took %v", slowest, slowestRefusal)
+	}
+	if fit := length.Milliseconds() * perMillisecond; confirmed < fit*95/100 {
+		t.Errorf("%d were confirmed, where %d fit", confirmed, fit)
+	}
+	if len(reasons) != 2 || !reasons[string(reason.Overloaded)] {
+		t.Errorf("the reasons are %v", reasons)
+	}
+}
+
+func TestNoSpawnWaitsForThoseOfAReboundParent(t *testing.T) {
+	shard := newSteadyShard()
+	shard.rebound, shard.holderTakes = ident.NewRoot(manyRoots(0), 1), 50*time.Millisecond
+	var slowest time.Duration
+	var failure *apiv1.Error
+	streamSpawns(t, shard, 20, 300*time.Millisecond, func(a *apiv1.SpawnAnswer, _, waited time.Duration) {
+		if a.Error != nil {
+			failure = a.Error
+		} else if must.Get(ident.ParseCarrier(a.Carriers[0].Id)).Birth != shard.rebound {
+			slowest = max(slowest, waited)
+		}
+	})
+	if failure != nil || slowest > 10*time.Millisecond {
+		t.Errorf("another parent's spawn took %v, and one failed with %v", slowest, failure)
+	}
 }
 
 // offerEachMillisecond gives batches with a spawn for each token. A call's id is the millisecond in which it is due.

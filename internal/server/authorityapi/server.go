@@ -50,12 +50,13 @@ type Server struct {
 	config   Config
 	cluster  string
 	unstored unstoredSignatures
-	// renders bounds the certificates that are made at once. Go has no priorities, and
+	// renders has room for each of the certificates that may be made at once. Go has no priorities, and
 	// a shard's goroutine would queue for a processor behind all of a mass revoke's.
-	renders chan struct{}
+	renders chan *[]certificate.Entry
 	// minters check and mint the tokens of spawns that were let in. They are apart from the
 	// workers that take or refuse new ones, so that neither can hold up the other.
 	minters     *relay.Workers
+	slowSpawns  chan struct{}
 	amended     amendedRoots
 	spawnQueues map[topology.GroupID]*spawnQueue
 	spawned     prometheus.Counter
@@ -66,14 +67,18 @@ type Server struct {
 // New returns a server that is ready for calls.
 func New(config Config) *Server {
 	a := &Server{
-		config:  config,
-		renders: make(chan struct{}, max(config.Processors*3/4, 1)),
-		minters: relay.NewWorkers(config.Processors + 1),
-		cluster: config.Caller.Map().Proto.ClusterId,
+		config:     config,
+		renders:    make(chan *[]certificate.Entry, max(config.Processors*3/4, 1)),
+		slowSpawns: make(chan struct{}, maxSlowSpawns),
+		minters:    relay.NewWorkers(config.Processors + 1),
+		cluster:    config.Caller.Map().Proto.ClusterId,
 		spawned: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rootfence_tokens_minted_total", Help: "Carriers' tokens that Spawn has returned.",
 		}),
 		spawnQueues: map[topology.GroupID]*spawnQueue{},
+	}
+	for range cap(a.renders) {
+		a.renders <- new([]certificate.Entry)
 	}
 	for _, shard := range config.Caller.Map().Shards {
 		a.spawnQueues[shard.ID] = newSpawnQueue(func(spawns []*spawn, entered func()) {

@@ -23,6 +23,9 @@ import (
 // spawnsPerTurn is how many of a batch's spawns are taken in one turn of a worker: under a millisecond of work.
 const spawnsPerTurn = 512
 
+// maxSlowSpawns bounds a node's requests for the spawns of rebound parents.
+const maxSlowSpawns = 64
+
 var errCallerGone = reason.Unavailable.Errorf("the call ended before its turn came; try again")
 
 // spawn is one call whose token is known to be its parent's, from when it is queued until it is answered.
@@ -150,45 +153,84 @@ func answer(spawns []*spawn, via topology.GroupID) {
 
 // sendSpawns takes spawns whose turn has come. It mints tokens only for carriers that are durably entered.
 func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn, entered func()) {
-	defer answer(spawns, shard)
 	m := a.config.Caller.Map()
-	var sent []*spawn
+	var sent, refused []*spawn
 	var request *pb.Spawns
-	a.minters.Do(func() { sent, request = a.checkSpawns(m, spawns) })
+	a.minters.Do(func() { sent, refused, request = a.checkSpawns(m, spawns) })
+	answer(refused, shard)
 	if len(sent) == 0 {
 		entered()
 		return
 	}
+	request.OnlyPrompt = m.ClusterVersion() >= topology.FourthVersion
 	call := &relay.Call{To: m.Group(shard), Writes: true}
-	reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
-	entered()
-	if err == nil {
-		err = checkAnswers(call.To, len(reply.Replies), len(sent))
+	replies, err := a.askToSpawn(request, call)
+	if slices.ContainsFunc(replies, (*pb.SpawnReply).GetPassedOver) {
+		sent, replies = a.sendPassedOver(sent, request, replies, *call, entered)
+	} else {
+		entered()
 	}
-	if err != nil {
-		detail := rpc.Detail(err)
-		for _, s := range sent {
-			s.answer.Error = detail
-		}
-		return
-	}
-	a.minters.Do(func() { a.mint(sent, reply.Replies, call) })
+	a.concludeSpawns(sent, replies, err, call)
 }
 
-// checkSpawns returns the spawns that it does not refuse, and their request.
-func (a *Server) checkSpawns(m *topology.Map, spawns []*spawn) (sent []*spawn, request *pb.Spawns) {
+// sendPassedOver returns the other spawns and their replies. Those of rebound parents take several commits at two
+// shards, so they go in a request of their own, which no other spawn waits for unless many are under way.
+func (a *Server) sendPassedOver(
+	spawns []*spawn, request *pb.Spawns, replies []*pb.SpawnReply, call relay.Call, entered func(),
+) (others []*spawn, theirReplies []*pb.SpawnReply) {
+	var slow []*spawn
+	again := &pb.Spawns{}
+	for i, reply := range replies {
+		if reply.PassedOver {
+			slow, again.Spawns = append(slow, spawns[i]), append(again.Spawns, request.Spawns[i])
+		} else {
+			others, theirReplies = append(others, spawns[i]), append(theirReplies, reply)
+		}
+	}
+	go func() {
+		a.slowSpawns <- struct{}{}
+		entered()
+		replies, err := a.askToSpawn(again, &call)
+		<-a.slowSpawns
+		a.concludeSpawns(slow, replies, err, &call)
+	}()
+	return others, theirReplies
+}
+
+func (a *Server) askToSpawn(request *pb.Spawns, call *relay.Call) ([]*pb.SpawnReply, error) {
+	reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
+	if err = cmp.Or(err, checkAnswers(call.To, len(reply.GetReplies()), len(request.Spawns))); err != nil {
+		return nil, err
+	}
+	return reply.Replies, nil
+}
+
+func (a *Server) concludeSpawns(spawns []*spawn, replies []*pb.SpawnReply, err error, call *relay.Call) {
+	if err == nil {
+		a.minters.Do(func() { a.mint(spawns, replies, call) })
+	} else {
+		detail := rpc.Detail(err)
+		for _, s := range spawns {
+			s.answer.Error = detail
+		}
+	}
+	answer(spawns, call.To.ID)
+}
+
+// checkSpawns returns a request for the spawns that it does not refuse.
+func (a *Server) checkSpawns(m *topology.Map, spawns []*spawn) (sent, refused []*spawn, request *pb.Spawns) {
 	sent, request = make([]*spawn, 0, len(spawns)), &pb.Spawns{Spawns: slab[pb.Spawn](len(spawns))}
 	check := spawnCheck{Map: m, keyring: a.config.Keyring}
 	for _, s := range spawns {
 		if err := check.of(s); err != nil {
-			s.answer.Error = rpc.Detail(err)
+			s.answer.Error, refused = rpc.Detail(err), append(refused, s)
 			continue
 		}
 		out := request.Spawns[len(sent)]
 		out.Parent, out.Children, sent = s.parent.Carrier.Key(), s.children, append(sent, s)
 	}
 	request.Spawns = request.Spawns[:len(sent)]
-	return sent, request
+	return sent, refused, request
 }
 
 // spawnCheck checks one request's spawns, which mostly ask for the same services.

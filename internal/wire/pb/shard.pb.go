@@ -228,8 +228,10 @@ func (x *Rights) GetIssuers() []string {
 
 // Sent to the parents' home shard. Reply: SpawnReplies.
 type Spawns struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spawns        []*Spawn               `protobuf:"bytes,1,rep,name=spawns,proto3" json:"spawns,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Spawns []*Spawn               `protobuf:"bytes,1,rep,name=spawns,proto3" json:"spawns,omitempty"`
+	// Pass over those whose parents have been rebound, which wait for other shards. From version 4.
+	OnlyPrompt    bool `protobuf:"varint,2,opt,name=only_prompt,json=onlyPrompt,proto3" json:"only_prompt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *Spawns) GetSpawns() []*Spawn {
 		return x.Spawns
 	}
 	return nil
+}
+
+func (x *Spawns) GetOnlyPrompt() bool {
+	if x != nil {
+		return x.OnlyPrompt
+	}
+	return false
 }
 
 // All of its children are created, or none. Their names are distinct.
@@ -374,6 +383,8 @@ type SpawnReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Carriers [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
 	Error    *commonv1.Error        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Nothing was done, because of Spawns.only_prompt.
+	PassedOver bool `protobuf:"varint,3,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// Of the carriers' birth roots, where they have any.
 	Layouts []*RootLayouts `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty"`
 	// For each carrier, its birth root's RootRecord.scoped_keys. It is empty if none has that.
@@ -424,6 +435,13 @@ func (x *SpawnReply) GetError() *commonv1.Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *SpawnReply) GetPassedOver() bool {
+	if x != nil {
+		return x.PassedOver
+	}
+	return false
 }
 
 func (x *SpawnReply) GetLayouts() []*RootLayouts {
@@ -2190,18 +2208,22 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\">\n" +
 	"\x06Rights\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\bR\boperator\x12\x18\n" +
-	"\aissuers\x18\x02 \x03(\tR\aissuers\">\n" +
+	"\aissuers\x18\x02 \x03(\tR\aissuers\"_\n" +
 	"\x06Spawns\x124\n" +
-	"\x06spawns\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.SpawnR\x06spawns\"V\n" +
+	"\x06spawns\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.SpawnR\x06spawns\x12\x1f\n" +
+	"\vonly_prompt\x18\x02 \x01(\bR\n" +
+	"onlyPrompt\"V\n" +
 	"\x05Spawn\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x125\n" +
 	"\bchildren\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\"K\n" +
 	"\fSpawnReplies\x12;\n" +
-	"\areplies\x18\x01 \x03(\v2!.rootfence.internal.v1.SpawnReplyR\areplies\"\xb2\x01\n" +
+	"\areplies\x18\x01 \x03(\v2!.rootfence.internal.v1.SpawnReplyR\areplies\"\xd3\x01\n" +
 	"\n" +
 	"SpawnReply\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12)\n" +
-	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\x12<\n" +
+	"\x05error\x18\x02 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vpassed_over\x18\x03 \x01(\bR\n" +
+	"passedOver\x12<\n" +
 	"\alayouts\x18F \x03(\v2\".rootfence.internal.v1.RootLayoutsR\alayouts\x12\x1f\n" +
 	"\vscoped_keys\x18\x1e \x03(\bR\n" +
 	"scopedKeys\"\xa8\x01\n" +

@@ -12,10 +12,13 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
@@ -205,7 +208,39 @@ func (c grpcCodec) marshalReply(reply any) (mem.BufferSlice, error) {
 		encoded, err := answers.MarshalVT()
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
+	if message, ok := reply.(protoreflect.ProtoMessage); ok && isCertificate(reply) {
+		return marshalAround(message.ProtoReflect(), "envelope")
+	}
 	return c.CodecV2.Marshal(reply)
+}
+
+func isCertificate(reply any) bool {
+	switch reply.(type) {
+	case *apiv1.GetCertificateResponse, *apiv1.StreamedCertificate:
+		return true
+	}
+	return false
+}
+
+// marshalAround does not copy one large field of text or bytes. For anything above
+// 32 KiB, gRPC's own codec would clear a whole MiB of its pool, and then copy into that.
+func marshalAround(m protoreflect.Message, name protoreflect.Name) (mem.BufferSlice, error) {
+	large, rest := m.Descriptor().Fields().ByName(name), m.New()
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if field != large {
+			rest.Set(field, value)
+		}
+		return true
+	})
+	head, err := proto.Marshal(rest.Interface())
+	var content []byte
+	if large.Kind() == protoreflect.StringKind {
+		content = codec.BytesOf(m.Get(large).String())
+	} else {
+		content = m.Get(large).Bytes()
+	}
+	head = protowire.AppendVarint(protowire.AppendTag(head, large.Number(), protowire.BytesType), uint64(len(content)))
+	return mem.BufferSlice{mem.SliceBuffer(head), mem.SliceBuffer(content)}, err
 }
 
 func isAnswers(reply any) bool {

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/coretest"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -46,4 +48,18 @@ func TestALostFenceIsSentAgainWithinHalfASecond(t *testing.T) {
 	}
 	reply := w.Ask(w.Shard(r), &pb.Cut{Roots: [][]byte{[]byte(r)}, Actor: "operator", WaitMs: 500})
 	w.Check(len(lost.Items) == 1 && reply.(*pb.Revocations).Revocations[0].Acknowledged, "got %v", reply)
+}
+
+func TestAPromptRequestPassesOverTheSpawnsOfReboundParents(t *testing.T) {
+	w, r, q, rebound := rebindWorld(t)
+	w.Must(w.Rebind(rebound, q))
+	coretest.HoldAll[*pb.Enroll](w, "")
+	request := &pb.Spawns{OnlyPrompt: true}
+	for _, parent := range []ident.Carrier{rebound, {Birth: r}} {
+		child := &apiv1.CarrierSpec{Name: "late", Kind: "task", Services: []string{"pay"}}
+		request.Spawns = append(request.Spawns, &pb.Spawn{Parent: parent.Key(), Children: []*apiv1.CarrierSpec{child}})
+	}
+	replies := w.Ask(w.Shard(r), request).(*pb.SpawnReplies).Replies
+	w.Check(replies[0].PassedOver && len(w.Calls) == 0, "the rebound parent got %v", replies[0])
+	w.Check(!replies[1].PassedOver && len(replies[1].Carriers) == 1, "the other parent got %v", replies[1])
 }
