@@ -33,7 +33,8 @@ for target in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64; do
   name=rootfence_${version}_${GOOS}_${GOARCH}
   mkdir "$work/$name"
   mv "$work/rootfence" "$work/$name"
-  cp -R README.md LICENSE deploy docs "$work/$name"
+  # The manual links to the examples, the SDKs and the code, and its guides run them.
+  git archive HEAD | tar -x -C "$work/$name"
   collect_licences "$work/$name/licenses"
   # Unpacked by root, the program must not belong to whoever has the builder's user id.
   tar --owner=0 --group=0 --numeric-owner -C "$work" -czf "$out/$name.tar.gz" "$name"

@@ -3,7 +3,8 @@ module github.com/rootfence/rootfence/guard/temporalguard
 go 1.26.0
 
 require (
-	github.com/rootfence/rootfence v0.4.0
+	// A commit, and not a tag, so that go get works between releases. Raise it when this module needs something newer.
+	github.com/rootfence/rootfence v0.0.0-20270106081937-c5f72886119a
 	go.temporal.io/api v1.64.4
 )
 

@@ -40,7 +40,8 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
     --final-status crm=500 --reads-have-no-effects crm --finished-within crm=30s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if command.Flags().Changed("services") || !local.Exists(spec.Dir) && spec.RestoreFrom == "" {
+			isBlank := !local.Exists(spec.Dir) && spec.RestoreFrom == "" && !command.Flags().Changed("protect")
+			if command.Flags().Changed("services") || isBlank {
 				for _, name := range services {
 					spec.Services = append(spec.Services, local.StandIn(name))
 				}
@@ -58,7 +59,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.StringVar(&spec.Dir, "dir", "", "the `DIR` for the cluster's configuration, data and logs")
 	services = []string{"payments", "tickets", "mail", "jobs"}
 	flags.Var(namesOf(&services), "services",
-		"the services' `names`")
+		"the services' `names`; with --protect, none by default")
 	proxies.register(command)
 	declarations.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -124,6 +125,15 @@ func TestDevRunsTheDefaultCluster(t *testing.T) {
 		if err := syscall.Kill(node.PID, 0); !errors.Is(err, syscall.ESRCH) {
 			t.Errorf("%s outlived dev: %v", node.Name, err)
 		}
+	}
+}
+
+func TestDevStartsNoStandInBesideAProtectedService(t *testing.T) {
+	upstream, dir := httptest.NewServer(http.NotFoundHandler()), t.TempDir()
+	defer upstream.Close()
+	startInBackground(t, localtest.Binary(t), "dev", "--dir", dir, "--protect", "orders="+upstream.URL)
+	if services := localtest.Connect(t, awaitClusterFile(t, dir, nil)).Map().Services; len(services) != 1 {
+		t.Errorf("the services are %v", services)
 	}
 }
 

@@ -2,7 +2,7 @@
 
 // Package release tests what is shipped: the archives, go install and the systemd unit. setup.sh installs its tools.
 //
-// A release is made from a commit, so the first two test HEAD, and not the working tree.
+// A release is made from a commit, so all but the last test HEAD, and not the working tree.
 package release
 
 import (
@@ -52,6 +52,10 @@ func TestArchives(t *testing.T) {
 			test -s "$name/README.md"
 			test -s "$name/deploy/rootfence.service" -a -s "$name/deploy/alerts.yml"
 			for module in $(awk '$1 == "dep" { print $2 }' build); do test -n "$(ls "$name/licenses/$module")"; done
+		done
+		# Each link of its pages leads to a file in it.
+		find "$name" -name '*.md' -not -path '*/licenses/*' -not -path '*/testdata/*' | while read -r page; do
+			for link in $(grep -oP '\]\(\K(?!\w+:)[^)#\s]+' "$page"); do test -e "$(dirname "$page")/$link"; done
 		done`, taggedClone(t), version)
 	runsAlone(t, filepath.Join(unpacked, "rootfence_"+version+"_"+runtime.GOOS+"_"+runtime.GOARCH, "rootfence"))
 }
@@ -65,17 +69,10 @@ func TestAReleaseNeedsANumberOfItsOwn(t *testing.T) {
 		refused`, version)
 }
 
-// The module comes from a local git URL, and its dependencies from the module cache. A cache
-// of its own keeps this build out of the real one.
 func TestGoInstall(t *testing.T) {
 	dir := t.TempDir()
-	sdksuite.Shell(t, dir, `
-		module=github.com/rootfence/rootfence
-		go -C "$1" mod download
-		export GOPROXY=file://$(go env GOMODCACHE)/cache/download GOSUMDB=off GOPRIVATE=$module
-		export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=url.file://$1.insteadOf
-		export GIT_CONFIG_VALUE_0=https://$module GIT_ALLOW_PROTOCOL=file
-		GOMODCACHE=$PWD/modules GOBIN=$PWD CGO_ENABLED=0 go install -modcacherw -trimpath "$module/cmd/rootfence@$2"
+	sdksuite.Shell(t, dir, goFromClone+`
+		GOBIN=$PWD go install "$module/cmd/rootfence@$2"
 		rm -rf modules "$1"`, taggedClone(t), version)
 	runsAlone(t, filepath.Join(dir, "rootfence"))
 }
