@@ -34,5 +34,5 @@ func checkScoped(carriers []*apiv1.SpawnedCarrier, scoped int) error {
 	if t, err := token.Parse(carriers[scoped].Token); err != nil || t.Caveats != "" {
 		return err
 	}
-	return reason.Invalid.Errorf("the node that answered does not know allow; finish upgrading the cluster to version 4")
+	return reason.Invalid.Errorf("the node that answered does not know allow; finish upgrading the cluster")
 }

@@ -132,10 +132,11 @@ func TestOnlyItsServiceOpensASealedToken(t *testing.T) {
 		}
 	}
 	other := must.Get(Parse(authority.Mint(ident.Carrier{Birth: someCarrier.Birth, Ordinal: 2}, nil)))
+	relabelled := strings.Replace(sealed, parsed.head[len(Prefix):], other.head[len(Prefix):], 1)
 	for name, c := range map[string][2]string{
 		"another service's":      {must.Get(parsed.Seal("sms")), "mail"},
 		"with no key":            {must.Get(parsed.Seal("sms")), "sms"},
-		"under another's claims": {strings.Replace(sealed, parsed.head[len(Prefix):], other.head[len(Prefix):], 1), "mail"},
+		"under another's claims": {relabelled, "mail"},
 		"cut short":              {sealed[:len(sealed)-4], "mail"},
 		"not sealed":             {text, "mail"},
 		"empty":                  {"", "mail"},

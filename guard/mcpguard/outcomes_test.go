@@ -73,7 +73,8 @@ func wholeAnswers(t *testing.T, r *rig) {
 func (a *agent) expectReference(want string) {
 	a.t.Helper()
 	rows := a.rows()
-	if len(slices.DeleteFunc(slices.Clone(rows), func(row *apiv1.Receipt) bool { return row.ExternalRef != want })) != 1 {
+	isOther := func(row *apiv1.Receipt) bool { return row.ExternalRef != want }
+	if len(slices.DeleteFunc(slices.Clone(rows), isOther)) != 1 {
 		a.t.Errorf("the ledger has %v, want one row with the reference %q", rows, want)
 	}
 }

@@ -8,7 +8,8 @@ import (
 
 func TestACarriersScope(t *testing.T) {
 	t.Parallel()
-	forEach(t, startCluster(t), "only its tools run", []setup{httpSessions, stdioStateless}, func(t *testing.T, r *rig) {
+	setups := []setup{httpSessions, stdioStateless}
+	forEach(t, startCluster(t), "only its tools run", setups, func(t *testing.T, r *rig) {
 		a := r.agent(t, r.version)
 		a.Token = a.Child("limited", service, "tool:d*", "POST /*")
 		a.ask("tools/list", "{}").says(t, toolDo)

@@ -127,7 +127,8 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case method == "tools/list" && !params.Has("cursor"):
 		return raw(`{"tools":[` + toolDo + `],"nextCursor":"second"}`)
 	case method == "tools/list":
-		return raw(`{"nextCursor":"","tools":[{"name":"long","inputSchema":{},"description":"` + strings.Repeat("x", 1<<20) + `"}]}`)
+		return raw(`{"nextCursor":"","tools":[{"name":"long","inputSchema":{},"description":"` +
+			strings.Repeat("x", 1<<20) + `"}]}`)
 	case method == "tasks/get" && task != nil:
 		state := mcpwire.AsObject(task)
 		if state.True("once") {

@@ -89,7 +89,7 @@ func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error)
 		return c, 0, fmt.Errorf("job %d has no carrier; insert it through riverguard.Middleware, or exempt the kind %q",
 			job.ID, job.Kind)
 	}
-	if err := json.Unmarshal(fields[CarrierKey], &c); err != nil || c.Version != plainVersion && c.Version != sealedVersion {
+	if json.Unmarshal(fields[CarrierKey], &c) != nil || c.Version != plainVersion && c.Version != sealedVersion {
 		return c, 0, fmt.Errorf("job %d has a carrier in another format than version %d; upgrade this worker",
 			job.ID, sealedVersion)
 	}

@@ -59,7 +59,8 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 		}
 	}
 	effect := guard.Effect{
-		Token: c.Token, Payload: job.EncodedArgs, Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind, Distinct: true,
+		Token: c.Token, Payload: job.EncodedArgs, Distinct: true,
+		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
 	}
 	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}}
 	defer func() {

@@ -45,7 +45,8 @@ func (c *workflowCalls) ExecuteChildWorkflow(
 
 func (c *workflowCalls) awaitChildsCarrier(ctx workflow.Context, id string) (own lineage, err error) {
 	const forEver = 100 * 365 * 24 * time.Hour
-	ctx = workflow.WithLocalActivityOptions(workflow.WithValue(ctx, ownActivityKey{}, true), workflow.LocalActivityOptions{
+	ctx = workflow.WithValue(ctx, ownActivityKey{}, true)
+	ctx = workflow.WithLocalActivityOptions(ctx, workflow.LocalActivityOptions{
 		StartToCloseTimeout: 2 * callTimeout, ScheduleToCloseTimeout: forEver,
 		RetryPolicy: &temporal.RetryPolicy{MaximumInterval: time.Minute},
 	})

@@ -97,8 +97,8 @@ func reset(r *rig) {
 		return e.EventType == enumspb.EVENT_TYPE_WORKFLOW_TASK_COMPLETED
 	})]
 	must.Get(r.temporal.ResetWorkflowExecution(r.Ctx, &workflowservice.ResetWorkflowExecutionRequest{
-		Namespace: "default", WorkflowExecution: &commonpb.WorkflowExecution{WorkflowId: "reset", RunId: run.GetRunID()},
-		WorkflowTaskFinishEventId: point.EventId, RequestId: "reset", Reason: "a test",
+		WorkflowExecution: &commonpb.WorkflowExecution{WorkflowId: "reset", RunId: run.GetRunID()},
+		Namespace:         "default", WorkflowTaskFinishEventId: point.EventId, RequestId: "reset", Reason: "a test",
 	}))
 	r.wantResults(r.temporal.GetWorkflow(r.Ctx, "reset", ""), fresh, fresh, fresh)
 	if n := r.effects("reset"); n != 5 {
@@ -109,7 +109,8 @@ func reset(r *rig) {
 func keys(r *rig) {
 	var got []string
 	key := step{Do: "key"}
-	r.Must(r.run("keys", "keys", key, key, step{Do: "child", ID: "keys of a child", Steps: []step{key}}).Get(r.Ctx, &got))
+	child := step{Do: "child", ID: "keys of a child", Steps: []step{key}}
+	r.Must(r.run("keys", "keys", key, key, child).Get(r.Ctx, &got))
 	if slices.Sort(got); len(slices.Compact(got)) != 3 || !strings.HasPrefix(got[0], "file-") {
 		r.Errorf("three activities have the keys %q", got)
 	}
@@ -155,7 +156,8 @@ func childOfAStoppedRoot(r *rig) {
 	child := func(id string) step {
 		return step{Do: "child", ID: id, Shielded: true, Steps: []step{{Do: "once", Shielded: true}}}
 	}
-	waiting, late := r.run("stopped", "waiting", signal, child("held")), r.run("stopped", "late", signal, child("refused"))
+	waiting := r.run("stopped", "waiting", signal, child("held"))
+	late := r.run("stopped", "late", signal, child("refused"))
 	r.suspend("stopped")
 	r.signal("waiting")
 	r.untilEvent("waiting", enumspb.EVENT_TYPE_TIMER_FIRED)

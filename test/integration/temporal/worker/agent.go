@@ -48,7 +48,9 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 		case "continue":
 			return nil, workflow.NewContinueAsNewError(ctx, agent, steps[i+1:])
 		case "child":
-			ctx = workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{WorkflowID: s.ID, RetryPolicy: childRetry})
+			ctx = workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{
+				WorkflowID: s.ID, RetryPolicy: childRetry,
+			})
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).Get(ctx, &more)
 		case "abandon":
 			ctx, _ = workflow.NewDisconnectedContext(workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{
