@@ -143,7 +143,7 @@ func writeStorage(w io.Writer, health *apiv1.Health) {
 	}
 	if p := health.RestorePoint; p.GetNumber() > 0 {
 		say(w, "The newest restore point is %s old, and has been read back.", cmp.Or(ageText(p.AgeMs), "0s"))
-	} else if versionOf(health.ClusterVersion) < topology.FourthVersion {
+	} else if topology.Version(health.ClusterVersion) < topology.FourthVersion {
 		say(w, "Restore points begin at cluster version 4.")
 	}
 	var lagMs, waiting uint64
