@@ -131,7 +131,7 @@ every other member. If they all restarted, the group also waits to hear from the
 Vouch only if you know that its disk was not restored, replaced or
 wiped: otherwise the cluster may lose effects that it confirmed, or forget a revoke.
 It holds for this start only, and goes into the audit log.`,
-		Example: `  rootfence node vouch mail-1 --note "clean reboot; mail-2 is lost with its rack"`,
+		Example: `  rootfence node vouch mail-1 --note "power cut; mail-2 is lost with its rack"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			reply, err := callNode(

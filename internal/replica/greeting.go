@@ -10,6 +10,8 @@ import (
 type greeting struct {
 	run, nonce, echo uint64
 	report           *report
+	// farewell is the poller's: a poll leaves it, and an answer gives it back. Release 0.3.0 passes over it.
+	farewell *farewell
 }
 
 // report is what a replica holds.
@@ -30,6 +32,10 @@ func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
 		b = codec.AppendNumbers(b, a.term, a.last.term, a.last.index, a.matched, a.saved)
 		b = appendNodes(appendNodes(b, a.members), a.savedMembers)
 	}
+	if f := g.farewell; f != nil {
+		b = codec.AppendNumbers(b, f.run, f.term, f.last.term, f.last.index, f.mapVersion)
+		b = appendNodes(appendNodes(b, f.voters), f.witnesses)
+	}
 	return b
 }
 
@@ -43,6 +49,12 @@ func readGreeting(r *codec.Reader) greeting {
 			saved:        r.Uvarint(),
 			members:      readNodes(r),
 			savedMembers: readNodes(r),
+		}
+	}
+	if len(r.Rest) > 0 {
+		g.farewell = &farewell{
+			run: r.Uvarint(), term: r.Uvarint(), last: readPosition(r), mapVersion: r.Uvarint(),
+			voters: readNodes(r), witnesses: readNodes(r),
 		}
 	}
 	return g

@@ -27,6 +27,8 @@ type replica struct {
 	status  atomic.Pointer[Status]
 	// firstWon is the first term that this process won, or 0.
 	firstWon atomic.Uint64
+	// parting is set while its farewell is under way.
+	parting atomic.Bool
 
 	absent bool
 	stores stores

@@ -12,13 +12,14 @@ import (
 // a current one, and Raft is unsafe if a member forgets, so at every start it:
 //
 //  1. is a new run, and hears nothing that was sent by or to another;
-//  2. answers only polls until every other member has answered its own;
+//  2. answers only polls until every other member has answered its own, or its witnesses have (farewell.go);
 //  3. takes the highest term heard as voted in, and goes one higher if a leader
 //     counts on an entry that it lacks;
 //  4. votes only for a log that is as advanced as the best heard, the floor.
 type restartRule struct {
 	replica *replica
 	runs
+	parting
 	// polling is set while a round of polls is open, and polled once one has ended.
 	polling, polled bool
 	floor           position
@@ -33,7 +34,8 @@ func newRestartRule(r *replica, run uint64) restartRule {
 func (rule *restartRule) poll(p *peer) {
 	r := rule.replica
 	p.needsPoll = false
-	r.node.send(p.id, LaneRaft, greeting{run: rule.own, nonce: p.nonce, echo: p.echo}.frame(framePoll, r.id))
+	g := greeting{run: rule.own, nonce: p.nonce, echo: p.echo, farewell: rule.farewell}
+	r.node.send(p.id, LaneRaft, g.frame(framePoll, r.id))
 }
 
 func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
@@ -48,7 +50,8 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 	rule.greet(p, g)
 	answer := greeting{run: rule.own, nonce: p.nonce, echo: g.nonce}
 	if g.run == p.run {
-		answer.report = r.reportTo(from)
+		p.keep(g.farewell)
+		answer.report, answer.farewell = r.reportTo(from), r.farewellOf(p)
 	}
 	r.node.send(from, LaneRaft, answer.frame(frameAnswer, r.id))
 }
@@ -84,10 +87,15 @@ func (rule *restartRule) onAnswer(from topology.NodeID, g greeting) {
 	case g.report == nil:
 		rule.poll(p)
 	default:
-		p.report = g.report
+		p.report, p.returned = g.report, g.farewell
 		if rule.polling && len(rule.awaited()) == 0 {
 			rule.endRound()
+		} else if !rule.polled && rule.stoppedCleanly(g.farewell) {
+			rule.replica.logger.Info("this disk is as it was at a clean stop", "unanswered", rule.awaited())
+			rule.endRound()
+			rule.floor = position{} // It has forgotten nothing, and could never lower a floor without the silent ones.
 		}
+		rule.stepFarewell()
 	}
 }
 
@@ -127,6 +135,7 @@ func (rule *restartRule) tick() {
 	if rule.polling && len(awaited) == 0 {
 		rule.endRound()
 	}
+	awaited = append(awaited, rule.stepFarewell()...)
 	for _, p := range rule.peers {
 		if p.needsPoll || slices.Contains(awaited, p.id) {
 			rule.poll(p)

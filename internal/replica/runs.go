@@ -25,6 +25,8 @@ type peer struct {
 	// echo is the peer's own nonce.
 	echo   uint64
 	report *report
+	// left is the farewell of its present run, or of the one before. returned is this replica's, as it gave it back.
+	left, returned *farewell
 	// needsPoll asks for a poll at the next tick, because a frame showed that the two do not know each other's runs.
 	needsPoll bool
 
@@ -61,6 +63,9 @@ func (rs *runs) greet(p *peer, g greeting) (fresh bool) {
 		return false
 	}
 	if g.run != p.run {
+		if !p.isStopping() {
+			p.left = nil // It was for the run that has now ended.
+		}
 		p.run, p.nonce, p.fitSince = g.run, rs.nonce(), 0
 	}
 	return true

@@ -91,9 +91,26 @@ func (w *world) resign() {
 	p := w.victim.process
 	p.run(false, p.Resign)
 	w.after(w.between(time.Millisecond, 300*time.Millisecond), func() {
-		p.run(false, func() {
-			must(p.Close())
+		p.run(false, p.SayFarewell)
+		p.closeAfterFarewell(w.now+w.between(time.Millisecond, 2*time.Second), func() {
+			if w.chance(0.5) {
+				p.node.backups = append(p.node.backups, p.node.clone())
+			}
 			p.node.crashBriefly()
+		})
+	})
+}
+
+// closeAfterFarewell stops a process cleanly, and calls then.
+func (p *process) closeAfterFarewell(deadline time.Duration, then func()) {
+	p.w.after(5*time.Millisecond, func() {
+		p.run(false, func() {
+			if p.Parting() && p.w.now < deadline {
+				p.closeAfterFarewell(deadline, then)
+				return
+			}
+			must(p.Close())
+			then()
 		})
 	})
 }

@@ -93,6 +93,19 @@ func TestAWipedNodeRepairsItselfAndRevivesNoKey(t *testing.T) {
 	finish()
 }
 
+func TestACleanRebootNeedsNoPersonWhileANodeIsDown(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	finish := r.traffic("tickets")
+	r.await("node safe-to-restart authority-1", "It is safe")
+	r.must(r.Kill("authority-2"))
+	for _, node := range []string{"authority-1", "authority-0", "authority-1"} {
+		r.must(r.Terminate(node))
+		r.must(r.Restart(node))
+		r.must(r.WaitReady(r.ctx()))
+	}
+	finish()
+}
+
 func TestVouchingEndsTheWaitForADeadMember(t *testing.T) {
 	r := newRig(t, colocated(tickets))
 	finish := r.traffic("tickets")

@@ -113,11 +113,22 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	if err := n.startHost(services); err != nil {
 		return err
 	}
-	err = n.serve(ctx, ports, services)
+	if err = n.serve(ctx, ports, services); err == nil {
+		n.sayFarewell()
+	}
 	if closeErr := n.host.Close(); err == nil {
 		err = closeErr
 	}
 	return err
+}
+
+// sayFarewell lets the next start go on without the members that are down now.
+func (n *node) sayFarewell() {
+	const limit, poll = 2 * time.Second, time.Millisecond
+	n.host.SayFarewell()
+	for deadline := time.Now().Add(limit); n.host.Parting() && time.Now().Before(deadline); {
+		time.Sleep(poll)
+	}
 }
 
 func (n *node) startPeers() error {
