@@ -112,6 +112,10 @@ type Verdict struct {
 // Classify decides whether a request can still land, and what happened. It guesses nothing:
 // it goes by the observation and by the declarations of the service's owner, which may be nil.
 func Classify(seen Observation, owner *apiv1.Declarations) Verdict {
+	isFailure := seen.Kind == Refusal || seen.Kind == FinalFailure || seen.Kind == DoubtfulFailure
+	if isFailure && declared.IsNotProcessed(owner, seen.Status) {
+		return Verdict{Outcome: ident.NotProcessed, SameKey: RunsAgain, ReliesOn: declared.NotProcessed(seen.Status)}
+	}
 	switch seen.Kind {
 	case NotSent:
 		return Verdict{Outcome: ident.Failed, SameKey: RunsAgain}

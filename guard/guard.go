@@ -129,8 +129,8 @@ func (t *task) prepare(effect Effect, upstream Upstream, sink permitSink) error 
 		return err
 	}
 	effect.PayloadDigest = effect.digest()
-	if parsed.Caveats == "" {
-		effect.Call = "" // Nodes before the fourth version may refuse the field.
+	if effect.Call == effect.Operation {
+		effect.Call = "" // It is sent once. The service's own patterns need it too, whatever the token.
 	}
 	*t = task{effect: effect.For(upstream), carrier: parsed.Carrier, upstream: upstream, sink: sink}
 	t.keyScope = scopeFor(parsed, &t.effect)
@@ -156,7 +156,7 @@ func (g *Guard) begin(t *task, admitted *apiv1.AdmitResponse) Attempt {
 	return Attempt{
 		ID: admitted.AttemptId, Service: *service, Carrier: t.carrier, Key: e.Key,
 		Operation: e.Operation, PayloadDigest: e.PayloadDigest, KeyScope: t.keyScope, VoidScope: e.VoidScope,
-		running: g.heartbeat.add(admitted.Permit),
+		running: g.heartbeat.add(admitted.Permit), Declarations: declared.At(admitted.Declarations, e.VoidScope),
 	}
 }
 

@@ -47,6 +47,8 @@ type Attempt struct {
 	Awaited bool
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
 	ExternalRef string
+	// Declarations is for Act: what the service's owner had declared when the attempt was admitted, or nil.
+	Declarations *apiv1.Declarations
 
 	running *slowAct
 }
@@ -125,6 +127,9 @@ var ErrVoided = errors.New("the attempt was voided, because a revoke waited for 
 // more. The permit settles as failed, and the key may be tried again. A timeout,
 // a broken connection or a 5xx status is no such error. NotDone(nil) is nil.
 func NotDone(err error) error { return mark(err, NotSent) }
+
+// IsNotDone reports whether NotDone has marked the error.
+func IsNotDone(err error) bool { return err != nil && observe(Result{}, err, false).Kind == NotSent }
 
 // ResultLost marks an error of Act: the upstream has finished with the attempt,
 // which can no longer land, and nobody can tell whether it happened. The permit

@@ -14,6 +14,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [A root belongs to its issuer](roots-and-issuers.md)
 - [Permits and the guard](permits-and-the-guard.md)
 - [Outside results and declarations](outside-results.md)
+- [A permit belongs to its upstream and its tenant](a-permits-upstream.md)
+- [Calls with no effects, and one language of patterns](calls-with-no-effects.md)
 - [Tokens carry one MAC for each service](tokens.md)
 - [The certificate's format](certificate-format.md)
 - [The certificate's second format](second-format.md)

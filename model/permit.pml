@@ -6,7 +6,8 @@
      NO_DECLARED_WAIT   end the permit as soon as its holder has stopped
      SILENCE_IS_DEATH   report a holder as stopped without holding its lock
      VOID_ANY           let the resolver take an attempt that was not admitted as voidable
-     FOUND_IS_STARTED   let the resolver say "found" while the handler is still at work */
+     FOUND_IS_STARTED   let the resolver say "found" while the handler is still at work
+     ANY_UPSTREAMS_WORD use the resolver and the declared time of another upstream than the request went to */
 #define LIMIT 2
 
 bool open = true;
@@ -15,6 +16,7 @@ bool alive = true;          /* the holder's process, which has the lock for as l
 bool reported;              /* the sink's log says that the holder sends no more */
 bool sent, begun, finished; /* the request is on its way; its handler has started; it is over, or lost */
 bool voided;
+bool moved;                 /* the request went to an upstream that has no resolver and no declaration */
 byte flight;                /* ticks since the request was sent */
 byte waited;                /* ticks of the declared time that this leader has seen */
 
@@ -50,6 +52,11 @@ end:
   fi
 }
 
+#ifdef ANY_UPSTREAMS_WORD
+#define APPLIES true
+#else
+#define APPLIES (!moved)
+#endif
 #ifdef VOID_ANY
 #define LISTED true
 #else
@@ -64,8 +71,8 @@ end:
 proctype resolver() {
 end:
   if
-  :: atomic { LISTED && !begun -> voided = true }
-  :: LISTED && FOUND
+  :: atomic { APPLIES && LISTED && (moved || !begun) -> voided = !moved }
+  :: APPLIES && LISTED && FOUND
   fi;
   open = false
 }
@@ -85,18 +92,19 @@ proctype leader() {
 end:
   do
   :: atomic {                                           /* time passes, but no request outlasts the declaration */
-       open && !(sent && !finished && flight == LIMIT) && waited <= LIMIT ->
-       flight = flight + (sent && !finished);
+       open && !(sent && !finished && flight == LIMIT && !moved) && waited <= LIMIT ->
+       flight = flight + (sent && !finished && !moved);
        waited = waited + RUNNING
      }
   :: atomic { open && waited > 0 -> waited = 0 }        /* a new leader starts again */
-  :: atomic { open && ELAPSED -> open = false }
+  :: atomic { open && APPLIES && ELAPSED -> open = false }
   od
 }
 
 init {
   atomic {
     if :: voidable = true :: skip fi;
+    if :: moved = true :: skip fi;
     run holder(); run crash(); run successor(); run upstream(); run resolver(); run leader()
   }
 }

@@ -550,7 +550,9 @@ type Service struct {
 	// It commits with permits. Fixed when the service is added.
 	External bool `protobuf:"varint,2,opt,name=external,proto3" json:"external,omitempty"`
 	// Only an external service has any. Declare changes them.
-	Declarations  *commonv1.Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	Declarations *commonv1.Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	// ProxySettings.allow, as SetService last left it.
+	Allow         []string `protobuf:"bytes,4,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *Service) GetExternal() bool {
 func (x *Service) GetDeclarations() *commonv1.Declarations {
 	if x != nil {
 		return x.Declarations
+	}
+	return nil
+}
+
+func (x *Service) GetAllow() []string {
+	if x != nil {
+		return x.Allow
 	}
 	return nil
 }
@@ -3152,11 +3161,12 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"y\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x8f\x01\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
-	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\x88\x02\n" +
+	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x14\n" +
+	"\x05allow\x18\x04 \x03(\tR\x05allow\"\x88\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

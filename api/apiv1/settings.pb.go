@@ -39,7 +39,10 @@ type ProxySettings struct {
 	Jobs           *Jobs  `protobuf:"bytes,9,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// The cluster sets this, from version 4: the upstream, resolver, credential file and jobs that
 	// the service had before each change of its upstream, newest first. They decide the permits of that time.
-	Former        []*ProxySettings `protobuf:"bytes,10,rep,name=former,proto3" json:"former,omitempty"`
+	Former []*ProxySettings `protobuf:"bytes,10,rep,name=former,proto3" json:"former,omitempty"`
+	// From version 4. If there are any, the sink admits only the calls that match one of these patterns, such as
+	// "POST /v1/mail/*" or "tool:read_*". This alone is also for a service that is no proxy.
+	Allow         []string `protobuf:"bytes,11,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +143,13 @@ func (x *ProxySettings) GetJobs() *Jobs {
 func (x *ProxySettings) GetFormer() []*ProxySettings {
 	if x != nil {
 		return x.Former
+	}
+	return nil
+}
+
+func (x *ProxySettings) GetAllow() []string {
+	if x != nil {
+		return x.Allow
 	}
 	return nil
 }
@@ -344,7 +354,7 @@ var File_rootfence_v1_settings_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\x84\x03\n" +
+	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\x9a\x03\n" +
 	"\rProxySettings\x12#\n" +
 	"\rallow_headers\x18\x01 \x03(\tR\fallowHeaders\x12'\n" +
 	"\x0fvarying_headers\x18\x02 \x03(\tR\x0evaryingHeaders\x12)\n" +
@@ -358,7 +368,8 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\x0fcredential_file\x18\b \x01(\tR\x0ecredentialFile\x12&\n" +
 	"\x04jobs\x18\t \x01(\v2\x12.rootfence.v1.JobsR\x04jobs\x123\n" +
 	"\x06former\x18\n" +
-	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\"\x80\x01\n" +
+	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\x12\x14\n" +
+	"\x05allow\x18\v \x03(\tR\x05allow\"\x80\x01\n" +
 	"\x04Jobs\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1c\n" +

@@ -693,7 +693,7 @@ func (x *Wait) GetEndsInMs() uint64 {
 }
 
 // Facts that a service's owner has declared. A row of the ledger names the one that it relies on, as
-// "final-status=500", "reads-have-no-effects" or "finished-within=30s".
+// "final-status=500", "not-processed-status=503", "reads-have-no-effects", "no-effects=PATTERN" or "finished-within=30s".
 type Declarations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Statuses after which the upstream does no more for the request: 202, 408, 499, a 5xx, or MCP's -32603.
@@ -701,6 +701,10 @@ type Declarations struct {
 	ReadsHaveNoEffects bool    `protobuf:"varint,2,opt,name=reads_have_no_effects,json=readsHaveNoEffects,proto3" json:"reads_have_no_effects,omitempty"`
 	// A request is delivered and finished within this long after its holder stopped sending. 0 declares nothing.
 	FinishedWithinMs uint32 `protobuf:"varint,3,opt,name=finished_within_ms,json=finishedWithinMs,proto3" json:"finished_within_ms,omitempty"`
+	// From version 4. The upstream did nothing for a request that it answered so: a 4xx, or a 5xx but 502 and 504.
+	NotProcessedStatuses []int32 `protobuf:"zigzag32,4,rep,packed,name=not_processed_statuses,json=notProcessedStatuses,proto3" json:"not_processed_statuses,omitempty"`
+	// From version 4. Patterns, such as "POST /v1/chat/*" and "tool:read_*", of calls that change nothing.
+	NoEffects []string `protobuf:"bytes,5,rep,name=no_effects,json=noEffects,proto3" json:"no_effects,omitempty"`
 	// The cluster sets the next two, from version 4, once a proxy has been given another upstream.
 	// Which upstream these facts are about. They hold only for the permits that were admitted for it.
 	Upstream string `protobuf:"bytes,6,opt,name=upstream,proto3" json:"upstream,omitempty"`
@@ -759,6 +763,20 @@ func (x *Declarations) GetFinishedWithinMs() uint32 {
 		return x.FinishedWithinMs
 	}
 	return 0
+}
+
+func (x *Declarations) GetNotProcessedStatuses() []int32 {
+	if x != nil {
+		return x.NotProcessedStatuses
+	}
+	return nil
+}
+
+func (x *Declarations) GetNoEffects() []string {
+	if x != nil {
+		return x.NoEffects
+	}
+	return nil
 }
 
 func (x *Declarations) GetUpstream() string {
@@ -1389,11 +1407,14 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\twould_end\x18\t \x01(\tR\bwouldEnd\x12\x1c\n" +
 	"\n" +
 	"ends_in_ms\x18\n" +
-	" \x01(\x04R\bendsInMs\"\xe6\x01\n" +
+	" \x01(\x04R\bendsInMs\"\xbb\x02\n" +
 	"\fDeclarations\x12%\n" +
 	"\x0efinal_statuses\x18\x01 \x03(\x11R\rfinalStatuses\x121\n" +
 	"\x15reads_have_no_effects\x18\x02 \x01(\bR\x12readsHaveNoEffects\x12,\n" +
-	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\x12\x1a\n" +
+	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\x124\n" +
+	"\x16not_processed_statuses\x18\x04 \x03(\x11R\x14notProcessedStatuses\x12\x1d\n" +
+	"\n" +
+	"no_effects\x18\x05 \x03(\tR\tnoEffects\x12\x1a\n" +
 	"\bupstream\x18\x06 \x01(\tR\bupstream\x122\n" +
 	"\x06former\x18\a \x03(\v2\x1a.rootfence.v1.DeclarationsR\x06former\"\xc8\x03\n" +
 	"\aReceipt\x12\x0e\n" +

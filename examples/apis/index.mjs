@@ -3,5 +3,9 @@ import { Meilisearch } from "meilisearch";
 
 const [host, apiKey] = process.argv.slice(2);
 const notes = Array.from({ length: 50_000 }, (_, id) => ({ id, text: `note ${id} about order ${id * 7}` }));
-const task = await new Meilisearch({ host, apiKey }).index("notes").addDocuments(notes);
+const client = new Meilisearch({ host, apiKey });
+const task = await client.index("notes").addDocuments(notes);
 console.log(task.status);
+
+// With a key of its own, it could write after its revoke.
+console.log(await client.getKeys().catch((error) => `no keys: ${error.cause.code}`));

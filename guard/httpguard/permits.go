@@ -33,12 +33,12 @@ var errUpstreamForgotten = errors.New("the request went to an upstream that the 
 // bind says in the call's effect how its permit may be decided, whatever is set later.
 func (r *rules) bind(c *call) {
 	e := &c.effect
-	e.Voidable, e.VoidScope = r.canDecide(), r.place
+	e.Voidable, e.VoidScope = r.canDecide(), r.scopeEnd
 	switch {
 	case r.resolver == nil && r.jobs != nil:
-		e.VoidScope = jobScope + r.place
+		e.VoidScope = jobScope + r.scopeEnd
 	case c.keyless:
-		e.VoidScope = keylessScope + r.place
+		e.VoidScope = keylessScope + r.scopeEnd
 	}
 	if !e.Voidable {
 		return
@@ -62,7 +62,7 @@ func (l *liveRules) IsResting() bool {
 
 // Resolve implements guard.Resolver.
 func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	scope, place := declared.CutPlace(attempt.VoidScope)
+	scope, place, _ := declared.CutPlace(attempt.VoidScope)
 	r, err := l.at(place)
 	if err != nil {
 		return guard.Resolution{}, err

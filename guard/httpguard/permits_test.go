@@ -16,20 +16,12 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 )
 
-// declare adds to the service's declarations, and returns once every node has them.
 func (r *rig) declare(t testing.TB, declarations *apiv1.Declarations) {
-	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
-	localtest.Eventually(t, func() error {
-		request := &apiv1.DeclareRequest{Service: service, Declarations: declarations, Add: true}
-		change, err := cluster.Declare(t.Context(), request)
-		if len(change.GetUnconfirmed()) > 0 {
-			return fmt.Errorf("%v have not confirmed", change.Unconfirmed)
-		}
-		return err
-	})
+	guardtest.Declare(t, r.Cluster, service, declarations)
 }
 
 // slowShop answers every order with 504, and works on it until it is told to finish.

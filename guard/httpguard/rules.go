@@ -47,6 +47,8 @@ type rules struct {
 	jobs     *apiv1.Jobs
 	// setUpstream is the one that an operator has set, and place stands for it. Both are empty for the configuration's.
 	setUpstream, place string
+	// scopeEnd is what declared.CutPlace cuts off each permit's void scope.
+	scopeEnd string
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
@@ -115,6 +117,9 @@ func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keepe
 		upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout,
 		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)), secrets: secrets,
 		setUpstream: settings.GetUpstream(), place: declared.Place(settings.GetUpstream()),
+	}
+	if r.scopeEnd = r.place; len(settings.GetFormer()) > 0 {
+		r.scopeEnd = declared.Moved + r.place
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
 	if r.headers, err = newHeaderRules(config, upstream.Credential); err != nil {

@@ -20,6 +20,8 @@ import (
 // What each declaration says.
 const (
 	finalStatusUsage    = "the upstream does no more for a request after answering with one of these statuses"
+	notProcessedUsage   = "the upstream did nothing for a request that it answered with one of these statuses"
+	noEffectsUsage      = "calls that match change nothing at the upstream (repeatable)"
 	readsUsage          = "reads change nothing at the upstream"
 	finishedWithinUsage = "a request is delivered and finished within this long after its sender stopped"
 )
@@ -28,15 +30,19 @@ const (
 func addDeclarationFlags(command *cobra.Command, d *config.Declarations) {
 	flags := command.Flags()
 	flags.Func("final-status", "`500,202` declares that "+finalStatusUsage, func(list string) error {
-		return addStatuses(d, list)
+		return addStatuses(&d.FinalStatuses, list)
 	})
+	flags.Func("not-processed-status", "`503,529` declares that "+notProcessedUsage, func(list string) error {
+		return addStatuses(&d.NotProcessedStatuses, list)
+	})
+	flags.Var(listOf(&d.NoEffects), "no-effects", "a `PATTERN`, such as 'POST /chat/*', declares that "+noEffectsUsage)
 	flags.BoolVar(&d.ReadsHaveNoEffects, "reads-have-no-effects", false, "declares that "+readsUsage)
 	flags.Func("finished-within", "`30s` declares that "+finishedWithinUsage, func(text string) error {
 		return setTime(d, text)
 	})
 }
 
-func addStatuses(d *config.Declarations, list string) error {
+func addStatuses(statuses *[]int32, list string) error {
 	texts, err := selector.ParseNames(list)
 	if err != nil {
 		return err
@@ -46,7 +52,7 @@ func addStatuses(d *config.Declarations, list string) error {
 		if err != nil {
 			return fmt.Errorf("%q is not a status; write numbers, such as 500,202", text)
 		}
-		d.FinalStatuses = append(d.FinalStatuses, int32(status))
+		*statuses = append(*statuses, int32(status))
 	}
 	return nil
 }
@@ -63,13 +69,15 @@ func setTime(d *config.Declarations, text string) error {
 
 // devDeclarationFlags are dev's flags for declarations. Each value names its service.
 type devDeclarationFlags struct {
-	finalStatuses, reads, times []string
+	finalStatuses, notProcessed, noEffects, reads, times []string
 }
 
 func (f *devDeclarationFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.finalStatuses, "final-status", nil, "`NAME=500,202` declares that "+finalStatusUsage)
 	flags.Var(namesOf(&f.reads), "reads-have-no-effects", "`NAME` declares that "+readsUsage)
+	flags.StringArrayVar(&f.notProcessed, "not-processed-status", nil, "`NAME=503,529` declares that "+notProcessedUsage)
+	flags.StringArrayVar(&f.noEffects, "no-effects", nil, "`NAME=PATTERN` declares that "+noEffectsUsage)
 	flags.StringArrayVar(&f.times, "finished-within", nil, "`NAME=30s` declares that "+finishedWithinUsage)
 }
 
@@ -89,8 +97,17 @@ func (f *devDeclarationFlags) addTo(spec *local.Spec) error {
 		}
 	}
 	problems := []error{
-		eachPair("--final-status", f.finalStatuses, edit(addStatuses)),
+		eachPair("--final-status", f.finalStatuses, edit(func(d *config.Declarations, list string) error {
+			return addStatuses(&d.FinalStatuses, list)
+		})),
+		eachPair("--not-processed-status", f.notProcessed, edit(func(d *config.Declarations, list string) error {
+			return addStatuses(&d.NotProcessedStatuses, list)
+		})),
 		eachPair("--finished-within", f.times, edit(setTime)),
+	}
+	declareNoEffects := edit(func(d *config.Declarations, list string) error { return listOf(&d.NoEffects).Set(list) })
+	for _, pair := range f.noEffects {
+		problems = append(problems, eachPair("--no-effects", []string{pair}, declareNoEffects))
 	}
 	declareReads := edit(func(d *config.Declarations, _ string) error {
 		d.ReadsHaveNoEffects = true
@@ -114,9 +131,13 @@ func newDeclareCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comman
 
 rootfence cannot check a declaration. If one is false, an effect may land after an acknowledgement.
 The audit log has each change, and a certificate names each declaration that it relies on.
-A new declaration also ends the open permits that it covers. One that is withdrawn is still
-relied on by the calls that are under way.`,
+A new declaration also ends the open permits that it covers, but --not-processed-status frees none.
+One that is withdrawn is still relied on by the calls that are under way.
+
+An intermediary can send 503 after it has delivered a request. So do not declare that status
+not processed for an upstream that writes.`,
 		Example: `  rootfence service declare crm --final-status 500 --reads-have-no-effects --finished-within 30s
+  rootfence service declare llm --no-effects 'POST /chat/completions'
   rootfence service declare crm --replace     # withdraws all`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cluster.completeServiceFirst,
@@ -154,6 +175,7 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 	offer(!declared.IsFinal(d, declared.Accepted), "--final-status 202",
 		"a 202 holds no revoke; true if it is the effect")
 	offer(!d.GetReadsHaveNoEffects(), "--reads-have-no-effects", "a read is no effect, and its errors hold no revoke")
+	offer(len(d.GetNoEffects()) == 0, "--no-effects PATTERN", "the same for other calls, such as a model's answer")
 	offer(declared.Time(d) == 0, "--finished-within 30s", "a timeout, an error or a crash holds a revoke only so long")
 	if len(offers) == 0 {
 		return nil

@@ -29,7 +29,7 @@ func newServiceSetCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 
 A list adds to what was set before, and to the nodes' configuration. Any other flag takes the place
 of their value. Give the --job flags together. Calls that are under way keep the old settings.
-A new upstream inherits no resolver and no declaration.`,
+A new upstream inherits no resolver and no declaration. --allow is for any external service.`,
 		Example: `  rootfence service set llm --allow-headers OpenAI-Project --timeout 30m
   rootfence service set search --job-url '/tasks/{taskUid}' --job-field status --job-committed succeeded
   rootfence service set llm --replace     # back to the nodes' configuration`,
@@ -42,7 +42,7 @@ A new upstream inherits no resolver and no declaration.`,
 			if proto.Size(jobs) > 0 {
 				settings.Jobs = jobs
 			}
-			if proto.Size(settings) > 0 {
+			if proto.Size(settings) > proto.Size(&apiv1.ProxySettings{Allow: settings.Allow}) {
 				if err := cluster.checkHasProxy(request.Service); err != nil {
 					return err
 				}
@@ -75,6 +75,8 @@ A new upstream inherits no resolver and no declaration.`,
 	flags.StringVar(&settings.CredentialFile, "credential-file", "",
 		"the `FILE` on each node's machine with the upstream's credential")
 	flags.StringVar(&settings.Resolver, "resolver", "", "the `URL` that finds or voids an attempt at the upstream")
+	flags.Var(listOf(&settings.Allow), "allow",
+		"let through only calls that match a `PATTERN`, such as 'POST /v1/mail/*' or 'tool:read_*' (repeatable)")
 	registerProxyFlags(command, &proxy)
 	flags.Func("timeout", "the `TIME` that the API has to answer, and that its answer may pause (default 10m)",
 		func(text string) error {

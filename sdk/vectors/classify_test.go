@@ -16,9 +16,9 @@ type classifyVectors struct {
 		Name         string
 		Seen         guard.Observation
 		Declarations struct {
-			FinalStatuses      []int32
-			ReadsHaveNoEffects bool
-			FinishedWithinMs   uint32
+			FinalStatuses, NotProcessedStatuses []int32
+			ReadsHaveNoEffects                  bool
+			FinishedWithinMs                    uint32
 		}
 		Want struct {
 			Outcome            string
@@ -55,7 +55,7 @@ func TestClassification(t *testing.T) {
 	for _, c := range vectors.Cases {
 		got := guard.Classify(c.Seen, &apiv1.Declarations{
 			FinalStatuses: c.Declarations.FinalStatuses, ReadsHaveNoEffects: c.Declarations.ReadsHaveNoEffects,
-			FinishedWithinMs: c.Declarations.FinishedWithinMs,
+			FinishedWithinMs: c.Declarations.FinishedWithinMs, NotProcessedStatuses: c.Declarations.NotProcessedStatuses,
 		})
 		want := guard.Verdict{
 			Outcome: ident.ParseOutcome(c.Want.Outcome), Holds: c.Want.Holds, SameKey: c.Want.SameKey,

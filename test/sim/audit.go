@@ -94,7 +94,7 @@ func (w *world) awaitReplicas() {
 
 // replayAfterRevoke sends old keys again. Each gets its first answer or, if it had none, is refused.
 func (w *world) replayAfterRevoke() {
-	effects := slices.Clone(w.history.Effects)
+	effects := slices.DeleteFunc(slices.Clone(w.history.Effects), (*history.Effect).IsRead)
 	w.random.Shuffle(len(effects), func(i, j int) { effects[i], effects[j] = effects[j], effects[i] })
 	each(w, effects[:min(len(effects), replays)], w.replay)
 }

@@ -106,6 +106,7 @@ func (w *world) askAs(holder *history.Holder, kind sink.OpKind, answered func(hi
 	digest := sha256.Sum256([]byte(holder.Payload))
 	answer := answerOf(w.operate(holder.Effect, sink.Op{
 		Kind: kind, Holder: []byte(holder.Name), PayloadDigest: digest[:], Voidable: holder.Voidable,
+		VoidScope: []byte(holder.VoidScope),
 	}))
 	answered(answer)
 	return answer

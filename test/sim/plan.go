@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -23,6 +24,9 @@ const (
 // plan is all that a seed settles before its run begins. Most seeds leave most
 // faults out, since a few at a time reach states that all together would mask.
 type plan struct {
+	// upstreamChanged says that the external services have had another upstream.
+	upstreamChanged bool
+
 	// version is the cluster's at the start. Zero means the highest.
 	version topology.Version
 	nodes   int
@@ -137,7 +141,12 @@ func (p *plan) clusterMap() *apiv1.ClusterMap {
 	add("control", topology.KindControl, "", p.control)
 	add("shard", topology.KindAuthority, "", p.shards...)
 	for _, service := range p.services {
-		m.Services = append(m.Services, listedService(service))
+		listed := listedService(service)
+		if listed.External && p.upstreamChanged {
+			other := declared.Place("https://other.example")
+			listed.Declarations = declared.Move(declared.Move(listed.Declarations, "", other), other, "")
+		}
+		m.Services = append(m.Services, listed)
 		add(service, topology.KindSink, service, p.partitions[service]...)
 	}
 	return m

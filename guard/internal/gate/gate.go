@@ -2,6 +2,7 @@
 //
 // An effect that has begun ends with its upstream's answer or with its time
 // limit, never with its caller: only an answer can settle the permit.
+// A call that is declared to have no effects needs none, and does end with its caller.
 package gate
 
 import (
@@ -17,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/inflight"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
@@ -77,13 +79,22 @@ func (g *Gate) Do(request context.Context, effect guard.Effect, act guard.Func) 
 	defer cancel()
 	effect.Call = cmp.Or(effect.Call, effect.Operation)
 	effect.Operation = strings.ToValidUTF8(effect.Operation[:min(len(effect.Operation), limits.Operation)], "")
-	answered := false
-	watched := func(ctx context.Context, attempt guard.Attempt, payload []byte) (guard.Result, error) {
-		result, err := act(ctx, attempt, payload)
-		answered = err == nil
-		return result, err
+	var answered bool
+	var actErr error
+	watched := func(ctx context.Context, attempt guard.Attempt, payload []byte) (result guard.Result, _ error) {
+		run := func(ctx context.Context) (guard.Result, error) { return act(ctx, attempt, payload) }
+		if declared.NoEffects(attempt.Declarations, effect.Call) != "" {
+			result, actErr = g.actWhileWanted(ctx, request, effect.Token, run)
+		} else {
+			result, actErr = run(ctx)
+		}
+		answered = actErr == nil
+		return result, actErr
 	}
 	done, err := g.guard.Do(ctx, effect, guard.Func(watched))
+	if told := forCaller(actErr); told != nil {
+		return nil, told
+	}
 	if err != nil || answered {
 		return done, err
 	}

@@ -34,7 +34,7 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	if err != nil {
 		return nil, err
 	}
-	declarations, err := declared.For(add.Service.External, add.Service.Declarations)
+	declarations, err := d.checkDeclarations(add.Service.External, add.Service.Declarations)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 		proto.Merge(wanted, present)
 	}
 	proto.Merge(wanted, request.Declarations)
-	declarations, err := declared.For(service.External, wanted)
+	declarations, err := d.checkDeclarations(service.External, wanted)
 	if err == nil && present.GetUpstream() != "" {
 		declarations = cmp.Or(declarations, &apiv1.Declarations{})
 		if declarations.Upstream = present.Upstream; request.Add {
@@ -94,6 +94,21 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 	detail := fmt.Sprintf("%s (before: %s)", declared.Spell(declarations), declared.Spell(service.Declarations))
 	service.Declarations = declarations
 	return &apiv1.AuditEvent{Action: "declare", Target: service.Name, Detail: detail}, nil
+}
+
+func (d *draft) checkDeclarations(external bool, wanted *apiv1.Declarations) (*apiv1.Declarations, error) {
+	if declared.NeedsFourthVersion(wanted) && !d.hasFourthVersion() {
+		return nil, errBeforeFourthVersion("--not-processed-status and --no-effects")
+	}
+	return declared.For(external, wanted)
+}
+
+func (d *draft) hasFourthVersion() bool {
+	return topology.Version(d.Map.ClusterVersion) >= topology.FourthVersion
+}
+
+func errBeforeFourthVersion(what string) error {
+	return reason.Invalid.Errorf("%s need cluster version %d; upgrade every node first", what, topology.FourthVersion)
 }
 
 func (d *draft) distinctNodes(names []string) ([]uint64, error) {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/secreturl"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -48,18 +48,23 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
 		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
 	}
+	allowedBefore := service.Allow
+	if err := d.setAllowed(service, after, request); err != nil {
+		return nil, err
+	}
 	if err := limits.Count("bytes of settings", proto.Size(after), maxSettings); err != nil {
 		return nil, err
 	}
 	after.Former = before.GetFormer()
 	declaredBefore := declared.Spell(service.Declarations)
-	if after.Upstream != before.GetUpstream() && topology.Version(d.Map.ClusterVersion) >= topology.FourthVersion {
+	if after.Upstream != before.GetUpstream() && d.hasFourthVersion() {
 		changeUpstream(service, before, after, request)
 	}
 	if proto.Size(after) == 0 {
 		after = nil
 	}
-	if err := checkAccepted(service.Declarations, after); err != nil || proto.Equal(before, after) {
+	unchanged := proto.Equal(before, after) && slices.Equal(allowedBefore, service.Allow)
+	if err := checkAccepted(service.Declarations, after); err != nil || unchanged {
 		return nil, err
 	}
 	d.Settings = slices.DeleteFunc(d.Settings, func(s *pb.ServiceSettings) bool { return s.Service == name })
@@ -71,6 +76,20 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		detail += fmt.Sprintf("; declared: %s (before: %s)", now, declaredBefore)
 	}
 	return &apiv1.AuditEvent{Action: "set-service", Target: name, Detail: detail}, nil
+}
+
+// setAllowed keeps the patterns in the map, where sinks read them. A restore brings back the map without
+// the settings, and only --replace may widen what it allows to everything.
+func (d *draft) setAllowed(service *apiv1.Service, after *apiv1.ProxySettings, request *apiv1.SetServiceRequest) error {
+	if !request.Replace {
+		after.Allow = slices.Concat(after.Allow, service.Allow)
+	}
+	if len(after.Allow) > 0 && !d.hasFourthVersion() {
+		return errBeforeFourthVersion("the patterns of --allow")
+	}
+	allowed, err := callpattern.ParseAll(after.Allow)
+	after.Allow, service.Allow = allowed, allowed
+	return err
 }
 
 // changeUpstream leaves the resolver and the declarations with the old upstream, whose open permits still need them.
@@ -113,6 +132,9 @@ func SpellSettings(s *apiv1.ProxySettings) string {
 	add("credential-file", s.GetCredentialFile())
 	add("resolver", secreturl.Hide(s.GetResolver()))
 	add("public-url", secreturl.Hide(s.GetPublicUrl()))
+	for _, pattern := range s.GetAllow() {
+		add("allow", "'"+pattern+"'")
+	}
 	add("allow-headers", s.GetAllowHeaders()...)
 	add("varying-headers", s.GetVaryingHeaders()...)
 	add("allow-parameters", s.GetAllowParameters()...)

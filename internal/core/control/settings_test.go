@@ -88,6 +88,10 @@ func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
 		}
 	}
 	declare(true, 500)
+	old := (&draft{ControlState: state}).service("crm").Declarations
+	if declared.At(old, declared.Moved+declared.Place(first)) != nil {
+		t.Error("a node whose map is behind applies the old upstream's declarations to the new one")
+	}
 	set(&apiv1.ProxySettings{Upstream: first, Resolver: "https://first.example/resolve?code=sesame"})
 	declare(true, 503)
 	set(&apiv1.ProxySettings{Upstream: second})

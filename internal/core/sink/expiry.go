@@ -77,6 +77,8 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (ident.Outcome, string) {
 	switch owner = declared.At(owner, codec.View(p.admit.VoidScope)); {
 	case owner == nil:
+	case p.laterNoEffects(owner) != "":
+		return ident.Read, p.laterNoEffects(owner)
 	case p.admit.Read && owner.ReadsHaveNoEffects:
 		return ident.Read, declared.Reads
 	case p.status == declared.Accepted && declared.IsFinal(owner, p.status):

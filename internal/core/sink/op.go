@@ -15,6 +15,7 @@ const (
 	// Commit applies Payload to an atomic service.
 	Commit OpKind = 1
 	// Admit opens a permit for Holder, with PayloadDigest and Operation.
+	// Its Declaration, if it has one, says that the call has no effects.
 	Admit OpKind = 2
 	// GiveUp takes Admit's fields. It fails the holder's attempt, or bars it from opening one.
 	GiveUp OpKind = 3
@@ -40,6 +41,7 @@ const (
 	flagVoidable = 1 << iota
 	flagRead
 	flagExclusive
+	flagForbidden
 	knownFlags = 1<<iota - 1
 )
 
@@ -66,6 +68,8 @@ type Op struct {
 	SettledBy, Note []byte
 	// Exclusive makes an Admit wait for its twins. Nodes before the third version refuse it.
 	Exclusive bool
+	// Forbidden lets an Admit have only its key's earlier answer. From version 4.
+	Forbidden bool
 
 	// fresh is freshKey. Append leaves it out.
 	fresh bool
@@ -82,6 +86,9 @@ func (o *Op) flags() (flags byte) {
 	}
 	if o.Exclusive {
 		flags |= flagExclusive
+	}
+	if o.Forbidden {
+		flags |= flagForbidden
 	}
 	return flags
 }
@@ -127,6 +134,7 @@ func (o *Op) decode(r *codec.Reader) bool {
 	if kind&extended != 0 {
 		flags := r.Byte()
 		o.Voidable, o.Read, o.Exclusive = flags&flagVoidable != 0, flags&flagRead != 0, flags&flagExclusive != 0
+		o.Forbidden = flags&flagForbidden != 0
 		o.VoidScope, o.Declaration, o.SettledBy, o.Note = r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
 		if flags&^knownFlags != 0 || o.Kind == Commit {
 			return false

@@ -49,6 +49,8 @@ const (
 	inArchive
 	// suspended is from version 3.
 	suspended
+	// forbidden is from version 4.
+	forbidden
 )
 
 // Result answers one operation.
@@ -116,6 +118,8 @@ var refusals = map[Status]error{
 		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
 	suspended: reason.Suspended.Errorf(
 		"this carrier's root is suspended, and this attempt did nothing; try again later with the same key"),
+	forbidden: reason.Forbidden.Errorf("the service's owner does not let this call through; " +
+		"`rootfence service set` shows which calls may pass, and --allow adds one"),
 	staleView: reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),
 	betweenRoots: reason.Unavailable.Errorf(
 		"this carrier's roots are fenced, and a rebind may still be under way; try again"),

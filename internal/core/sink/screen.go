@@ -76,6 +76,9 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 // admit returns why a new effect would be refused. Otherwise it sets w.root, and reserves room for a permit.
 func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refusal Status) {
 	root, refusal := r.authorize(s, at.view)
+	if refusal == 0 && op.Forbidden {
+		return forbidden
+	}
 	switch {
 	case refusal != 0:
 		return refusal

@@ -12,11 +12,12 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 	open := m.permits.find(op.Carrier, op.Key)
 	if open == nil || open.attempt != op.Attempt {
 		if m.recallAttempt(op, s) {
+			m.releaseUnused(op)
 			return Replayed
 		}
 		return noSuchPermit
 	}
-	if op.Outcome == ident.Open {
+	if op = open.asRead(op); op.Outcome == ident.Open {
 		m.permits.markStopped(open, op, at.version)
 		m.result.Root, m.result.Row = open.root, open.row()
 		return Recorded
@@ -44,6 +45,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 	case len(op.SettledBy) > 0:
 		m.auditAttempt("settle", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
 	}
+	freeIfUnanswered(row)
 	return m.close(s, open, row, out)
 }
 

@@ -22,6 +22,7 @@ const (
 	maxQuestions = 256
 	// resendInterval covers a frame that was dropped while a connection was being made.
 	resendInterval = statusTimeout / 4
+	mapInterval    = 2 * time.Millisecond
 	gossipFanout   = 3
 )
 
@@ -94,6 +95,9 @@ func (s *Server) answerQuestions(ctx context.Context) {
 func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 	state := s.config.Cache.State()
 	answer := &pb.Probe{Nonce: asked.Nonce, Version: state.Version, Status: s.status()}
+	if !s.hasMap(state, asked.State != nil) {
+		answer.Version--
+	}
 	if trial := asked.Trial; trial != nil {
 		answer.Refusal = s.refusalOf(trial.Service, trial.Settings)
 	}
@@ -101,6 +105,18 @@ func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 		answer.State = state
 	}
 	return answer
+}
+
+// hasMap reports whether the node's replicas have the state's map. They get it a moment after the cache, and until
+// then a sink still admits what an operator, who takes this node's answer for its word, has just forbidden.
+func (s *Server) hasMap(state *pb.ControlState, worthWaiting bool) bool {
+	for waited := time.Duration(0); s.config.Host.Map().Proto.Version < state.Map.Version; waited += mapInterval {
+		if !worthWaiting || waited >= statusTimeout/2 {
+			return false
+		}
+		time.Sleep(mapInterval)
+	}
+	return true
 }
 
 // survey asks every node about itself, and offers it news, which may be nil. It

@@ -10,15 +10,18 @@ import (
 // Declarations are what a service's owner states about its upstream when the service is made.
 // The cluster map has the current ones.
 type Declarations struct {
-	FinalStatuses      []int32 `json:"finalStatuses,omitempty"`
-	ReadsHaveNoEffects bool    `json:"readsHaveNoEffects,omitzero"`
-	FinishedWithinMs   uint32  `json:"finishedWithinMs,omitzero"`
+	FinalStatuses        []int32  `json:"finalStatuses,omitempty"`
+	ReadsHaveNoEffects   bool     `json:"readsHaveNoEffects,omitzero"`
+	FinishedWithinMs     uint32   `json:"finishedWithinMs,omitzero"`
+	NotProcessedStatuses []int32  `json:"notProcessedStatuses,omitempty"`
+	NoEffects            []string `json:"noEffects,omitempty"`
 }
 
 // Proto returns them as they travel, unchecked.
 func (d Declarations) Proto() *apiv1.Declarations {
 	return &apiv1.Declarations{
 		FinalStatuses: d.FinalStatuses, ReadsHaveNoEffects: d.ReadsHaveNoEffects, FinishedWithinMs: d.FinishedWithinMs,
+		NotProcessedStatuses: d.NotProcessedStatuses, NoEffects: d.NoEffects,
 	}
 }
 

@@ -139,6 +139,7 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
+	h.applyPatterns(r, op)
 	return cmp.Or(
 		limits.Text("holder", r.Holder, limits.Holder),
 		limits.OptionalText("operation", r.Operation, limits.Operation),
@@ -200,7 +201,9 @@ func CheckSettlement(r *apiv1.SettleRequest) error {
 func checkOutcome(outcome ident.Outcome, r *apiv1.SettleRequest) error {
 	fits := r.Declaration == ""
 	switch outcome {
-	case ident.Failed, ident.Refused, ident.NotProcessed:
+	case ident.Failed, ident.Refused:
+	case ident.NotProcessed:
+		fits = fits || declared.NamesNotProcessed(r.Declaration)
 	case ident.Committed, ident.Unknown:
 		fits = fits || declared.StatusOf(r.Declaration) != 0
 	case ident.Read:

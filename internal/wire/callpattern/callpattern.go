@@ -73,6 +73,9 @@ func ParseAll(texts []string) (patterns []string, err error) {
 	return patterns, nil
 }
 
+// IsRequest reports whether the text has the form of a method and a path.
+func IsRequest(text string) bool { return strings.Contains(text, " /") }
+
 // Find returns the first of the parsed patterns that matches the call, or "".
 func Find(patterns []string, call string) string {
 	for _, pattern := range patterns {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -26,16 +27,52 @@ const (
 	// MaxTime bounds a declared time.
 	MaxTime = 24 * time.Hour
 
-	finalStatusPrefix = "final-status="
+	finalStatusPrefix, notProcessedPrefix, noEffectsPrefix = "final-status=", "not-processed-status=", "no-effects="
 
 	// HTTP statuses. A core imports this package, so it cannot take them from net/http.
 	requestTimeout, notImplemented, versionNotSupported = 408, 501, 505
+	badGateway, gatewayTimeout                          = 502, 504
 	// statusClientClosed is what nginx and gRPC gateways answer for a cancelled call.
 	statusClientClosed = 499
 )
 
 // FinalStatus returns the name of the declaration that the upstream does no more after this status.
 func FinalStatus(status int) string { return finalStatusPrefix + strconv.Itoa(status) }
+
+// NotProcessed returns the name of the declaration that the upstream does nothing for a request that it answers so.
+func NotProcessed(status int) string { return notProcessedPrefix + strconv.Itoa(status) }
+
+// CanBeNotProcessed leaves out the two errors that only an intermediary sends, which cannot know.
+func CanBeNotProcessed(status int) bool {
+	return status >= 400 && status < 600 && status != badGateway && status != gatewayTimeout
+}
+
+// IsNotProcessed reports whether the status is declared to mean that.
+func IsNotProcessed(d *apiv1.Declarations, status int) bool {
+	return CanBeNotProcessed(status) && slices.Contains(d.GetNotProcessedStatuses(), int32(status))
+}
+
+// NamesNotProcessed reports whether NotProcessed made the name.
+func NamesNotProcessed(name string) bool {
+	status, _ := strconv.Atoi(strings.TrimPrefix(name, notProcessedPrefix))
+	return CanBeNotProcessed(status) && name == NotProcessed(status)
+}
+
+// NoEffects returns the name of the declaration that says that the call changes nothing, or "".
+func NoEffects(d *apiv1.Declarations, call string) string {
+	if pattern := callpattern.Find(d.GetNoEffects(), call); pattern != "" {
+		return noEffectsPrefix + pattern
+	}
+	return ""
+}
+
+// IsNoEffects reports whether NoEffects made the name.
+func IsNoEffects(name string) bool { return strings.HasPrefix(name, noEffectsPrefix) }
+
+// NeedsFourthVersion reports a declaration that an earlier node would ignore.
+func NeedsFourthVersion(d *apiv1.Declarations) bool {
+	return len(d.GetNotProcessedStatuses())+len(d.GetNoEffects()) > 0
+}
 
 // FinishedWithin returns the name of the declaration that a request is delivered and finished within this long.
 func FinishedWithin(d time.Duration) string { return AnyTime + "=" + d.String() }
@@ -87,6 +124,12 @@ func names(d *apiv1.Declarations) []string {
 	for _, status := range d.GetFinalStatuses() {
 		names = append(names, FinalStatus(int(status)))
 	}
+	for _, status := range d.GetNotProcessedStatuses() {
+		names = append(names, NotProcessed(int(status)))
+	}
+	for _, pattern := range d.GetNoEffects() {
+		names = append(names, noEffectsPrefix+pattern)
+	}
 	if d.GetReadsHaveNoEffects() {
 		names = append(names, Reads)
 	}
@@ -96,13 +139,23 @@ func names(d *apiv1.Declarations) []string {
 	return names
 }
 
-// For checks a service's declarations, and returns a copy whose statuses are sorted and distinct, or nil for none.
+// For checks a service's declarations, and returns a copy whose lists are sorted and distinct, or nil for none.
 func For(external bool, d *apiv1.Declarations) (*apiv1.Declarations, error) {
 	for _, status := range d.GetFinalStatuses() {
 		if !CanBeFinal(int(status)) {
 			return nil, reason.Invalid.Errorf("%d is not a status that leaves a permit open; "+
 				"declare only 202, 408, 499, a 5xx other than 501 and 505, or MCP's -32603", status)
 		}
+	}
+	for _, status := range d.GetNotProcessedStatuses() {
+		if !CanBeNotProcessed(int(status)) {
+			return nil, reason.Invalid.Errorf("%d cannot mean that a request was not processed; declare only a 4xx, "+
+				"or a 5xx other than 502 and 504, which an intermediary sends without knowing", status)
+		}
+	}
+	noEffects, err := callpattern.ParseAll(d.GetNoEffects())
+	if err != nil {
+		return nil, err
 	}
 	if Time(d) > MaxTime {
 		return nil, reason.Invalid.Errorf("the declared time is %v; declare at most %v", Time(d), MaxTime)
@@ -115,6 +168,7 @@ func For(external bool, d *apiv1.Declarations) (*apiv1.Declarations, error) {
 	}
 	return &apiv1.Declarations{
 		FinalStatuses:      slices.Compact(slices.Sorted(slices.Values(d.FinalStatuses))),
-		ReadsHaveNoEffects: d.ReadsHaveNoEffects, FinishedWithinMs: d.FinishedWithinMs,
+		ReadsHaveNoEffects: d.ReadsHaveNoEffects, FinishedWithinMs: d.FinishedWithinMs, NoEffects: noEffects,
+		NotProcessedStatuses: slices.Compact(slices.Sorted(slices.Values(d.NotProcessedStatuses))),
 	}, nil
 }

@@ -20,6 +20,9 @@ const (
 	// MaxFormer is how many earlier upstreams a service remembers.
 	MaxFormer = 4
 
+	// Moved comes before the place once the service has been given another upstream.
+	Moved = "~moved"
+
 	placeMark, placeDigits = "@", 16
 	// configured stands in Declarations for the place "".
 	configured = "configured"
@@ -34,20 +37,27 @@ func Place(upstream string) string {
 }
 
 // CutPlace divides the public part of a permit's void scope.
-func CutPlace(voidScope string) (before, place string) {
-	scope := externalref.Public(voidScope)
-	if at := len(scope) - placeDigits - len(placeMark); at >= 0 && strings.HasPrefix(scope[at:], placeMark) {
-		return scope[:at], scope[at:]
+func CutPlace(voidScope string) (before, place string, moved bool) {
+	before = externalref.Public(voidScope)
+	if at := len(before) - placeDigits - len(placeMark); at >= 0 && strings.HasPrefix(before[at:], placeMark) {
+		before, place = before[:at], before[at:]
 	}
-	return scope, ""
+	before, moved = strings.CutSuffix(before, Moved)
+	return before, place, moved
 }
 
 // At returns those of a service's declarations that hold for a permit with this void scope, or nil.
 func At(d *apiv1.Declarations, voidScope string) *apiv1.Declarations {
-	if d.GetUpstream() == "" {
+	if d == nil {
+		return nil
+	}
+	_, place, moved := CutPlace(voidScope)
+	if d.Upstream == "" && moved {
+		return nil // This node's map is older than the proxy's settings.
+	}
+	if d.Upstream == "" {
 		return d
 	}
-	_, place := CutPlace(voidScope)
 	if place = cmp.Or(place, configured); place == d.Upstream {
 		return d
 	}

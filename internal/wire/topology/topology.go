@@ -2,7 +2,7 @@
 // slot, and which nodes hold a group.
 //
 // A Map never changes. From one version to the next, groups are only added and
-// keep their slots; only their members and founders, the nodes and the services' declarations change.
+// keep their slots; only their members and founders, the nodes and the services' declarations and patterns change.
 package topology
 
 import (
@@ -235,6 +235,9 @@ func (m *Map) Partitions(service string) []*Group { return m.partitions[service]
 func (m *Map) Declarations(service string) *apiv1.Declarations {
 	return m.services[service].GetDeclarations()
 }
+
+// Allowed returns the patterns of the calls that the service lets through, or nil for all. Do not change it.
+func (m *Map) Allowed(service string) []string { return m.services[service].GetAllow() }
 
 // Partition returns the partition of the service's layout 0 that owns the slot, or nil for an unknown service.
 // A carrier may act in another layout: route its calls with PartitionIn.

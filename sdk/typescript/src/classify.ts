@@ -17,6 +17,7 @@ export interface Observation {
 /** Facts that a service's owner vouches for. */
 export interface Declarations {
   finalStatuses?: number[];
+  notProcessedStatuses?: number[];
   readsHaveNoEffects?: boolean;
 }
 
@@ -51,6 +52,10 @@ export function isReadMethod(method: string): boolean {
 export function classify({ kind, status = 0, read }: Observation, owner: Declarations): Verdict {
   if (kind === "not_sent") return ended("failed");
   if (kind === "send_again") return ended("not_processed");
+  const isFailure = ["refusal", "final_failure", "doubtful_failure"].includes(kind);
+  if (isFailure && owner.notProcessedStatuses?.includes(status)) {
+    return ended("not_processed", `not-processed-status=${status}`);
+  }
   if (kind === "refusal") return ended("refused");
   if (read && owner.readsHaveNoEffects) return ended("read", reads);
   if (kind === "done") return ended("committed");

@@ -100,6 +100,13 @@ func TestJobsAreFollowedAfterEveryProxyWasKilled(t *testing.T) {
 			return nil
 		})
 	}
+	// Meilisearch queues this too, and answers 200.
+	deletion := must.Get(http.NewRequest(http.MethodDelete, nodes[0].ProxyURL+"/tasks?indexUids=none", nil))
+	deletion.Header = http.Header{"Rootfence-Token": {root.Token}, "Idempotency-Key": {"deletion"}}
+	queued := must.Get(http.DefaultClient.Do(deletion))
+	if queued.Body.Close(); queued.StatusCode != http.StatusOK || queued.Header.Get("Rootfence-Outcome") != "open" {
+		t.Errorf("the deletion got %s %v", queued.Status, queued.Header)
+	}
 	for _, n := range nodes {
 		must.Do(t, cluster.Kill(n.Name))
 	}
@@ -114,7 +121,8 @@ func TestJobsAreFollowedAfterEveryProxyWasKilled(t *testing.T) {
 	for _, row := range rows.Acceptances {
 		outcomes[row.Key] = row.Outcome
 	}
-	if stats.NumberOfDocuments != documents || outcomes["good"] != "committed" || outcomes["bad"] != "unknown" {
+	if stats.NumberOfDocuments != documents || outcomes["good"] != "committed" || outcomes["bad"] != "unknown" ||
+		outcomes["deletion"] != "committed" {
 		t.Errorf("at the acknowledgement there were %d documents, and the ledger has %v",
 			stats.NumberOfDocuments, outcomes)
 	}

@@ -90,6 +90,11 @@ func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
 				f := *s.Fleet
 				f.T = t
 				r := &row{stage: s, Fleet: &f, ending: e, dir: t.TempDir()}
+				if deadline, ok := f.Ctx.Deadline(); ok && e == waitedOut {
+					ctx, cancel := context.WithDeadline(t.Context(), deadline.Add(r.timeout()))
+					defer cancel()
+					f.Ctx = ctx
+				}
 				violations := judge(r.play(cells), a, s.secrets)
 				mu.Lock()
 				defer mu.Unlock()

@@ -111,6 +111,8 @@ func (h *History) checkLedger(ledger []*apiv1.Receipt) (map[rootCarrier]tally, m
 	for _, row := range ledger {
 		e := h.effects[effectID{row.Carrier, row.Service, row.Key}]
 		switch {
+		case e != nil && e.reads != nil:
+			checkRead(e, row)
 		case e != nil && ident.ParseOutcome(row.Outcome) == ident.NotProcessed:
 			h.checkNotProcessed(e, row)
 		case e == nil || listed[e]:
@@ -128,6 +130,7 @@ func (h *History) checkLedger(ledger []*apiv1.Receipt) (map[rootCarrier]tally, m
 		tallies[key] = t
 	}
 	for _, e := range h.Effects {
+		checkReadsAreListed(e)
 		confirmed := e.Receipt != nil && e.Receipt.Outcome.Accepted()
 		if acted := e.deed != nil && e.deed.payload != Overdraft; (confirmed || acted) && !listed[e] {
 			Violate(P3, "%s was confirmed or happened, and is not in the ledger", e)

@@ -49,6 +49,8 @@ type Effect struct {
 	// Answers counts the receipts that clients got, each REVOKED, and each KEY_REUSED for a payload that may have lost.
 	Answers int
 
+	// reads has the attempts of a call that has no effects, and whether the ledger has each.
+	reads    map[uint64]bool
 	payloads []string
 	// firstSent is its first commit, and possible counts those that were not refused.
 	firstSent moment

@@ -22,6 +22,8 @@ type Holder struct {
 	Name, Payload string
 	// Voidable says that the upstream will refuse the attempt once a resolver has voided it.
 	Voidable bool
+	// VoidScope names its upstream, if that is not the one that the declarations are about.
+	VoidScope string
 
 	firstSent moment
 	// possible counts its admits that were not refused.
@@ -44,6 +46,9 @@ func (h *History) Holder(e *Effect, name, payload string) *Holder {
 	h.tries = append(h.tries, h.holders[name])
 	return h.holders[name]
 }
+
+// Permit returns its attempt, or 0.
+func (holder *Holder) Permit() uint64 { return holder.permit }
 
 // Closed reports that it has been told that it has no open permit, and never will.
 func (holder *Holder) Closed() bool { return holder.closed.seen }

@@ -53,6 +53,10 @@ def classify(kind: str, status: int, read: bool, declarations: Json) -> Verdict:
         return Verdict("failed", "runs")
     if kind == "send_again":
         return Verdict("not_processed", "runs")
+    if kind in ("refusal", "final_failure", "doubtful_failure") and status in declarations.get(
+        "notProcessedStatuses", ()
+    ):
+        return Verdict("not_processed", "runs", relies_on=f"not-processed-status={status}")
     if kind == "refusal":
         return Verdict("refused")
     if read and declarations.get("readsHaveNoEffects") is True:

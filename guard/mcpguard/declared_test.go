@@ -1,0 +1,70 @@
+package mcpguard_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/guardtest"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestAToolWithNoEffects(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	guardtest.Declare(t, cluster, service, &apiv1.Declarations{NoEffects: []string{"tool:d*"}})
+	const hangs = `{"wait":"ever","say":[{"jsonrpc":"2.0","method":"notifications/progress",` +
+		`"params":{"progressToken":"$TOKEN","progress":1}}]}`
+	release := func(t *testing.T, r *rig) {
+		if !r.stdio {
+			t.Cleanup(func() { close(r.server.signal("ever")) })
+		}
+	}
+	forEach(t, cluster, "a revoke cancels it", allSetups, func(t *testing.T, r *rig) {
+		release(t, r)
+		a := r.agent(t, r.version).warm()
+		x := a.start(t.Context(), "tools/call", toolCall("k", hangs))
+		<-x.messages
+		a.expectOutcomes("read", "read")
+		got, _ := x.finish()
+		got.expect(t, reason.Revoked)
+	})
+	forEach(t, cluster, "a hang-up or an error frees its key", allSetups, func(t *testing.T, r *rig) {
+		release(t, r)
+		a := r.agent(t, r.version).warm()
+		ctx, hangUp := context.WithCancel(t.Context())
+		<-a.start(ctx, "tools/call", toolCall("k", hangs)).messages
+		hangUp()
+		localtest.Eventually(t, func() error {
+			if len(a.OpenPermits()) > 0 {
+				return errors.New("the call goes on")
+			}
+			return nil
+		})
+		a.call("k", `{"error":{"code":-32603,"message":"no"}}`, "")
+		a.call("k", "{}", "")
+		a.call("k", "{}", "")
+		r.expectCalls(t, 4)
+		a.expectOutcomes("read", "read", "read", "read")
+	})
+}
+
+func TestAServiceLetsOnlySomeToolsThrough(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	r := newRig(t, cluster, httpSessions)
+	a := r.agent(t, sessions)
+	a.call("first", "{}", "")
+	must.Get(localtest.Connect(t, cluster.File).Cluster(client.Options{}).SetService(t.Context(),
+		&apiv1.SetServiceRequest{Service: service, Settings: &apiv1.ProxySettings{Allow: []string{"tool:read_*"}}}))
+	a.call("second", "{}", reason.Forbidden)
+	a.call("first", "{}", "")
+	a.ask("resources/read", `{"uri":"a"}`).expect(t, reason.Forbidden)
+	r.expectCalls(t, 1)
+	a.ask("tools/list", "{}").expect(t, "")
+	a.ask("tools/call", `{"name":"read_file"}`).expect(t, "")
+}
