@@ -28,8 +28,8 @@ The first design missed that a partition's leader may have an older map than the
 the new one's permits. So the void scope also says that the service has moved. A test of `--allow` showed that gap: a node confirmed a change before its sink had it.
 `model/permit.pml` has no violation in 1,881 states, and the model and the simulator both catch `ANY_UPSTREAMS_WORD`.
 
-An upstream that is changed by editing `node.json` has no such name. Giving it one would have kept nodes of 0.3.0 from resolving
-any permit during an upgrade, so that was left.
+An upstream that is changed by editing `node.json` has no such name, since nodes of 0.3.0 would then resolve no permit during an upgrade.
+A permit's private part has a digest of the URL instead, so no other upstream is asked about it. The cluster cannot see that edit, and keeps the declarations.
 
 ## Which tenant
 

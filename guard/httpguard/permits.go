@@ -3,6 +3,7 @@ package httpguard
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	keylessScope = "no key"
 	// jobScope marks a permit that was admitted with no resolver, so the upstream may have no record of its attempt.
 	jobScope = "job only"
+	// upstreamField has the upstream's fingerprint, beside the tenant's headers, whose names are never in lower case.
+	upstreamField = "at"
 )
 
 var errUpstreamForgotten = errors.New("the request went to an upstream that the service no longer remembers, " +
@@ -43,12 +46,12 @@ func (r *rules) bind(c *call) {
 	if !e.Voidable {
 		return
 	}
-	if tenant := r.headers.ofTenant(c.header); tenant != nil {
-		// Asking without these headers would get another tenant's answer, so then nobody asks.
-		scope := externalref.WithPrivate(e.VoidScope, url.Values(tenant).Encode())
-		if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
-			e.VoidScope = scope
-		}
+	private := url.Values{upstreamField: {r.fingerprint}}
+	maps.Copy(private, r.headers.ofTenant(c.header))
+	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
+	scope := externalref.WithPrivate(e.VoidScope, private.Encode())
+	if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
+		e.VoidScope = scope
 	}
 }
 
@@ -71,6 +74,10 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	if err != nil {
 		return guard.Resolution{}, err
 	}
+	if tenant.Has(upstreamField) && tenant.Get(upstreamField) != r.fingerprint {
+		return guard.Resolution{}, errUpstreamForgotten // The nodes' configuration has been edited since.
+	}
+	tenant.Del(upstreamField)
 	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
 		outcome, err := r.followJob(ctx, started, http.Header(tenant))
 		return guard.Resolution{Outcome: outcome}, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
@@ -75,6 +76,24 @@ func TestAPermitBelongsToItsUpstreamAndTenant(t *testing.T) {
 	r.set(t, &apiv1.ProxySettings{AllowHeaders: tenants})
 	if a := start(r.root(t).Token); a.outcome() != "open" {
 		t.Errorf("got %v", a)
+	}
+}
+
+func TestAnEditedConfigurationDecidesNoOlderPermit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, new(slowShop), true)
+	root := r.root(t)
+	request{line: "POST /", token: root.Token, headers: []string{"X-Tenant: acme"}}.send(t, r.embed(t, httpguard.Config{
+		Resolver: r.upstream.URL + "/resolve", AllowHeaders: []string{"X-Tenant"},
+	}), "")
+	open := must.Get(localtest.Connect(t, r.File).Guard(service).OpenAttempts(t.Context(), root.Name))
+	for base, isAsked := range map[string]bool{"/v1/": true, "/v2": false} {
+		proxy := must.Get(httpguard.New(httpguard.Config{
+			Upstream: r.upstream.URL + base, Resolver: r.upstream.URL + "/resolve",
+		}))
+		if found, err := proxy.Resolver.Resolve(t.Context(), open[0]); (err == nil) != isAsked {
+			t.Errorf("%s got %v, %v", base, found, err)
+		}
 	}
 }
 

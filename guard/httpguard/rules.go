@@ -2,6 +2,7 @@ package httpguard
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -49,6 +50,8 @@ type rules struct {
 	setUpstream, place string
 	// scopeEnd is what declared.CutPlace cuts off each permit's void scope.
 	scopeEnd string
+	// fingerprint stands for the upstream's URL, wherever that came from.
+	fingerprint string
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
@@ -118,6 +121,7 @@ func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keepe
 		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)), secrets: secrets,
 		setUpstream: settings.GetUpstream(), place: declared.Place(settings.GetUpstream()),
 	}
+	r.fingerprint = fmt.Sprintf("%.6x", sha256.Sum256([]byte(strings.TrimSuffix(upstream.URL.String(), "/"))))
 	if r.scopeEnd = r.place; len(settings.GetFormer()) > 0 {
 		r.scopeEnd = declared.Moved + r.place
 	}

@@ -13,6 +13,14 @@ const Hidden = "HIDDEN"
 // plainSegment is a short word or a version. Some APIs have their key in the path, and no key looks like these.
 var plainSegment = regexp.MustCompile(`^([a-z_.-]{0,11}|v?\d{1,3}(\.\d{1,2})?((alpha|beta)\d?)?)$`)
 
+// HideQuery is for a path that has fields in it, or a header's name.
+func HideQuery(path string) string {
+	if before, _, hasQuery := strings.Cut(path, "?"); hasQuery {
+		return before + "?" + Hidden
+	}
+	return path
+}
+
 // Hide returns the address with Hidden in place of its user, its query, and each segment of its path that
 // could be a key. An address with none of those is returned as it is.
 func Hide(address string) string {

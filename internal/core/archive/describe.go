@@ -45,8 +45,8 @@ func withoutSecrets(setup *pb.ServiceSetup) *pb.ServiceSetup {
 	// A job's URL may also be a header's name, or a path with fields in it.
 	if strings.Contains(s.Jobs.GetUrl(), "://") {
 		s.Jobs.Url = secreturl.Hide(s.Jobs.Url)
-	} else if path, _, hasQuery := strings.Cut(s.Jobs.GetUrl(), "?"); hasQuery {
-		s.Jobs.Url = path + "?" + secreturl.Hidden
+	} else if s.Jobs != nil {
+		s.Jobs.Url = secreturl.HideQuery(s.Jobs.Url)
 	}
 	return setup
 }

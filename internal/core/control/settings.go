@@ -141,7 +141,7 @@ func SpellSettings(s *apiv1.ProxySettings) string {
 	if s.GetTimeoutMs() > 0 {
 		add("timeout", (time.Duration(s.TimeoutMs) * time.Millisecond).String())
 	}
-	add("job-url", s.GetJobs().GetUrl())
+	add("job-url", secreturl.HideQuery(s.GetJobs().GetUrl()))
 	add("job-field", s.GetJobs().GetField())
 	add("job-committed", s.GetJobs().GetCommitted()...)
 	add("job-refused", s.GetJobs().GetRefused()...)
