@@ -21,6 +21,10 @@ Ten drivers run it: the proxy, the gateway over HTTP and stdio, PostgreSQL, Rive
 and TypeScript guards. That is 1,554 cells. Another 246 cannot exist: HTTP has no cancellation but a hang-up, and a River
 agent has no connection to its worker. The table took 73 to 76 s on 14 shared cores, of which the proxy's own timeout is 60.
 
+Four endings came later: a 421, a 201 with a job's header and a tenant, an error inside a 200, and a new upstream. The last three exist only at the proxy.
+Every row but that of timeouts runs on the shipped timeout. `TestTheShippedTimeouts` waits it out: 605 s at the proxy and 307 s at the gateway.
+The 421 showed that Node's `fetch` sends the request again by itself, so the TypeScript driver gives it a stream, which it cannot send twice.
+
 The judge knows no expected outcomes. It has the upstream's list of effects with their times, the time of the acknowledgement,
 the verified certificate and every byte that the agent read.
 

@@ -214,7 +214,8 @@ func (r *rules) jobTarget(path string) (*url.URL, error) {
 	return below(r.upstream.URL, u)
 }
 
-// followJob asks once, with the tenant's headers. Only a 200 with a status that the owner has named as final ends a job.
+// followJob asks once, with the tenant's headers.
+// Only a 200 with a status that the owner has named as final ends a job.
 func (r *rules) followJob(ctx context.Context, j job, header http.Header) (ident.Outcome, error) {
 	target, err := r.jobTarget(j.path)
 	if err != nil {

@@ -145,7 +145,8 @@ func TestAServiceLetsOnlySomeCallsThrough(t *testing.T) {
 	earlier.send(t, r.proxies[0], "")
 	r.set(t, &apiv1.ProxySettings{Allow: []string{"POST /mail/*", "GET /*/status"}})
 	long := "/" + strings.Repeat("a", 256-len("GET //status")) + "/status"
-	for _, line := range []string{"POST /keys", "GET /mail/a", "POST /mail%2Fa", "GET /a/b/status", "GET " + long + "/x"} {
+	forbidden := []string{"POST /keys", "GET /mail/a", "POST /mail%2Fa", "GET /a/b/status", "GET " + long + "/x"}
+	for _, line := range forbidden {
 		request{line: line, token: token}.send(t, r.proxies[0], reason.Forbidden)
 	}
 	if !earlier.send(t, r.proxies[1], "").replayed() || api.calls.Load() != 1 {

@@ -204,7 +204,8 @@ func TestS3sAnswers(t *testing.T) {
 			t.Errorf("%s got %v, want %s", line, a, want)
 		}
 	}
-	request{line: "GET /?leak&header=Content-Encoding:gzip", token: token}.send(t, r.proxies[0], reason.AnswerUnavailable)
+	leak := request{line: "GET /?leak&header=Content-Encoding:gzip", token: token}
+	leak.send(t, r.proxies[0], reason.AnswerUnavailable)
 }
 
 func TestObserveModeSendsARequestOnce(t *testing.T) {

@@ -49,7 +49,8 @@ func (w *world) read(e *history.Effect) (attempt uint64, result *sink.Result) {
 
 func (w *world) endRead(e *history.Effect, attempt uint64, outcome ident.Outcome, answer string) (row ident.Outcome) {
 	w.persist(e, func() bool {
-		result, err := w.operate(e, sink.Op{Kind: sink.Settle, Attempt: attempt, Outcome: outcome, Payload: []byte(answer)})
+		settle := sink.Op{Kind: sink.Settle, Attempt: attempt, Outcome: outcome, Payload: []byte(answer)}
+		result, err := w.operate(e, settle)
 		row = result.Row.Outcome
 		return err == nil
 	})

@@ -86,7 +86,8 @@ func (f *file) addLine(line string) (problem string) {
 	case remark.MatchString(line):
 	case strings.ContainsFunc(value, isPastedMark):
 		return "has a curly quote, a non-breaking space or an invisible character; type it again"
-	case value == "" || value == "Bearer" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value),
+	case value == "" || value == "Bearer",
+		!httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value),
 		match != nil && !slices.Contains(awsSettings, name) && !slices.Contains(oauthSettings, name):
 		return `is not a header or a known setting; write it like "Authorization: Bearer SECRET" or "aws_region = NAME"`
 	case match != nil && f.settings[name] != "":

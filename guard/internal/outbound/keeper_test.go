@@ -115,7 +115,8 @@ func TestATokenIsRenewedBeforeItExpires(t *testing.T) {
 func TestARemarkIsNoPartOfAValue(t *testing.T) {
 	for line, want := range map[string]string{
 		"X-Key: sesame # since May": "sesame", "X-Key: sesame\t#old": "sesame", "X-Key: sesame // Ada's": "sesame",
-		"X-Key: Bearer sesame  # it's Ada's": "Bearer sesame", "X-Key: ses#ame": "ses#ame", "X-Key: #sesame # a": "#sesame",
+		"X-Key: Bearer sesame  # it's Ada's": "Bearer sesame", "X-Key: ses#ame": "ses#ame",
+		"X-Key: #sesame # a":     "#sesame",
 		"X-Key: Bearer //sesame": "Bearer //sesame", `X-Key: a="b # c"`: `a="b # c"`, "X-Key: a=b ; c=d": "a=b ; c=d",
 		"region = eu # Paris": "eu", `export AWS_REGION="eu" # "Paris"`: "eu", "region = eu ; Paris": "eu",
 		"region = 'e # u'": "e # u", "X-Key: # to do": "", "X-Key: Bearer # to do": "",

@@ -33,7 +33,7 @@ type pattern struct {
 func (c *Credential) hide(text string, doubt error) {
 	anchor := slices.MaxFunc(append(run.FindAllString(text, -1), ""), func(a, b string) int { return len(a) - len(b) })
 	add := func(expression string, longest int) {
-		c.hidden = append(c.hidden, pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor), doubt: doubt})
+		c.hidden = append(c.hidden, pattern{regexp.MustCompile(expression), []byte(anchor), doubt, nil})
 		c.longest = max(c.longest, longest)
 	}
 	for _, b := range []byte(text) {

@@ -148,7 +148,9 @@ func TestASecretInLinesOfBase64IsMasked(t *testing.T) {
 
 func TestTheEndOfAnEventIsNotHeldBack(t *testing.T) {
 	credential := credentialOf(t, "X-Key: sk7Qm2Zr9Lx4Vb8Nc3Jd")
-	for _, text := range []string{"data: c2VzYW1lc2VzYW1lcw\n\n", "data: a\r\n\r\n", "\n", `{"a": 1}` + "\n", "word 3\n"} {
+	for _, text := range []string{
+		"data: c2VzYW1lc2VzYW1lcw\n\n", "data: a\r\n\r\n", "\n", `{"a": 1}` + "\n", "word 3\n",
+	} {
 		if end := credential.endOfSafe([]byte(text)); end != len(text) {
 			t.Errorf("of %q, %q is held back", text, text[end:])
 		}
@@ -161,7 +163,8 @@ func TestOtherNodesTokensAreMasked(t *testing.T) {
 		{"4eC39HqLyjWDarjt", `"Bearer Zr9Lx4Vb8Nc3Jd7Q"`, `"Bearer ****************"`},
 		{"4eC39HqLyjWDarjt", `bearer%20Zr9Lx4V\/b8Nc3Jd&`, `bearer%20****************&`},
 		{"4eC39HqLyjWDarjt", "a Bearer token, Zr9Lx4Vb8Nc3Jd7Q", "a Bearer token, Zr9Lx4Vb8Nc3Jd7Q"},
-		{"at_4eC39HqLyjWD", "at_Zr9Lx4Vb8Nc3 at_home at_the_end_of_a_long_day", "at_************ at_home at_the_end_of_a_long_day"},
+		{"at_4eC39HqLyjWD", "at_Zr9Lx4Vb8Nc3 at_home at_the_end_of_a_day",
+			"at_************ at_home at_the_end_of_a_day"},
 		{header + "eyJhIjoxfQ.4eC39HqL", `"` + header + `eyJhIjoyfQ.Zr9Lx4Vb"`, `"` + header + `*******************"`},
 	} {
 		credential := must.Get((&Secrets{token: c.own}).credential(nil))

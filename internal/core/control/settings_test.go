@@ -72,7 +72,8 @@ func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
 		change(&pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
 	}
 	declare := func(add bool, statuses ...int32) {
-		request := &apiv1.DeclareRequest{Service: "crm", Add: add, Declarations: &apiv1.Declarations{FinalStatuses: statuses}}
+		request := &apiv1.DeclareRequest{Service: "crm", Add: add}
+		request.Declarations = &apiv1.Declarations{FinalStatuses: statuses}
 		change(&pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: request}})
 	}
 	check := func(resolver string, byUpstream map[string]string) {

@@ -19,8 +19,10 @@ import (
 const (
 	// ToolPrefix begins the call of an MCP tool, and a pattern for such calls.
 	ToolPrefix = "tool:"
-	// MaxLength bounds a pattern, in bytes, and MaxCount the patterns of one list.
-	MaxLength, MaxCount = 200, 64
+	// MaxLength bounds a pattern, in bytes.
+	MaxLength = 200
+	// MaxCount bounds the patterns of one list.
+	MaxCount = 64
 	// maxDecodings is how many layers of percent-encoding a path may have.
 	maxDecodings = 3
 )
@@ -39,7 +41,8 @@ func Parse(text string) (string, error) {
 	problem := ""
 	switch _, path, isRequest := strings.Cut(pattern, " "); {
 	case len(pattern) > MaxLength:
-		return "", reason.Invalid.Errorf("the pattern %.60q has %d bytes; write at most %d", text, len(pattern), MaxLength)
+		return "", reason.Invalid.Errorf("the pattern %.60q has %d bytes; write at most %d",
+			text, len(pattern), MaxLength)
 	case !wellFormed.MatchString(pattern):
 		problem = "is not a method and a path, or a tool, in ASCII"
 	case strings.Contains(pattern, ","):

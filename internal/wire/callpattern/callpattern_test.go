@@ -20,15 +20,18 @@ func TestMatches(t *testing.T) {
 			match: []string{"POST /indexes/notes/search", "POST /indexes/a%20b/search"},
 			miss: []string{
 				"POST /indexes/a/b/search", "POST /indexes/a%2Fdocuments%3F/search", "POST /indexes/a%23/search",
-				"POST /indexes//search", "POST /indexes/;a/search", "POST /indexes/a/search/more", "POST /indexes/a/search/",
+				"POST /indexes//search", "POST /indexes/;a/search", "POST /indexes/a/search/more",
+				"POST /indexes/a/search/",
 			},
 		},
 		"GET /projects/a%2Fb/*": {match: []string{"GET /projects/a%2fb/1"}, miss: []string{"GET /projects/a/b/1"}},
 		"* /*":                  {match: []string{"GET /", "PUT /a/b"}, miss: []string{"tool:a", "tool:a /b", "GET a"}},
 		"POST /models/*:count":  {match: []string{"POST /models/m:count"}, miss: []string{"POST /models/m:count:tune"}},
-		"tool:read_*":           {match: []string{"tool:read_", "tool:read_a/b"}, miss: []string{"tool:unread_a", "read_a"}},
-		"tool:a*b*b":            {match: []string{"tool:abb", "tool:a-b-b-b"}, miss: []string{"tool:ab", "tool:abbc"}},
-		"tool:search":           {match: []string{"tool:search"}, miss: []string{"tool:search2", "tool:Search"}},
+		"tool:read_*": {
+			match: []string{"tool:read_", "tool:read_a/b"}, miss: []string{"tool:unread_a", "read_a"},
+		},
+		"tool:a*b*b":  {match: []string{"tool:abb", "tool:a-b-b-b"}, miss: []string{"tool:ab", "tool:abbc"}},
+		"tool:search": {match: []string{"tool:search"}, miss: []string{"tool:search2", "tool:Search"}},
 	} {
 		if parsed, err := Parse(pattern); parsed != pattern || err != nil {
 			t.Errorf("%q is parsed as %q, %v", pattern, parsed, err)

@@ -103,8 +103,10 @@ func TestJobsAreFollowedAfterEveryProxyWasKilled(t *testing.T) {
 	// Meilisearch queues this too, and answers 200.
 	deletion := must.Get(http.NewRequest(http.MethodDelete, nodes[0].ProxyURL+"/tasks?indexUids=none", nil))
 	deletion.Header = http.Header{"Rootfence-Token": {root.Token}, "Idempotency-Key": {"deletion"}}
-	queued := must.Get(http.DefaultClient.Do(deletion))
-	if queued.Body.Close(); queued.StatusCode != http.StatusOK || queued.Header.Get("Rootfence-Outcome") != "open" {
+	queued, err := http.DefaultClient.Do(deletion)
+	must.Do(t, err)
+	defer queued.Body.Close()
+	if queued.StatusCode != http.StatusOK || queued.Header.Get("Rootfence-Outcome") != "open" {
 		t.Errorf("the deletion got %s %v", queued.Status, queued.Header)
 	}
 	for _, n := range nodes {
