@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"sync"
@@ -129,6 +130,17 @@ func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
 		return nil, reason.Invalid.Errorf("%.200q cannot be dialed (%v); check the URL", nodeURL, err)
 	}
 	return conn, nil
+}
+
+// whatToCheck is the advice for a node that does not answer. gRPC obeys the same variables as package http.
+func whatToCheck(nodeURL string) string {
+	if u, err := url.Parse(nodeURL); err == nil && u.Scheme == "https" {
+		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: u}); proxy != nil {
+			return fmt.Sprintf("HTTPS_PROXY sends the connection through %s, so first check that this proxy "+
+				"lets it pass, or add %s to NO_PROXY", proxy.Host, u.Hostname())
+		}
+	}
+	return "check that the cluster runs, and its URLs and CA"
 }
 
 // dialLoopback checks the resolved address, and bypasses any proxy that the environment names.

@@ -142,8 +142,8 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	askedAt := c.now()
 	answer, err := apiv1.NewClusterClient(n.keyedConn(ctx)).GetMap(ctx, &apiv1.GetMapRequest{})
 	if err != nil {
-		return reason.Unavailable.Errorf("%s did not answer (%s); check that the cluster runs, and its URLs and CA",
-			n.url, messageOf(rpc.FromGRPC(err)))
+		return reason.Unavailable.Errorf("%s did not answer (%s); %s", n.url, messageOf(rpc.FromGRPC(err)),
+			whatToCheck(n.url))
 	}
 	now := c.now()
 	r, err := c.adopt(topology.Whole(answer))

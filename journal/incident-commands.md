@@ -47,3 +47,16 @@ export the sink used 1.0 s of CPU and the authority 1.7 s.
 | `GOGC=800` in the client, alternately | 7.0, 4.5 | 5.2, 3.9 |
 
 Each buys a quarter or so with memory. [Exporting a long ledger](ledger-export.md) has what worked.
+
+## Times of the commands
+
+One run of `experiments/incident/run.sh` at version 2, with the cluster on the same 32-core machine, which other work kept at a load of 35.
+
+| work | command | time |
+|---|---|---|
+| 5,000 roots, each with 300 carriers and 300 effects | `revoke --dry-run` | 0.2 s |
+| | `revoke --out`, 450 MB of certificates | 6.0 s |
+| | `bundle`, 164 MB, verified | 6.0 s |
+| | `verify` of the bundle | 2.2 s |
+| one root with a million effects | `revoke --out` | 0.06 s |
+| | `verify --ledger` | 2.0 s |

@@ -1793,8 +1793,10 @@ type Root struct {
 	CreatedAt  string               `protobuf:"bytes,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	Revocation *commonv1.Revocation `protobuf:"bytes,7,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// As in CreateRootRequest, and when a live epoch with one expires.
-	TtlMs         uint32 `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	ExpiresAt     string `protobuf:"bytes,101,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	TtlMs     uint32 `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresAt string `protobuf:"bytes,101,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// Only from GetRoot: the incident that cut it.
+	IncidentId    string `protobuf:"bytes,260,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1892,6 +1894,13 @@ func (x *Root) GetExpiresAt() string {
 	return ""
 }
 
+func (x *Root) GetIncidentId() string {
+	if x != nil {
+		return x.IncidentId
+	}
+	return ""
+}
+
 type ListRootsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every filter that is set must match.
@@ -1899,14 +1908,17 @@ type ListRootsRequest struct {
 	Issuer string            `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// A part of the root's id.
 	Contains string `protobuf:"bytes,3,opt,name=contains,proto3" json:"contains,omitempty"`
-	// States as in Revocation.
+	// States as in Revocation. From cluster version 4 also "suspended" and "expiring", which are some of the live ones,
+	// and "unconfirmed".
 	States    []string `protobuf:"bytes,4,rep,name=states,proto3" json:"states,omitempty"`
 	PageSize  uint32   `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string   `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// contains takes capital and small letters for the same.
 	IgnoreCase bool `protobuf:"varint,7,opt,name=ignore_case,json=ignoreCase,proto3" json:"ignore_case,omitempty"`
 	// Only the roots of the shard with this name, so that one that is down hides no other's. From cluster version 3.
-	Shard         string `protobuf:"bytes,45,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard string `protobuf:"bytes,45,opt,name=shard,proto3" json:"shard,omitempty"`
+	// In place of the roots that have the labels, those that nearly have them, as after a slip in typing.
+	Similar       bool `protobuf:"varint,260,opt,name=similar,proto3" json:"similar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +2007,13 @@ func (x *ListRootsRequest) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *ListRootsRequest) GetSimilar() bool {
+	if x != nil {
+		return x.Similar
+	}
+	return false
 }
 
 type ListRootsResponse struct {
@@ -2309,7 +2328,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\"\n" +
 	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\x12 \n" +
 	"\vknown_until\x18\xc9\x01 \x01(\tR\n" +
-	"knownUntil\"\xe6\x02\n" +
+	"knownUntil\"\x88\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2323,10 +2342,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"revocation\x12\x15\n" +
 	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18e \x01(\tR\texpiresAt\x1a9\n" +
+	"expires_at\x18e \x01(\tR\texpiresAt\x12 \n" +
+	"\vincident_id\x18\x84\x02 \x01(\tR\n" +
+	"incidentId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x02\n" +
 	"\x10ListRootsRequest\x12B\n" +
 	"\x06labels\x18\x01 \x03(\v2*.rootfence.v1.ListRootsRequest.LabelsEntryR\x06labels\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
@@ -2337,7 +2358,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x1f\n" +
 	"\vignore_case\x18\a \x01(\bR\n" +
 	"ignoreCase\x12\x14\n" +
-	"\x05shard\x18- \x01(\tR\x05shard\x1a9\n" +
+	"\x05shard\x18- \x01(\tR\x05shard\x12\x19\n" +
+	"\asimilar\x18\x84\x02 \x01(\bR\asimilar\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"e\n" +
@@ -2352,7 +2374,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf3\x12\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xc7\x13\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2383,7 +2405,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\fListCarriers\x12\x17.rootfence.v1.RootEpoch\x1a\".rootfence.v1.ListCarriersResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12G\n" +
 	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12M\n" +
-	"\rGetStopReport\x12\".rootfence.v1.GetStopReportRequest\x1a\x18.rootfence.v1.StopReport\x12X\n" +
+	"\rGetStopReport\x12\".rootfence.v1.GetStopReportRequest\x1a\x18.rootfence.v1.StopReport\x12R\n" +
+	"\vParseLabels\x12 .rootfence.v1.ParseLabelsRequest\x1a!.rootfence.v1.ParseLabelsResponse\x12X\n" +
 	"\rListIncidents\x12\".rootfence.v1.ListIncidentsRequest\x1a#.rootfence.v1.ListIncidentsResponse\x12R\n" +
 	"\vGetIncident\x12 .rootfence.v1.GetIncidentRequest\x1a!.rootfence.v1.GetIncidentResponse\x12L\n" +
 	"\tGetBundle\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.GetBundleResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
@@ -2455,19 +2478,21 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*commonv1.ListPermitsRequest)(nil),   // 50: rootfence.v1.ListPermitsRequest
 	(*GetActivityRequest)(nil),            // 51: rootfence.v1.GetActivityRequest
 	(*GetStopReportRequest)(nil),          // 52: rootfence.v1.GetStopReportRequest
-	(*ListIncidentsRequest)(nil),          // 53: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 54: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 55: rootfence.v1.RenewResponse
-	(*UnblockResponse)(nil),               // 56: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 57: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 58: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 59: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 60: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 61: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 62: rootfence.v1.StopReport
-	(*ListIncidentsResponse)(nil),         // 63: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 64: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 65: rootfence.v1.GetBundleResponse
+	(*ParseLabelsRequest)(nil),            // 53: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 54: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 55: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 56: rootfence.v1.RenewResponse
+	(*UnblockResponse)(nil),               // 57: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 58: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 59: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 60: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 61: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 62: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 63: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 64: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 65: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 66: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 67: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2522,42 +2547,44 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	50, // 49: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
 	51, // 50: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
 	52, // 51: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	53, // 52: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	54, // 53: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	26, // 54: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 55: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 56: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	55, // 57: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 58: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 59: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 60: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 61: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 62: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 63: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	56, // 64: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	57, // 65: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	58, // 66: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	21, // 67: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 68: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 69: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 70: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 71: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 72: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 73: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 74: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 75: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 76: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 77: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	59, // 78: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	34, // 79: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	60, // 80: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	61, // 81: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	62, // 82: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	63, // 83: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	64, // 84: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	65, // 85: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	55, // [55:86] is the sub-list for method output_type
-	24, // [24:55] is the sub-list for method input_type
+	53, // 52: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	54, // 53: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	55, // 54: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	26, // 55: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 56: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 57: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	56, // 58: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 59: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 60: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 61: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 62: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 63: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 64: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	57, // 65: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	58, // 66: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	59, // 67: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	21, // 68: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 69: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 70: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 71: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 72: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 73: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 74: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 75: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 76: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 77: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 78: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	60, // 79: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	34, // 80: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	61, // 81: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	62, // 82: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	63, // 83: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	64, // 84: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	65, // 85: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	66, // 86: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	67, // 87: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	56, // [56:88] is the sub-list for method output_type
+	24, // [24:56] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

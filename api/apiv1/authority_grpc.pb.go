@@ -48,6 +48,7 @@ const (
 	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
 	Authority_GetActivity_FullMethodName            = "/rootfence.v1.Authority/GetActivity"
 	Authority_GetStopReport_FullMethodName          = "/rootfence.v1.Authority/GetStopReport"
+	Authority_ParseLabels_FullMethodName            = "/rootfence.v1.Authority/ParseLabels"
 	Authority_ListIncidents_FullMethodName          = "/rootfence.v1.Authority/ListIncidents"
 	Authority_GetIncident_FullMethodName            = "/rootfence.v1.Authority/GetIncident"
 	Authority_GetBundle_FullMethodName              = "/rootfence.v1.Authority/GetBundle"
@@ -105,8 +106,10 @@ type AuthorityClient interface {
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
 	GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error)
-	// Says what has stopped under some epochs, and what still acts and why. From cluster version 4.
+	// Says what has stopped under some epochs, and what still acts and why.
 	GetStopReport(ctx context.Context, in *GetStopReportRequest, opts ...grpc.CallOption) (*StopReport, error)
+	// Reads labels as the command line does, for a page or a program that lets people type them.
+	ParseLabels(ctx context.Context, in *ParseLabelsRequest, opts ...grpc.CallOption) (*ParseLabelsResponse, error)
 	// Lists past and pending revokes, newest first.
 	ListIncidents(ctx context.Context, in *ListIncidentsRequest, opts ...grpc.CallOption) (*ListIncidentsResponse, error)
 	GetIncident(ctx context.Context, in *GetIncidentRequest, opts ...grpc.CallOption) (*GetIncidentResponse, error)
@@ -414,6 +417,16 @@ func (c *authorityClient) GetStopReport(ctx context.Context, in *GetStopReportRe
 	return out, nil
 }
 
+func (c *authorityClient) ParseLabels(ctx context.Context, in *ParseLabelsRequest, opts ...grpc.CallOption) (*ParseLabelsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ParseLabelsResponse)
+	err := c.cc.Invoke(ctx, Authority_ParseLabels_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) ListIncidents(ctx context.Context, in *ListIncidentsRequest, opts ...grpc.CallOption) (*ListIncidentsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListIncidentsResponse)
@@ -496,8 +509,10 @@ type AuthorityServer interface {
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
 	GetActivity(context.Context, *GetActivityRequest) (*Activity, error)
-	// Says what has stopped under some epochs, and what still acts and why. From cluster version 4.
+	// Says what has stopped under some epochs, and what still acts and why.
 	GetStopReport(context.Context, *GetStopReportRequest) (*StopReport, error)
+	// Reads labels as the command line does, for a page or a program that lets people type them.
+	ParseLabels(context.Context, *ParseLabelsRequest) (*ParseLabelsResponse, error)
 	// Lists past and pending revokes, newest first.
 	ListIncidents(context.Context, *ListIncidentsRequest) (*ListIncidentsResponse, error)
 	GetIncident(context.Context, *GetIncidentRequest) (*GetIncidentResponse, error)
@@ -596,6 +611,9 @@ func (UnimplementedAuthorityServer) GetActivity(context.Context, *GetActivityReq
 }
 func (UnimplementedAuthorityServer) GetStopReport(context.Context, *GetStopReportRequest) (*StopReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStopReport not implemented")
+}
+func (UnimplementedAuthorityServer) ParseLabels(context.Context, *ParseLabelsRequest) (*ParseLabelsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ParseLabels not implemented")
 }
 func (UnimplementedAuthorityServer) ListIncidents(context.Context, *ListIncidentsRequest) (*ListIncidentsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListIncidents not implemented")
@@ -1113,6 +1131,24 @@ func _Authority_GetStopReport_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_ParseLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ParseLabelsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).ParseLabels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_ParseLabels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).ParseLabels(ctx, req.(*ParseLabelsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_ListIncidents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListIncidentsRequest)
 	if err := dec(in); err != nil {
@@ -1277,6 +1313,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStopReport",
 			Handler:    _Authority_GetStopReport_Handler,
+		},
+		{
+			MethodName: "ParseLabels",
+			Handler:    _Authority_ParseLabels_Handler,
 		},
 		{
 			MethodName: "ListIncidents",

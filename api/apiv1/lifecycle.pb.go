@@ -667,7 +667,9 @@ func (x *UnblockResponse) GetRemaining() []*Block {
 }
 
 type ListBlocksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only the blocks that refuse a root with these labels.
+	Labels        map[string]string `protobuf:"bytes,260,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +702,13 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_lifecycle_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListBlocksRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type ListBlocksResponse struct {
@@ -820,8 +829,12 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0fUnblockResponse\x121\n" +
-	"\tremaining\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\tremaining\"\x13\n" +
-	"\x11ListBlocksRequest\"A\n" +
+	"\tremaining\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\tremaining\"\x94\x01\n" +
+	"\x11ListBlocksRequest\x12D\n" +
+	"\x06labels\x18\x84\x02 \x03(\v2+.rootfence.v1.ListBlocksRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
 	"\x12ListBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\x06blocksB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
@@ -837,7 +850,7 @@ func file_rootfence_v1_lifecycle_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_lifecycle_proto_rawDescData
 }
 
-var file_rootfence_v1_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_rootfence_v1_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_rootfence_v1_lifecycle_proto_goTypes = []any{
 	(*RenewRequest)(nil),        // 0: rootfence.v1.RenewRequest
 	(*RenewResponse)(nil),       // 1: rootfence.v1.RenewResponse
@@ -855,29 +868,31 @@ var file_rootfence_v1_lifecycle_proto_goTypes = []any{
 	nil,                         // 13: rootfence.v1.ResumeRequest.LabelsEntry
 	nil,                         // 14: rootfence.v1.Block.LabelsEntry
 	nil,                         // 15: rootfence.v1.UnblockRequest.LabelsEntry
-	(*commonv1.RootEpoch)(nil),  // 16: rootfence.v1.RootEpoch
-	(*commonv1.Suspension)(nil), // 17: rootfence.v1.Suspension
-	(*commonv1.Revocation)(nil), // 18: rootfence.v1.Revocation
+	nil,                         // 16: rootfence.v1.ListBlocksRequest.LabelsEntry
+	(*commonv1.RootEpoch)(nil),  // 17: rootfence.v1.RootEpoch
+	(*commonv1.Suspension)(nil), // 18: rootfence.v1.Suspension
+	(*commonv1.Revocation)(nil), // 19: rootfence.v1.Revocation
 }
 var file_rootfence_v1_lifecycle_proto_depIdxs = []int32{
-	16, // 0: rootfence.v1.SuspendRequest.roots:type_name -> rootfence.v1.RootEpoch
+	17, // 0: rootfence.v1.SuspendRequest.roots:type_name -> rootfence.v1.RootEpoch
 	12, // 1: rootfence.v1.SuspendRequest.labels:type_name -> rootfence.v1.SuspendRequest.LabelsEntry
-	17, // 2: rootfence.v1.SuspendResponse.suspensions:type_name -> rootfence.v1.Suspension
-	16, // 3: rootfence.v1.SuspendResponse.revoked:type_name -> rootfence.v1.RootEpoch
-	18, // 4: rootfence.v1.SuspendResponse.revocations:type_name -> rootfence.v1.Revocation
-	16, // 5: rootfence.v1.ResumeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	18, // 2: rootfence.v1.SuspendResponse.suspensions:type_name -> rootfence.v1.Suspension
+	17, // 3: rootfence.v1.SuspendResponse.revoked:type_name -> rootfence.v1.RootEpoch
+	19, // 4: rootfence.v1.SuspendResponse.revocations:type_name -> rootfence.v1.Revocation
+	17, // 5: rootfence.v1.ResumeRequest.roots:type_name -> rootfence.v1.RootEpoch
 	13, // 6: rootfence.v1.ResumeRequest.labels:type_name -> rootfence.v1.ResumeRequest.LabelsEntry
-	16, // 7: rootfence.v1.ResumeResponse.resumed:type_name -> rootfence.v1.RootEpoch
-	16, // 8: rootfence.v1.ResumeResponse.revoked:type_name -> rootfence.v1.RootEpoch
+	17, // 7: rootfence.v1.ResumeResponse.resumed:type_name -> rootfence.v1.RootEpoch
+	17, // 8: rootfence.v1.ResumeResponse.revoked:type_name -> rootfence.v1.RootEpoch
 	14, // 9: rootfence.v1.Block.labels:type_name -> rootfence.v1.Block.LabelsEntry
 	15, // 10: rootfence.v1.UnblockRequest.labels:type_name -> rootfence.v1.UnblockRequest.LabelsEntry
 	7,  // 11: rootfence.v1.UnblockResponse.remaining:type_name -> rootfence.v1.Block
-	7,  // 12: rootfence.v1.ListBlocksResponse.blocks:type_name -> rootfence.v1.Block
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 12: rootfence.v1.ListBlocksRequest.labels:type_name -> rootfence.v1.ListBlocksRequest.LabelsEntry
+	7,  // 13: rootfence.v1.ListBlocksResponse.blocks:type_name -> rootfence.v1.Block
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_lifecycle_proto_init() }
@@ -894,7 +909,7 @@ func file_rootfence_v1_lifecycle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_lifecycle_proto_rawDesc), len(file_rootfence_v1_lifecycle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,7 +96,9 @@ type Activity struct {
 	// The last 20 calls that have an outcome, newest first.
 	Latest []*Effect `protobuf:"bytes,5,rep,name=latest,proto3" json:"latest,omitempty"`
 	// Partitions that did not answer. What was done there is missing.
-	Unreachable   []string `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// How many of the carriers are shared with other epochs. What they did under those is not here.
+	Shared        uint32 `protobuf:"varint,260,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *Activity) GetUnreachable() []string {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *Activity) GetShared() uint32 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
 }
 
 type CarrierActivity struct {
@@ -487,10 +496,11 @@ type ListIncidentsRequest struct {
 	// Only those with a cut since then, and only their cuts before until_ms. Both are Unix milliseconds, and optional.
 	SinceMs int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	// A part of the reason or of the key's name, in any case.
+	// A part of the reason or of the key's name, in any case. Or a root's whole id, alone or as ROOT/EPOCH.
 	Contains string `protobuf:"bytes,3,opt,name=contains,proto3" json:"contains,omitempty"`
 	// 50 when absent, and at most 1,000.
 	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     string `protobuf:"bytes,260,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,12 +563,20 @@ func (x *ListIncidentsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListIncidentsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListIncidentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By their last cut, newest first.
 	Incidents []*Incident `protobuf:"bytes,1,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// There may be older ones.
-	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	NextPageToken string `protobuf:"bytes,260,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +623,13 @@ func (x *ListIncidentsResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ListIncidentsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type GetIncidentRequest struct {
@@ -801,7 +826,8 @@ type StopReport struct {
 	Revocations []*commonv1.Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// Each carrier that one of those shares or shared with another epoch, once.
 	Shared []*SharedCarrier `protobuf:"bytes,2,rep,name=shared,proto3" json:"shared,omitempty"`
-	// Some are missing from shared: there are too many, or their epoch is archived, or a shard did not answer.
+	// Some are missing from shared: there are too many, or a shard or the archive did not answer, or the cluster
+	// is below version 4.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The rest is for people, in the words of the command line. The summary counts what has stopped.
 	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -891,7 +917,9 @@ type SharedCarrier struct {
 	// The epochs of the request that have it in their manifests.
 	ListedBy []*commonv1.RootEpoch `protobuf:"bytes,3,rep,name=listed_by,json=listedBy,proto3" json:"listed_by,omitempty"`
 	// The epochs that have not let go of it, oldest first. It acts while any of them is "live".
-	Holders       []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The one of those under which it can do the most. It is absent if all are revoked.
+	Keeper        *Holder `protobuf:"bytes,5,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +978,13 @@ func (x *SharedCarrier) GetListedBy() []*commonv1.RootEpoch {
 func (x *SharedCarrier) GetHolders() []*Holder {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *SharedCarrier) GetKeeper() *Holder {
+	if x != nil {
+		return x.Keeper
 	}
 	return nil
 }
@@ -1068,6 +1103,95 @@ func (x *NextStep) GetCommands() []string {
 	return nil
 }
 
+type ParseLabelsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as owner=ada,team=billing.
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParseLabelsRequest) Reset() {
+	*x = ParseLabelsRequest{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParseLabelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParseLabelsRequest) ProtoMessage() {}
+
+func (x *ParseLabelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParseLabelsRequest.ProtoReflect.Descriptor instead.
+func (*ParseLabelsRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ParseLabelsRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+type ParseLabelsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParseLabelsResponse) Reset() {
+	*x = ParseLabelsResponse{}
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParseLabelsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParseLabelsResponse) ProtoMessage() {}
+
+func (x *ParseLabelsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_oversight_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParseLabelsResponse.ProtoReflect.Descriptor instead.
+func (*ParseLabelsResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_oversight_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ParseLabelsResponse) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 var File_rootfence_v1_oversight_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_oversight_proto_rawDesc = "" +
@@ -1076,14 +1200,15 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\x12GetActivityRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
-	"\acarrier\x18\x03 \x01(\tR\acarrier\"\xe9\x01\n" +
+	"\acarrier\x18\x03 \x01(\tR\acarrier\"\x82\x02\n" +
 	"\bActivity\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x129\n" +
 	"\bcarriers\x18\x03 \x03(\v2\x1d.rootfence.v1.CarrierActivityR\bcarriers\x12(\n" +
 	"\x04open\x18\x04 \x03(\v2\x14.rootfence.v1.EffectR\x04open\x12,\n" +
 	"\x06latest\x18\x05 \x03(\v2\x14.rootfence.v1.EffectR\x06latest\x12 \n" +
-	"\vunreachable\x18\x06 \x03(\tR\vunreachable\"\xaf\x02\n" +
+	"\vunreachable\x18\x06 \x03(\tR\vunreachable\x12\x17\n" +
+	"\x06shared\x18\x84\x02 \x01(\rR\x06shared\"\xaf\x02\n" +
 	"\x0fCarrierActivity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1113,15 +1238,18 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\bbegan_at\x18\x04 \x01(\tR\abeganAt\x12\x17\n" +
 	"\alast_at\x18\x05 \x01(\tR\x06lastAt\x12\x14\n" +
 	"\x05roots\x18\x06 \x01(\rR\x05roots\x12\x18\n" +
-	"\apartial\x18\a \x01(\bR\apartial\"~\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"\x9e\x01\n" +
 	"\x14ListIncidentsRequest\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x1a\n" +
 	"\bcontains\x18\x03 \x01(\tR\bcontains\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"a\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1e\n" +
+	"\n" +
+	"page_token\x18\x84\x02 \x01(\tR\tpageToken\"\x8a\x01\n" +
 	"\x15ListIncidentsResponse\x124\n" +
 	"\tincidents\x18\x01 \x03(\v2\x16.rootfence.v1.IncidentR\tincidents\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"$\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12'\n" +
+	"\x0fnext_page_token\x18\x84\x02 \x01(\tR\rnextPageToken\"$\n" +
 	"\x12GetIncidentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x85\x01\n" +
 	"\x13GetIncidentResponse\x122\n" +
@@ -1138,19 +1266,27 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1a\n" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12*\n" +
-	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\"\x99\x01\n" +
+	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\"\xc7\x01\n" +
 	"\rSharedCarrier\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x124\n" +
 	"\tlisted_by\x18\x03 \x03(\v2\x17.rootfence.v1.RootEpochR\blistedBy\x12.\n" +
-	"\aholders\x18\x04 \x03(\v2\x14.rootfence.v1.HolderR\aholders\"H\n" +
+	"\aholders\x18\x04 \x03(\v2\x14.rootfence.v1.HolderR\aholders\x12,\n" +
+	"\x06keeper\x18\x05 \x01(\v2\x14.rootfence.v1.HolderR\x06keeper\"H\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\"@\n" +
 	"\bNextStep\x12\x18\n" +
 	"\apurpose\x18\x01 \x01(\tR\apurpose\x12\x1a\n" +
-	"\bcommands\x18\x02 \x03(\tR\bcommandsB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\bcommands\x18\x02 \x03(\tR\bcommands\"(\n" +
+	"\x12ParseLabelsRequest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"\x97\x01\n" +
+	"\x13ParseLabelsResponse\x12E\n" +
+	"\x06labels\x18\x01 \x03(\v2-.rootfence.v1.ParseLabelsResponse.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_oversight_proto_rawDescOnce sync.Once
@@ -1164,7 +1300,7 @@ func file_rootfence_v1_oversight_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_oversight_proto_rawDescData
 }
 
-var file_rootfence_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_rootfence_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_rootfence_v1_oversight_proto_goTypes = []any{
 	(*GetActivityRequest)(nil),    // 0: rootfence.v1.GetActivityRequest
 	(*Activity)(nil),              // 1: rootfence.v1.Activity
@@ -1181,8 +1317,11 @@ var file_rootfence_v1_oversight_proto_goTypes = []any{
 	(*SharedCarrier)(nil),         // 12: rootfence.v1.SharedCarrier
 	(*Holder)(nil),                // 13: rootfence.v1.Holder
 	(*NextStep)(nil),              // 14: rootfence.v1.NextStep
-	(*commonv1.Revocation)(nil),   // 15: rootfence.v1.Revocation
-	(*commonv1.RootEpoch)(nil),    // 16: rootfence.v1.RootEpoch
+	(*ParseLabelsRequest)(nil),    // 15: rootfence.v1.ParseLabelsRequest
+	(*ParseLabelsResponse)(nil),   // 16: rootfence.v1.ParseLabelsResponse
+	nil,                           // 17: rootfence.v1.ParseLabelsResponse.LabelsEntry
+	(*commonv1.Revocation)(nil),   // 18: rootfence.v1.Revocation
+	(*commonv1.RootEpoch)(nil),    // 19: rootfence.v1.RootEpoch
 }
 var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.Activity.carriers:type_name -> rootfence.v1.CarrierActivity
@@ -1191,18 +1330,20 @@ var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	3,  // 3: rootfence.v1.CarrierActivity.latest:type_name -> rootfence.v1.Effect
 	4,  // 4: rootfence.v1.ListIncidentsResponse.incidents:type_name -> rootfence.v1.Incident
 	4,  // 5: rootfence.v1.GetIncidentResponse.incident:type_name -> rootfence.v1.Incident
-	15, // 6: rootfence.v1.GetIncidentResponse.revocations:type_name -> rootfence.v1.Revocation
-	16, // 7: rootfence.v1.GetStopReportRequest.roots:type_name -> rootfence.v1.RootEpoch
-	15, // 8: rootfence.v1.StopReport.revocations:type_name -> rootfence.v1.Revocation
+	18, // 6: rootfence.v1.GetIncidentResponse.revocations:type_name -> rootfence.v1.Revocation
+	19, // 7: rootfence.v1.GetStopReportRequest.roots:type_name -> rootfence.v1.RootEpoch
+	18, // 8: rootfence.v1.StopReport.revocations:type_name -> rootfence.v1.Revocation
 	12, // 9: rootfence.v1.StopReport.shared:type_name -> rootfence.v1.SharedCarrier
 	14, // 10: rootfence.v1.StopReport.next:type_name -> rootfence.v1.NextStep
-	16, // 11: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
+	19, // 11: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
 	13, // 12: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 13: rootfence.v1.SharedCarrier.keeper:type_name -> rootfence.v1.Holder
+	17, // 14: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_oversight_proto_init() }
@@ -1216,7 +1357,7 @@ func file_rootfence_v1_oversight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_oversight_proto_rawDesc), len(file_rootfence_v1_oversight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

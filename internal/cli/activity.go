@@ -98,6 +98,9 @@ func writeActivity(w io.Writer, a *apiv1.Activity, most int) error {
 			cmp.Compare(lastEffect(b).GetTime(), lastEffect(a).GetTime()))
 	})
 	say(w, "%d of %s made a call.", len(active), count(len(a.Carriers), "carrier"))
+	if a.Shared > 0 {
+		say(w, "Not shown: the calls of %s under other roots.", count(int(a.Shared), "shared carrier"))
+	}
 	if len(active) == 0 {
 		return nil
 	}

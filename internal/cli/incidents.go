@@ -48,7 +48,8 @@ pause of over an hour, from the command line, the console or a program. With --j
 	flags := command.Flags()
 	flags.Var((*timeFlag)(&request.SinceMs), "since", "only since "+timeUsage)
 	flags.Var((*timeFlag)(&request.UntilMs), "until", "only before "+timeUsage)
-	flags.Var((*onceFlag)(&request.Contains), "contains", "only those with this `text` in the reason or the key's name")
+	flags.Var((*onceFlag)(&request.Contains), "contains",
+		"only those with this `text` in the reason or the key's name, or that cut the root with this id")
 	flags.Uint32Var(&request.Limit, "limit", 50, "the most to list, up to 1000")
 	return command
 }

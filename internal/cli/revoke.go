@@ -19,12 +19,16 @@ import (
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/stopreport"
 	"github.com/rootfence/rootfence/reason"
 )
 
 const (
 	// exitNotAcknowledged is the status when every epoch is cut, and some are pending or forced.
 	exitNotAcknowledged = 3
+	// previewPatience is how long the cut waits for a preview to learn which carriers two of its roots share.
+	previewPatience = 200 * time.Millisecond
 	// progressInterval is how long one round of a revoke waits before it reports.
 	progressInterval = time.Second
 )
@@ -93,7 +97,7 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	if err == nil && r.dryRun {
 		report := r.cluster.report(command.Context(), plan.Epochs)
 		return errors.Join(r.output.print(command, report, func(w io.Writer) error {
-			err := writePreview(w, plan, len(plan.Epochs))
+			err := writePreview(w, plan, report.known, len(plan.Epochs))
 			for _, line := range report.known.Carriers() {
 				say(w, "  %s", line)
 			}
@@ -176,7 +180,13 @@ func checkReason(text string) error {
 }
 
 func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) error {
-	err := writePreview(command.ErrOrStderr(), plan, previewRows)
+	known := stopreport.Report{Epochs: plan.Epochs}
+	if len(plan.Epochs.Where(revocation.MayShare)) > 1 {
+		soon, cancel := context.WithTimeout(command.Context(), previewPatience)
+		known = incident.Report(soon, r.cluster.connected, plan.Epochs)
+		cancel()
+	}
+	err := writePreview(command.ErrOrStderr(), plan, known, previewRows)
 	if err == nil && !r.yes {
 		question := "Revoke " + count(len(plan.Epochs), "root")
 		if len(plan.Unreached()) > 0 {

@@ -27,14 +27,14 @@ const (
 	progressSilence = 10 * time.Second
 )
 
-func writePreview(w io.Writer, plan *incident.Plan, rows int) error {
+func writePreview(w io.Writer, plan *incident.Plan, known stopreport.Report, rows int) error {
 	set := plan.Epochs
 	if !plan.ConfirmedAt.IsZero() {
 		say(w, "Going on with the set that was confirmed at %s.", timeText(plan.ConfirmedAt.UnixMilli()))
 	}
-	carriers, shared, services := 0, 0, map[string]bool{}
+	carriers, shared := known.Size()
+	services := map[string]bool{}
 	for _, r := range set {
-		carriers, shared = carriers+int(r.Carriers), shared+int(r.Shared)
 		for _, service := range r.Services {
 			services[service] = true
 		}

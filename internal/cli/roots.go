@@ -58,30 +58,6 @@ func addServicesFlag(command *cobra.Command, cluster *clusterFlags, services *[]
 	requireFlags(command, "service")
 }
 
-func newReauthorizeCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
-	request := &apiv1.ReauthorizeRequest{}
-	command := &cobra.Command{
-		Use:   "reauthorize ROOT --after-epoch N",
-		Short: "Start the epoch after a revoked one, and print its token",
-		Long: "Start the epoch after a revoked one, and print its token. " +
-			"The old epoch's carriers stay revoked.",
-		Example:           "  rootfence root reauthorize run-42 --after-epoch 1",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: cluster.completeRoots,
-		RunE: func(command *cobra.Command, args []string) error {
-			request.Root = args[0]
-			grant, err := call(command.Context(), cluster, (*client.Client).Reauthorize, request)
-			if err != nil {
-				return err
-			}
-			return output.printLine(command, grant, "%s", grant.Token)
-		},
-	}
-	command.Flags().Uint32Var(&request.AfterEpoch, "after-epoch", 0, "the epoch that was revoked")
-	requireFlags(command, "after-epoch")
-	return command
-}
-
 func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	filter := &apiv1.ListRootsRequest{Labels: map[string]string{}}
 	var asCSV bool
@@ -115,10 +91,11 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 	flags.Var(labelsFlag(filter.Labels), "label", "only roots with this label; repeat it, and all must match")
 	flags.Var(single(&filter.Issuer), "issuer", "only roots that the API key with this `name` created or used")
 	flags.Var((*onceFlag)(&filter.Contains), "contains", "only roots whose id has this `text`")
+	states := slices.Concat(revocation.States, revocation.NarrowerStates)
 	flags.Var(namesOf(&filter.States), "state",
-		"only epochs in one of these `states`: live, "+strings.Join(incident.CutStates, ", "))
+		"only epochs in one of these `states`: "+strings.Join(states, ", ")+"; live includes the suspended")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV, for a spreadsheet")
-	completeFlag(command, "state", oneOf(append([]string{"live"}, incident.CutStates...)...))
+	completeFlag(command, "state", oneOf(states...))
 	return command
 }
 
@@ -134,6 +111,14 @@ func listRoots(
 		roots = append(roots, r)
 		return nil
 	})
+	set := make(incident.Epochs, len(roots))
+	for i, r := range roots {
+		set[i] = r.Revocation
+	}
+	incident.AskSuspended(command.Context(), c, set)
+	for i, r := range roots {
+		r.Revocation = set[i]
+	}
 	slices.SortFunc(roots, func(a, b *apiv1.Root) int {
 		return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch))
 	})
@@ -197,6 +182,7 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			if state.GetRevokedBy() != "" {
 				facts.row("revoked", state.RevokedAt+" by "+state.RevokedBy)
 				facts.row("reason", state.Reason)
+				facts.row("incident", root.IncidentId)
 			}
 			for _, wait := range state.GetWaitingOn() {
 				if wait.Step != "permit" || state.OpenPermits <= stopreport.NamedPermits {

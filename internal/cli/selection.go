@@ -23,6 +23,8 @@ type selectionFlags struct {
 	incidentID           onceFlag
 	labels               labelsFlag
 	epoch                *uint32
+	// readRows, if set, gets the text of --from first. It returns nil for a plain list of roots.
+	readRows func(source string, text []byte) (*incident.List, error)
 }
 
 func addSelectionFlags(command *cobra.Command, cluster *clusterFlags) *selectionFlags {
@@ -62,7 +64,7 @@ func (f *selectionFlags) read(
 	case *f.epoch != 0:
 		err = errors.New(`--epoch goes with roots that are given as arguments; in a list, add a column "epoch"`)
 	case f.from != "":
-		s.List, err = readList(command, cluster, string(f.from), string(f.column))
+		s.List, err = f.readList(command, cluster)
 	case f.incidentID != "":
 		s.List, err = readIncident(command, cluster, string(f.incidentID))
 	default:
@@ -79,6 +81,12 @@ func (f *selectionFlags) find(
 	if err != nil {
 		return nil, nil, err
 	}
+	return findSelection(command, cluster, selection, states...)
+}
+
+func findSelection(
+	command *cobra.Command, cluster *clusterFlags, selection incident.Selection, states ...string,
+) (*client.Client, incident.Epochs, error) {
 	c, err := cluster.connect(command.Context())
 	if err != nil {
 		return nil, nil, err
@@ -110,7 +118,8 @@ func readIncident(command *cobra.Command, cluster *clusterFlags, id string) (*in
 	return incident.Epochs(found.Revocations).List(id), nil
 }
 
-func readList(command *cobra.Command, cluster *clusterFlags, path, column string) (*incident.List, error) {
+func (f *selectionFlags) readList(command *cobra.Command, cluster *clusterFlags) (*incident.List, error) {
+	path, column := string(f.from), string(f.column)
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		if column != "" {
 			return nil, fmt.Errorf("%s is a directory, which has no columns; leave --column out", path)
@@ -124,6 +133,11 @@ func readList(command *cobra.Command, cluster *clusterFlags, path, column string
 	text, err := readInput(command, path, incident.MaxListSize)
 	if err != nil {
 		return nil, err
+	}
+	if f.readRows != nil {
+		if list, err := f.readRows(inputName(path), text); list != nil || err != nil {
+			return list, err
+		}
 	}
 	return incident.ParseList(inputName(path), text, column)
 }

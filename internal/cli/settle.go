@@ -3,20 +3,15 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 )
-
-const settlesAtOnce = 16
 
 const noteUsage = "how you know; the audit log and the certificate keep it with the name of your key"
 
@@ -54,22 +49,12 @@ Exit status: 0 if each receipt has this outcome; 3 if an earlier settlement gave
 			if _, err := cluster.connect(command.Context()); err != nil {
 				return err
 			}
-			receipts, failures := make([]*apiv1.Receipt, len(permits)), make([]error, len(permits))
-			var settling errgroup.Group
-			settling.SetLimit(settlesAtOnce)
-			for i, permit := range permits {
-				settling.Go(func() error {
-					one := proto.CloneOf(request)
-					one.Permit = permit
-					receipts[i], failures[i] = settle(command.Context(), cluster, one, asHolder)
-					if failures[i] != nil && len(permits) > 1 {
-						failures[i] = fmt.Errorf("%s: %w", permit, failures[i])
-					}
-					return nil
-				})
-			}
-			failure := errors.Join(append(failures, settling.Wait())...)
-			receipts = slices.DeleteFunc(receipts, func(r *apiv1.Receipt) bool { return r == nil })
+			itself := func(permit string) string { return permit }
+			receipts, failure := doEach(permits, itself, func(permit string) (*apiv1.Receipt, error) {
+				one := proto.CloneOf(request)
+				one.Permit = permit
+				return settle(command.Context(), cluster, one, asHolder)
+			})
 			failure = errors.Join(failure, printSettled(command, output, receipts, len(permits) == 1))
 			for _, receipt := range receipts {
 				failure = withOutcome(failure, receipt, request.Outcome)
@@ -124,37 +109,4 @@ func settle(
 		UpstreamFinished: r.UpstreamFinished,
 	})
 	return response.GetReceipt(), err
-}
-
-func newAmendCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
-	request := &apiv1.AmendOutcomeRequest{}
-	command := &cobra.Command{
-		Use:   "amend SERVICE CARRIER KEY --outcome OUTCOME --note TEXT",
-		Short: "Say what became of an effect whose outcome is unknown",
-		Long: `Say, on your word, what became of an effect whose outcome is unknown: committed or failed.
-"ledger export" has its service, carrier and key. It needs the revoker role.
-
-The unknown row and a certificate that is already final stay as they are. The root's next certificate
-names the one that it follows, and has your amendment. An outcome is amended once, and its key stays used.`,
-		Example:           `  rootfence permit amend crm run-42/1/3 update-7 --outcome failed --note "not in the log"`,
-		Args:              cobra.ExactArgs(3),
-		ValidArgsFunction: cluster.completeServiceFirst,
-		RunE: func(command *cobra.Command, args []string) error {
-			request.Service, request.Carrier, request.Key = args[0], args[1], args[2]
-			amendment, err := call(command.Context(), cluster, (*client.Client).AmendOutcome, request)
-			if err != nil {
-				return err
-			}
-			return output.print(command, amendment, func(w io.Writer) error {
-				return writeReceipt(w, amendment, false)
-			})
-		},
-	}
-	flags := command.Flags()
-	flags.StringVar(&request.Outcome, "outcome", "", "committed or failed")
-	flags.StringVar(&request.Note, "note", "", noteUsage)
-	flags.StringVar(&request.ExternalRef, "external-ref", "", "the upstream's own id for the effect")
-	completeFlag(command, "outcome", oneOf(ident.Committed.String(), ident.Failed.String()))
-	requireFlags(command, "outcome", "note")
-	return command
 }

@@ -82,7 +82,7 @@ var numberColumn = regexp.MustCompile(`^"?#"?[,;\t|]`)
 
 // columnStarts finds the columns of an aligned table from the rule under its header, or else from the header's gaps.
 func columnStarts(lines []string) (starts []int) {
-	line, columns := lines[0], alignedHeading
+	line, columns := plainSpaces(lines[0]), alignedHeading
 	if len(lines) > 1 && isRule(lines[1]) {
 		line, columns = lines[1], dashes
 	}
@@ -173,7 +173,7 @@ func splitAt(line string, starts []int) (cells []string) {
 	text, from := []rune(line), 0
 	for _, start := range starts[min(1, len(starts)):] {
 		to := min(start, len(text))
-		for to > from && to < len(text) && text[to] != ' ' && text[to-1] != ' ' {
+		for to > from && to < len(text) && !unicode.IsSpace(text[to]) && !unicode.IsSpace(text[to-1]) {
 			to--
 		}
 		cells, from = append(cells, strings.TrimSpace(string(text[from:to]))), to

@@ -51,6 +51,16 @@ var (
 	Name      = revocation.Name[*apiv1.Revocation]
 )
 
+// Newest keeps the newest of each root's epochs. The set must be sorted.
+func (e Epochs) Newest() (newest Epochs) {
+	for i, r := range e {
+		if i+1 == len(e) || e[i+1].Root != r.Root {
+			newest = append(newest, r)
+		}
+	}
+	return newest
+}
+
 // Some names the first few, for a message.
 func (e Epochs) Some() string { return phrase.SomeOf(e, Name) }
 

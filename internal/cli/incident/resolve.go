@@ -34,6 +34,9 @@ func (r Ref) String() string {
 	return fmt.Sprintf("epoch %d of the root %q", r.Epoch, r.Root)
 }
 
+// explainedProblems is for how many lines the cluster is asked what else they may mean.
+const explainedProblems = 20
+
 var hashedID = regexp.MustCompile(`^#[^\s#]\S*$`)
 
 // Resolve returns the epochs that the list names, sorted and distinct. Unless
@@ -57,6 +60,13 @@ func (l *List) resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 	var problems []problem
 	passedOver := slices.Clone(l.titles)
 	l.unasked = nil
+	exists := func(ref Ref) bool {
+		if len(problems) >= explainedProblems {
+			return false
+		}
+		_, err := Patiently(ctx, lookup, &apiv1.RootEpoch{Root: ref.Root, Epoch: ref.Epoch})
+		return err == nil
+	}
 	for _, e := range l.entries {
 		unasked := slices.DeleteFunc(e.refs(), func(ref Ref) bool { return !silent[ref] })
 		switch meanings := known.meanings(e); {
@@ -74,7 +84,7 @@ func (l *List) resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 		case e.remark:
 			passedOver = append(passedOver, e)
 		default:
-			problems = append(problems, problem{e.line, e.whyUnknown()})
+			problems = append(problems, problem{e.line, e.whyUnknown(exists)})
 		}
 	}
 	problems = slices.Concat(problems, l.checkUnread(known, set), l.passOver(passedOver, set))
@@ -107,7 +117,8 @@ func (l *List) passOver(entries []entry, set Epochs) (problems []problem) {
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return isRule(e.text) })
 	for _, e := range entries {
 		if idsHaveHashes && hashedID.MatchString(cleanest(e.text)) {
-			problems = append(problems, problem{e.line, e.whyUnknown() + `, or begin a comment with "# "`})
+			problems = append(problems, problem{e.line, e.whyUnknown(func(Ref) bool { return false }) +
+				`, or begin a comment with "# "`})
 		}
 	}
 	if len(entries) > 0 {
@@ -199,7 +210,8 @@ func splitEpoch(text string) (Ref, bool) {
 
 func checkID(id string) error { return limits.Text("the id", id, limits.RootName) }
 
-func (e entry) whyUnknown() string {
+// whyUnknown advises only a root that exists.
+func (e entry) whyUnknown(exists func(Ref) bool) string {
 	if secret := secrets.FindString(e.text); secret != "" {
 		return whySecretIsUnknown(secret)
 	}
@@ -208,6 +220,7 @@ func (e entry) whyUnknown() string {
 		id = cleanest(id)
 	}
 	split, hasEpoch := splitEpoch(id)
+	birth, isCarrier := splitEpoch(split.Root)
 	switch {
 	case !utf8.ValidString(id):
 		return fmt.Sprintf("%.160q is not UTF-8; save the file as CSV UTF-8", id)
@@ -218,12 +231,15 @@ func (e entry) whyUnknown() string {
 			`or head their column "root" in a first row, or name its heading with --column`, id)
 	case checkID(id) != nil:
 		return fmt.Sprintf("%.160q is not a root: %s", id, reason.ToProto(checkID(id)).Message)
+	case isCarrier && exists(birth):
+		return fmt.Sprintf("%q is the id of a carrier, which stops only with its whole root; name %s",
+			id, birth)
 	case e.epoch > 0:
 		return fmt.Sprintf("there is no root %q with an epoch %d; check both", id, e.epoch)
-	case hasEpoch && e.exact:
+	case hasEpoch && e.exact && exists(Ref{Root: split.Root}):
 		return fmt.Sprintf("there is no root %q; for an epoch of %q, give that id with --epoch %d",
 			id, split.Root, split.Epoch)
-	case hasEpoch:
+	case hasEpoch && !e.exact:
 		return fmt.Sprintf("there is no root %q, and no epoch %d of %q; check its spelling", id, split.Epoch,
 			split.Root)
 	case e.first:

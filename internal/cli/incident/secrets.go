@@ -57,7 +57,7 @@ func (l *List) CheckLeaked(report stopreport.Report) error {
 
 // checkStopped gets nil for a carrier that the report does not list as shared.
 func checkStopped(carrier ident.Carrier, birth *apiv1.Revocation, shared *apiv1.SharedCarrier, whole bool) error {
-	keeper := stopreport.Keeper(shared)
+	keeper := shared.GetKeeper()
 	switch {
 	// An epoch is archived only when all that were born under it have ended.
 	case shared == nil && !whole && carrier.Ordinal > 0 && revocation.MayShare(birth) && !birth.Brief:

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -76,10 +75,9 @@ func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
 
 // Resembling returns the live roots that the labels do not match, but that whoever typed them may have meant.
 func Resembling(ctx context.Context, c *client.Client, labels map[string]string) (similar []*apiv1.Root, err error) {
-	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{States: []string{"live"}}, func(root *apiv1.Root) error {
-		if selector.Resembles(root.Labels, labels) && !selector.Matches(root.Labels, labels) {
-			similar = append(similar, root)
-		}
+	filter := &apiv1.ListRootsRequest{Labels: labels, Similar: true, States: []string{"live"}}
+	err = EachRoot(ctx, c, filter, func(root *apiv1.Root) error {
+		similar = append(similar, root)
 		return nil
 	})
 	return similar, err

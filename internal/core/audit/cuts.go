@@ -149,9 +149,13 @@ func (l *Log) listCuts(request *pb.ListCuts) *pb.CutRuns {
 }
 
 func selects(request *pb.ListCuts, run *pb.CutRun) bool {
-	has := func(text string) bool {
-		return request.Contains == "" || strings.Contains(strings.ToLower(text), strings.ToLower(request.Contains))
-	}
 	return run.LastMs >= request.SinceMs && (request.UntilMs == 0 || run.FirstMs < request.UntilMs) &&
-		(has(run.Actor) || has(run.Reason)) && (request.Tag == "" || request.Tag == Tag(run.Actor, run.Reason))
+		Mentions(run.Actor, run.Reason, request.Contains) &&
+		(request.Tag == "" || request.Tag == Tag(run.Actor, run.Reason))
+}
+
+// Mentions reports that the actor or the reason has the text, in any case.
+func Mentions(actor, reason, text string) bool {
+	has := func(in string) bool { return strings.Contains(strings.ToLower(in), strings.ToLower(text)) }
+	return text == "" || has(actor) || has(reason)
 }

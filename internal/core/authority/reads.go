@@ -75,7 +75,9 @@ func (r reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Revo
 // Only a list of acknowledged roots by no label and no issuer reads all of the shard's history.
 func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
 	states, unfinished := filter.GetStates(), r.unacknowledged
-	if len(states) > 0 && !slices.Contains(states, "live") && !slices.Contains(states, "forced") {
+	if len(states) > 0 && !slices.ContainsFunc(states, func(state string) bool {
+		return state == "live" || state == "suspended" || state == "expiring" || state == "forced"
+	}) {
 		unfinished = r.pending
 	}
 	candidates := unfinished.after(ident.Root(after), pageReads)
@@ -135,9 +137,22 @@ func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.
 	if filter.GetIgnoreCase() {
 		id, part = strings.ToLower(id), strings.ToLower(part)
 	}
+	inState := func(state string) bool { return r.isIn(state, root, record) }
 	return (hasLeft(record) || hasLabelsAndIssuer(record, filter)) &&
 		strings.Contains(id, part) &&
-		(len(filter.GetStates()) == 0 || slices.Contains(filter.States, r.state(root, record)))
+		(len(filter.GetStates()) == 0 || slices.ContainsFunc(filter.States, inState))
+}
+
+func (r reporter) isIn(state string, root ident.Root, record *pb.RootRecord) bool {
+	switch state {
+	case "suspended":
+		return isSuspended(record)
+	case "expiring":
+		return record.Cut == nil && record.TtlMs > 0
+	case "unconfirmed":
+		return record.Cut != nil && !record.Final && r.revocation(root, record).Unconfirmed
+	}
+	return state == r.state(root, record)
 }
 
 func (r reporter) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {

@@ -32,6 +32,9 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 	for _, c := range authority.Carriers(detail) {
 		if r.Carrier == "" || r.Carrier == c.Id {
 			out.Carriers = append(out.Carriers, &apiv1.CarrierActivity{Id: c.Id, Name: c.Name})
+			if c.Shared {
+				out.Shared++
+			}
 		}
 	}
 	if r.Carrier != "" && len(out.Carriers) == 0 {

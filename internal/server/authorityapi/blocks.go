@@ -90,26 +90,25 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 	if err := a.setBlock(ctx, lifted, cmp.Or(r.RequestId, rand.Text())); err != nil {
 		return nil, err
 	}
-	standing, err := a.standingBlocks(ctx)
+	remaining, err := a.standingBlocks(ctx, r.Labels)
 	if err != nil {
 		return nil, afterBlock(err)
 	}
-	return &apiv1.UnblockResponse{Remaining: slices.DeleteFunc(standing, func(b *apiv1.Block) bool {
-		return !selector.Matches(r.Labels, b.Labels)
-	})}, nil
+	return &apiv1.UnblockResponse{Remaining: remaining}, nil
 }
 
 // ListBlocks implements apiv1.AuthorityServer.
-func (a *Server) ListBlocks(ctx context.Context, _ *apiv1.ListBlocksRequest) (*apiv1.ListBlocksResponse, error) {
-	if err := a.authorizeRead(ctx); err != nil {
+func (a *Server) ListBlocks(ctx context.Context, r *apiv1.ListBlocksRequest) (*apiv1.ListBlocksResponse, error) {
+	if err := cmp.Or(a.authorizeRead(ctx), checkLabels(r.Labels)); err != nil {
 		return nil, err
 	}
-	standing, err := a.standingBlocks(ctx)
+	standing, err := a.standingBlocks(ctx, r.Labels)
 	return &apiv1.ListBlocksResponse{Blocks: standing}, err
 }
 
 // standingBlocks returns those that stand on any shard, newest first, so that an unfinished Unblock shows.
-func (a *Server) standingBlocks(ctx context.Context) ([]*apiv1.Block, error) {
+// With labels, it returns only those that refuse a root with them.
+func (a *Server) standingBlocks(ctx context.Context, labels map[string]string) ([]*apiv1.Block, error) {
 	shards := a.config.Caller.Map().Shards
 	lists := make([]*pb.Blocks, len(shards))
 	err := relay.LeastSettled(relay.Concurrently(len(shards), func(i int) (err error) {
@@ -119,5 +118,21 @@ func (a *Server) standingBlocks(ctx context.Context) ([]*apiv1.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return authority.MergeBlocks(lists), nil
+	return slices.DeleteFunc(authority.MergeBlocks(lists), func(b *apiv1.Block) bool {
+		return len(labels) > 0 && !selector.Matches(labels, b.Labels)
+	}), nil
+}
+
+// ParseLabels implements apiv1.AuthorityServer.
+func (a *Server) ParseLabels(ctx context.Context, r *apiv1.ParseLabelsRequest) (*apiv1.ParseLabelsResponse, error) {
+	const longest = 4 * limits.LabelsPerRoot * limits.Label
+	_, err := a.authorize(ctx, access.Auditor, access.Revoker, access.LimitedRevoker)
+	if err := cmp.Or(err, limits.Text("text", r.Text, longest)); err != nil {
+		return nil, err
+	}
+	labels := map[string]string{}
+	if err := selector.ParseLabels(r.Text, labels); err != nil {
+		return nil, reason.Invalid.Errorf("%v", err)
+	}
+	return &apiv1.ParseLabelsResponse{Labels: labels}, checkLabels(labels)
 }

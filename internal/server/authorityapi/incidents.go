@@ -3,7 +3,9 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -43,31 +45,137 @@ func (a *Server) ListIncidents(
 	if err != nil {
 		return nil, err
 	}
+	after, err := parseIncidentCursor(r.PageToken)
+	if err != nil {
+		return nil, err
+	}
 	limit := int(min(cmp.Or(r.Limit, defaultIncidents), relay.FullPage))
+	// A shard may have cuts of incidents that earlier pages had, so reading enough of each may give an empty page.
+	for wanted := limit; ; wanted *= 2 {
+		out, err := a.pageOfIncidents(ctx, r, after, limit, wanted)
+		if err != nil {
+			return nil, err
+		}
+		if len(out.Incidents) == 0 && out.More {
+			continue
+		}
+		if r.PageToken == "" && r.Contains != "" {
+			var ofRoot []*apiv1.Incident
+			ofRoot, err = a.incidentsOfRoot(ctx, r)
+			out.Incidents = append(ofRoot, out.Incidents...)
+		}
+		return out, err
+	}
+}
+
+// parseIncidentCursor returns the last incident of the page before, as far as its order goes, or nil.
+func parseIncidentCursor(token string) (*apiv1.Incident, error) {
+	if token == "" {
+		return nil, nil
+	}
+	lastAt, id, _ := strings.Cut(token, "_")
+	if _, err := time.Parse(time.RFC3339, lastAt); err != nil || id == "" {
+		return nil, reason.Invalid.Errorf("pageToken is not one that this call returned; start again without it")
+	}
+	return &apiv1.Incident{Id: id, LastAt: lastAt}, nil
+}
+
+func newestFirst(a, b *apiv1.Incident) int {
+	return cmp.Or(cmp.Compare(b.LastAt, a.LastAt), cmp.Compare(a.Id, b.Id))
+}
+
+// pageOfIncidents always reads from the newest cut. An incident is then whole, and on the page of its last cut alone.
+func (a *Server) pageOfIncidents(
+	ctx context.Context, r *apiv1.ListIncidentsRequest, after *apiv1.Incident, limit, wanted int,
+) (*apiv1.ListIncidentsResponse, error) {
+	following := func(runs []*pb.CutRun) (incidents []*apiv1.Incident) {
+		for _, run := range joinRuns(runs) {
+			if incident := describeIncident(run); after == nil || newestFirst(after, incident) < 0 {
+				incidents = append(incidents, incident)
+			}
+		}
+		return incidents
+	}
 	// Looking one pause further back shows which incidents began before sinceMs.
 	request := &pb.ListCuts{
 		SinceMs: max(r.SinceMs, audit.PauseMs) - audit.PauseMs, UntilMs: r.UntilMs, Contains: r.Contains,
 	}
 	runs, completeAfter, err := a.readCuts(ctx, request, func(runs []*pb.CutRun) bool {
-		return len(runs) > limit && len(joinRuns(runs)) > limit
+		return len(runs) > wanted && len(following(runs)) > wanted
 	})
 	if err != nil {
 		return nil, err
 	}
-	out := &apiv1.ListIncidentsResponse{More: completeAfter > 0}
-	for _, run := range joinRuns(runs) {
-		if run.LastMs < max(r.SinceMs, completeAfter) {
+	wholeFrom := r.SinceMs
+	if completeAfter > 0 {
+		wholeFrom = max(wholeFrom, completeAfter+audit.PauseMs)
+	}
+	out := &apiv1.ListIncidentsResponse{More: completeAfter > r.SinceMs}
+	for _, incident := range slices.SortedFunc(slices.Values(following(runs)), newestFirst) {
+		if incident.LastAt < revocation.Time(max(r.SinceMs, completeAfter)) {
 			break
 		}
 		if len(out.Incidents) == limit {
 			out.More = true
 			break
 		}
-		incident := describeIncident(run)
-		incident.Partial = run.FirstMs < r.SinceMs || completeAfter > 0 && run.FirstMs < completeAfter+audit.PauseMs
-		out.Incidents = append(out.Incidents, incident)
+		incident.Partial = incident.BeganAt < revocation.Time(wholeFrom)
+		out.Incidents, out.NextPageToken = append(out.Incidents, incident), incident.LastAt+"_"+incident.Id
+	}
+	if !out.More {
+		out.NextPageToken = ""
 	}
 	return out, nil
+}
+
+// incidentsOfRoot returns those that cut the newest epochs of the root whose id is searched for, or that epoch.
+// It leaves out those that the search finds by their words.
+func (a *Server) incidentsOfRoot(ctx context.Context, r *apiv1.ListIncidentsRequest) (found []*apiv1.Incident, _ error) {
+	const newestEpochs = 10
+	epochs := []*apiv1.RootEpoch{{Root: r.Contains}}
+	if at := strings.LastIndexByte(r.Contains, '/'); at > 0 {
+		if number, err := strconv.ParseUint(r.Contains[at+1:], 10, 32); err == nil && number > 0 {
+			epochs = append(epochs, &apiv1.RootEpoch{Root: r.Contains[:at], Epoch: uint32(number)})
+		}
+	}
+	for i := 0; i < len(epochs) && i < newestEpochs && checkRoot(epochs[i].Root) == nil; i++ {
+		detail, err := a.read(ctx, &pb.Inspect{Root: epochs[i]})
+		if errors.Is(err, reason.NotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		state := detail.Root.Revocation
+		if state.Root == r.Contains && state.Epoch > 1 {
+			epochs = append(epochs, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch - 1})
+		}
+		id := incidentOf(state)
+		if id == "" || audit.Mentions(state.RevokedBy, state.Reason, r.Contains) {
+			continue
+		}
+		run, err := a.findIncident(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if run.LastMs >= r.SinceMs && (r.UntilMs == 0 || run.FirstMs < r.UntilMs) {
+			found = append(found, describeIncident(run))
+		}
+	}
+	slices.SortFunc(found, newestFirst)
+	return slices.CompactFunc(found, func(a, b *apiv1.Incident) bool { return a.Id == b.Id }), nil
+}
+
+// incidentOf returns an id of the incident that cut the epoch, or "" if none did.
+func incidentOf(state *apiv1.Revocation) string {
+	at, err := time.Parse(time.RFC3339, state.RevokedAt)
+	if err != nil || revocation.Unattended(state) || state.Incomplete {
+		return ""
+	}
+	return incidentID(at, state.RevokedBy, state.Reason)
+}
+
+func incidentID(cut time.Time, actor, why string) string {
+	return cut.UTC().Format(incidentTime) + "-" + audit.Tag(actor, why)
 }
 
 // GetIncident implements apiv1.AuthorityServer.
@@ -168,7 +276,7 @@ func (a *Server) readCuts(
 
 func byFirstCut(a, b *pb.CutRun) int { return cmp.Compare(a.FirstMs, b.FirstMs) }
 
-// joinRuns returns one run for each incident, the one with the latest cut first.
+// joinRuns returns one run for each incident.
 func joinRuns(runs []*pb.CutRun) (joined []*pb.CutRun) {
 	last := map[[2]string]*pb.CutRun{}
 	for _, run := range slices.SortedFunc(slices.Values(runs), byFirstCut) {
@@ -179,13 +287,12 @@ func joinRuns(runs []*pb.CutRun) (joined []*pb.CutRun) {
 		}
 		last[key].LastMs, last[key].Cuts = max(last[key].LastMs, run.LastMs), last[key].Cuts+run.Cuts
 	}
-	slices.SortStableFunc(joined, func(a, b *pb.CutRun) int { return cmp.Compare(b.LastMs, a.LastMs) })
 	return joined
 }
 
 func describeIncident(run *pb.CutRun) *apiv1.Incident {
 	return &apiv1.Incident{
-		Id:        time.UnixMilli(run.FirstMs).UTC().Format(incidentTime) + "-" + audit.Tag(run.Actor, run.Reason),
+		Id:        incidentID(time.UnixMilli(run.FirstMs), run.Actor, run.Reason),
 		RevokedBy: run.Actor, Reason: run.Reason, Roots: run.Cuts,
 		BeganAt: revocation.Time(run.FirstMs), LastAt: revocation.Time(run.LastMs),
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -27,7 +28,7 @@ const (
 
 // GetStopReport implements apiv1.AuthorityServer.
 func (a *Server) GetStopReport(ctx context.Context, r *apiv1.GetStopReportRequest) (*apiv1.StopReport, error) {
-	err := cmp.Or(a.mayRead(ctx, r.Roots...), a.checkVersion(topology.FourthVersion), checkEpochs(r.Roots))
+	err := cmp.Or(a.mayRead(ctx, r.Roots...), checkEpochs(r.Roots))
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +85,16 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	sharers := rootsOf(slices.DeleteFunc(slices.Clone(states), func(s *apiv1.Revocation) bool {
 		return !revocation.MayShare(s)
 	}))
+	if a.checkVersion(topology.FourthVersion) != nil {
+		return nil, len(sharers) == 0
+	}
 	lists := map[ident.Root]*pb.SharedList{}
 	a.listShared(ctx, sharers, lists)
+	for _, root := range sharers {
+		if lists[root].GetArchived() {
+			lists[root] = cmp.Or(a.sharedOfArchived(ctx, root), lists[root])
+		}
+	}
 	found, whole := map[ident.Carrier]*apiv1.SharedCarrier{}, true
 	var births []ident.Root
 	for _, root := range sharers {
@@ -113,8 +122,36 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 			(birth == nil || birth.Partial && !birth.Archived) {
 			shared.Holders = []*apiv1.Holder{holderOf(carrier.Birth, nil)}
 		}
+		shared.Keeper = keeperAmong(shared.Holders)
 	}
 	return all, whole
+}
+
+// keeperAmong returns the holder under which a carrier can do the most, or nil if all are revoked.
+func keeperAmong(holders []*apiv1.Holder) *apiv1.Holder {
+	for _, state := range []string{stateLive, stopreport.UnknownHolder, "suspended"} {
+		for _, holder := range slices.Backward(holders) {
+			if holder.State == state {
+				return holder
+			}
+		}
+	}
+	return nil
+}
+
+// sharedOfArchived reads the list from the archive, or returns nil.
+func (a *Server) sharedOfArchived(ctx context.Context, root ident.Root) *pb.SharedList {
+	detail, err := a.read(ctx, &pb.Inspect{Root: epochOf(root), Manifest: true})
+	if err != nil {
+		return nil
+	}
+	list := &pb.SharedList{Archived: true}
+	for _, c := range authority.Carriers(detail) {
+		if carrier, err := ident.ParseCarrier(c.Id); err == nil && c.Shared {
+			list.Carriers = append(list.Carriers, &pb.SharedEntry{Carrier: carrier.Key(), Name: c.Name})
+		}
+	}
+	return list
 }
 
 // listShared adds the lists of the roots whose shards answer.

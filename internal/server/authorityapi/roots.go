@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -30,7 +31,7 @@ const (
 
 const stateLive = "live"
 
-var stateNames = []string{stateLive, "cut", "fenced", "acknowledged", "forced"}
+var stateNames = slices.Concat(revocation.States, revocation.NarrowerStates)
 
 // CreateRoot implements apiv1.AuthorityServer.
 func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
@@ -96,6 +97,7 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 	if err != nil {
 		return nil, err
 	}
+	root.IncidentId = incidentOf(root.Revocation)
 	return root, nil
 }
 
@@ -111,12 +113,16 @@ func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.L
 // ListRoots implements apiv1.AuthorityServer.
 func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
 	_, err := a.authorize(ctx, access.Auditor, access.Revoker, access.LimitedRevoker)
-	if err := cmp.Or(err, checkFilter(r)); err != nil {
+	if err := cmp.Or(err, a.checkFilter(r)); err != nil {
 		return nil, err
+	}
+	labels := r.Labels
+	if r.Similar {
+		labels = nil
 	}
 	filter := func(size int) *apiv1.ListRootsRequest {
 		return &apiv1.ListRootsRequest{
-			Labels: r.Labels, Issuer: r.Issuer, Contains: r.Contains, IgnoreCase: r.IgnoreCase, States: r.States,
+			Labels: labels, Issuer: r.Issuer, Contains: r.Contains, IgnoreCase: r.IgnoreCase, States: r.States,
 			PageSize: uint32(size),
 		}
 	}
@@ -143,7 +149,12 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 			return nil, err
 		}
 		at = relay.Cursor{Key: page.Next}
-		out.Roots, out.NextPageToken = append(out.Roots, page.Roots...), list.Advance(&shards, at)
+		for _, root := range page.Roots {
+			if !r.Similar || selector.Resembles(root.Labels, r.Labels) && !selector.Matches(root.Labels, r.Labels) {
+				out.Roots = append(out.Roots, root)
+			}
+		}
+		out.NextPageToken = list.Advance(&shards, at)
 	}
 	return out, nil
 }
@@ -159,10 +170,13 @@ func (a *Server) shardsNamed(name string) ([]*topology.Group, error) {
 	return shards, nil
 }
 
-func checkFilter(r *apiv1.ListRootsRequest) error {
+func (a *Server) checkFilter(r *apiv1.ListRootsRequest) error {
 	for _, state := range r.States {
 		if !slices.Contains(stateNames, state) {
 			return reason.Invalid.Errorf("the state %.40q is unknown; use %s", state, strings.Join(stateNames, ", "))
+		}
+		if err := a.checkVersion(topology.FourthVersion); err != nil && !slices.Contains(revocation.States, state) {
+			return err
 		}
 	}
 	return cmp.Or(limits.Count("states", len(r.States), len(stateNames)),

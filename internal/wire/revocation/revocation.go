@@ -14,6 +14,12 @@ import (
 // Unfinished are the states of the epochs that a revoke by labels or issuer takes.
 var Unfinished = []string{"live", "cut", "fenced"}
 
+// States are those of an epoch, and NarrowerStates what a list can also choose by.
+var (
+	States         = []string{"live", "cut", "fenced", "acknowledged", "forced"}
+	NarrowerStates = []string{"suspended", "expiring", "unconfirmed"}
+)
+
 // Who has revoked an epoch that finished or expired. No key can have such a name.
 const (
 	ByItself = "(itself)"

@@ -23,21 +23,9 @@ func survivorCounts(rebound, indeterminate int) string {
 
 func hasSurvivors(r *apiv1.Revocation) bool { return r.Rebound+r.Indeterminate > 0 }
 
-// Keeper returns the holder under which a carrier can do the most, or nil if every holder is revoked.
-func Keeper(c *apiv1.SharedCarrier) *apiv1.Holder {
-	for _, state := range []string{"live", UnknownHolder, "suspended"} {
-		for _, holder := range slices.Backward(c.GetHolders()) {
-			if holder.State == state {
-				return holder
-			}
-		}
-	}
-	return nil
-}
-
 // Acts reports that the carrier can start an effect now, or may.
 func Acts(c *apiv1.SharedCarrier) bool {
-	keeper := Keeper(c)
+	keeper := c.GetKeeper()
 	return keeper != nil && keeper.State != "suspended"
 }
 
@@ -100,7 +88,7 @@ func (c carriers) liveHolders(r *apiv1.Revocation) (holders []*apiv1.Holder) {
 		return nil
 	}
 	for _, shared := range c.byEpoch[revocation.Name(r)] {
-		if keeper := Keeper(shared); Acts(shared) || keeper != nil && r.Suspension == nil {
+		if keeper := shared.GetKeeper(); Acts(shared) || keeper != nil && r.Suspension == nil {
 			holders = append(holders, keeper)
 		}
 	}
@@ -149,7 +137,7 @@ func (c carriers) describe(s *apiv1.Survivor) string {
 	if s.ReboundTo != "" {
 		holder, shared := revocation.Name(reboundTo(s)), c.byID[s.Carrier]
 		fate := "so this revoke does not stop it"
-		switch keeper := Keeper(shared); {
+		switch keeper := shared.GetKeeper(); {
 		case keeper == nil && (shared != nil || c.cut[holder]):
 			fate = "which is revoked too"
 		case keeper != nil && (revocation.Name(keeper) != holder || keeper.State != "live"):
@@ -168,7 +156,7 @@ func (c carriers) sharedLines(r *apiv1.Revocation) (lines []string) {
 			revocation.Name(r), phrase.Count(len(acting), "shared carrier")))
 	}
 	for _, shared := range acting[:min(len(acting), namedCarriers)] {
-		lines = append(lines, fmt.Sprintf("  %s (%s) %s", shared.Name, shared.Id, Fate(Keeper(shared))))
+		lines = append(lines, fmt.Sprintf("  %s (%s) %s", shared.Name, shared.Id, Fate(shared.GetKeeper())))
 	}
 	if len(acting) > namedCarriers {
 		lines = append(lines, fmt.Sprintf("  and %d more, which --json names", len(acting)-namedCarriers))

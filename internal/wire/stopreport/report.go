@@ -67,6 +67,25 @@ func (report Report) Counts() (c Counts) {
 	return c
 }
 
+// Size counts the epochs' carriers, and the shared ones among them. One that several list counts once.
+func (report Report) Size() (carriers, shared int) {
+	counted := map[string]bool{}
+	for _, r := range report.Epochs {
+		carriers, shared = carriers+int(r.Carriers), shared+int(r.Shared)
+		counted[revocation.Name(r)] = r.Shared > 0
+	}
+	for _, c := range report.Shared {
+		asShared := 0
+		for _, epoch := range c.ListedBy {
+			if counted[revocation.Name(epoch)] {
+				asShared++
+			}
+		}
+		carriers, shared = carriers-(len(c.ListedBy)-1), shared-max(asShared-1, 0)
+	}
+	return carriers, shared
+}
+
 // Summary says in one line how many have stopped.
 func (report Report) Summary() string {
 	c := report.Counts()

@@ -66,6 +66,10 @@ func TestSuspending(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "suspend.test.js")
 }
 
+func TestBlocksAndLongLists(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "lists.test.js")
+}
+
 func TestKeysAndHostileTextOverTLS(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true, TLS: true}), "safety.test.js")
 }

@@ -129,8 +129,7 @@ scenario("a revoke by label under traffic hits what the preview showed, and name
   });
   try {
     await tab.signIn();
-    await tab.type("Label name", "team");
-    await tab.type("Label value", "batch");
+    await tab.type("Labels", "team=batch");
     await tab.press("Search");
     await tab.sees("Page 1: 12 roots, and no more");
     await tab.screenshot("roots");

@@ -152,6 +152,7 @@ scenario("a certificate's page follows an amendment, and the revoke of a carrier
   await api("Authority/AmendOutcome", amendment, "authority", await createKey("examiner", "revoker"));
   await tab.sees("Amended: this is revision 1.");
   await tab.seesRow("Amendments", "examiner: not in the log", "unknown, now failed", writer.id);
+  await tab.seesRow("Delegation tree", "writer", "rejectedamended");
 
   await revoke("successor");
   await tab.seesRow("Delegation tree", "mover", "which is revoked too, so it has stopped");

@@ -17,15 +17,15 @@ const statusBadge = ({ status }) => badge(STATUS_TONES[status] ?? "plain", statu
 /** @param {Effect} effect */
 const operation = (effect) => (effect.operation ? named(effect.operation) : muted("key ", named(effect.key)));
 
-/** @param {CarrierActivity} carrier */
-export function counts({ committed, unknown, abandoned, refused, read, notProcessed, openPermits }) {
+/** @param {CarrierActivity} carrier @param {string} ifNone */
+export function counts({ committed, unknown, abandoned, refused, read, notProcessed, openPermits }, ifNone) {
   const made = Object.entries({ committed, unknown, abandoned, refused, read, "not processed": notProcessed })
     .filter(([, n]) => Number(n) > 0)
     .map(([outcome, n]) => `${number(n)} ${outcome}`);
   return [
     made.length > 0 && `${made.join(", ")} `,
     openPermits > 0 && badge("waiting", `${number(openPermits)} open`),
-    made.length + openPermits === 0 && muted("none"),
+    made.length + openPermits === 0 && muted(ifNone),
   ];
 }
 
@@ -48,13 +48,21 @@ export function activityView() {
     );
   const headers = ["Time", "Carrier", "Service", "Operation", "Status"];
   const [showOpen, showLatest] = [listing(headers, effectRow, FIRST_ROWS), listing(headers, effectRow, FIRST_ROWS)];
-  return (/** @type {Activity} */ { carriers, open, latest, unreachable }) => {
+  return (/** @type {Activity} */ { carriers, open, latest, unreachable, shared }) => {
     names = new Map(carriers.map(({ id, name }) => [id, name]));
     const opened = carriers.reduce((sum, { openPermits }) => sum + openPermits, 0);
-    const nothing = unreachable.length === 0 && empty("No effects yet", "No call has ended.");
+    const nothing =
+      unreachable.length === 0 &&
+      empty(shared > 0 ? "No effects under this epoch" : "No effects yet", "No call has ended.");
     return [
       unreachable.length > 0 &&
         notice("bad", "Some effects are not shown, or counted.", `No answer from ${unreachable.join(", ")}.`),
+      shared > 0 &&
+        notice(
+          "moved",
+          `Not shown: the calls of ${count(shared, "shared carrier")} under other roots.`,
+          "Search for a carrier's id to see them.",
+        ),
       open.length > 0 && card(`Under way: ${count(opened, "call")}`, showOpen(open)),
       latest.length > 0 ? card("Latest effects", showLatest(latest)) : nothing && card("Latest effects", nothing),
     ];

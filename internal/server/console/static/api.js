@@ -24,6 +24,8 @@ export const session = {
   end: () => sessionStorage.clear(),
 };
 
+export const requestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 export class ApiError extends Error {
   /** @param {string} reason @param {string} message */
   constructor(reason, message) {
@@ -74,7 +76,7 @@ export async function call(method, request, signal, key = session.key()) {
 
 /**
  * Returns that many roots, or all that are left. One reply may be short, or empty, and still have a next.
- * @param {RootFilter} filter @param {string} pageToken @param {number} wanted @param {AbortSignal} signal
+ * @param {RootFilter & {similar?: boolean}} filter @param {string} pageToken @param {number} wanted @param {AbortSignal} signal
  */
 export async function listRoots(filter, pageToken, wanted, signal) {
   /** @type {Root[]} */
@@ -88,3 +90,6 @@ export async function listRoots(filter, pageToken, wanted, signal) {
   } while (next && roots.length < wanted);
   return { roots, next };
 }
+
+/** Reads labels as the command line does. @param {string} text @param {AbortSignal} signal */
+export const parseLabels = async (text, signal) => (await call("Authority/ParseLabels", { text }, signal)).labels;

@@ -4,7 +4,7 @@
 import { el } from "./dom.js";
 import { download, fromBase64 } from "./download.js";
 import { count, number, time } from "./format.js";
-import { hasStopped } from "./holders.js";
+import { hasStopped } from "./report.js";
 import { observedNotice } from "./survivors.js";
 import { outcome } from "./tree.js";
 import { button, card, listing, muted, named, notice, row, TONES } from "./widgets.js";
@@ -37,7 +37,9 @@ async function fileName({ root, epoch, final }) {
 /** @param {string} envelope @param {Predicate} predicate @param {string} name */
 function summary(envelope, predicate, name) {
   const [verdict = "", meaning] = VERDICTS[predicate.verdict];
-  const rebound = predicate.carriers.filter((carrier) => carrier.bucket === "rebound" && !hasStopped(carrier)).length;
+  const rebound = predicate.carriers.filter(
+    (carrier) => carrier.bucket === "rebound" && !hasStopped(carrier.id),
+  ).length;
   const { amendments = [], revision } = predicate;
   const effects = predicate.incomplete
     ? "whose effects it does not count, since its cluster was lost"
@@ -116,13 +118,14 @@ export function certificateView(showTree) {
         : [];
     });
     const { grounds = [], amendments = [] } = predicate;
+    const amended = new Set(amendments.map(({ carrier }) => carrier));
     const asSettled = amendments.length > 0 ? ", as settled before the amendments" : "";
     return [
       summary(envelope, predicate, await fileName(predicate)),
       ...cards,
       amendments.length > 0 && card("Amendments", showAmendments(amendments)),
       grounds.length > 0 && card(`On a person's word, or a declaration${asSettled}`, showGrounds(grounds)),
-      card("Delegation tree", showTree(predicate.carriers)),
+      card("Delegation tree", showTree(predicate.carriers.map((c) => ({ ...c, amended: amended.has(c.id) })))),
     ];
   };
 }

@@ -5,9 +5,10 @@ import { call } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { download, fromBase64 } from "./download.js";
 import { count, time } from "./format.js";
-import { learnHolders } from "./holders.js";
 import { address, go } from "./links.js";
-import { isFinal, progress, rootsListing, survivorsOf, uncleanFirst } from "./progress.js";
+import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js";
+import { hasStopped, stopReport } from "./report.js";
+import { withoutSecret } from "./secrets.js";
 import { onChange, watch } from "./watch.js";
 import {
   button,
@@ -43,20 +44,27 @@ const incidentRow = (incident) =>
 export async function incidentsPage(page, signal, query) {
   const contains = query.get("contains") ?? "";
   const text = el("input", { value: contains, spellcheck: false });
-  const search = () => go(address("incidents", [["contains", text.value.trim()]]));
-  const filters = form("filters", search, field("Reason or key contains", text), el("button", "primary", "Search"));
+  const search = () => go(address("incidents", [["contains", withoutSecret(text.value.trim())]]));
+  const filters = form(
+    "filters",
+    search,
+    field("Reason or key contains, or a root's id", text),
+    el("button", "primary", "Search"),
+  );
   const results = el("div", {}, el("p", "loading", "Searching…"));
   fill(page, heading("Incidents"), el("section", { className: "card", ariaLabel: "Incidents" }, filters, results));
 
-  const untilMs = Number(query.get("until"));
-  const { incidents, more } = await call("Authority/ListIncidents", { contains, untilMs }, signal);
-  const oldest = incidents.at(-1);
-  if (!oldest) return fill(results, empty("No incident", "One is listed here as soon as a root is revoked."));
-  // The last one may be listed again, since others can have been cut in the same millisecond.
-  const until = Math.min(Date.parse(oldest.lastAt) + 1, untilMs ? untilMs - 1 : Infinity);
+  const pageToken = query.get("page") ?? "";
+  const { incidents, more, nextPageToken } = await call("Authority/ListIncidents", { contains, pageToken }, signal);
+  if (incidents.length === 0) {
+    const hint = contains
+      ? "No reason or key has this text, and no key has revoked a root with this id."
+      : "One is listed here as soon as a root is revoked.";
+    return fill(results, empty("No incident", hint));
+  }
   const older = address("incidents", [
     ["contains", contains],
-    ["until", String(until)],
+    ["page", nextPageToken],
   ]);
   fill(
     results,
@@ -68,23 +76,31 @@ export async function incidentsPage(page, signal, query) {
 /** @param {HTMLElement} page @param {AbortSignal} signal @param {URLSearchParams} query */
 export async function incidentPage(page, signal, query) {
   const [top, evidence] = [el("div", "stack", el("p", "loading", "Loading…")), el("div", "slot")];
-  const [rest, showRoots, update] = [el("div", "stack"), rootsListing(), onChange()];
+  const [rest, showRoots, progress, update] = [el("div", "stack"), rootsListing(), progressView(), onChange()];
+  const updateEvidence = onChange();
+  /** @type {{incident: Incident, revocations: Revocation[]} | undefined} */
+  let found;
   fill(page, heading("Incident"), top, evidence, rest);
   await watch(page, signal, REFRESH_MS, async () => {
-    const { incident, revocations } = await call("Authority/GetIncident", { id: query.get("id") ?? "" }, signal);
-    const holders = await learnHolders(survivorsOf(revocations), signal);
+    if (!found?.revocations.every(isFinal))
+      found = await call("Authority/GetIncident", { id: query.get("id") ?? "" }, signal);
+    const { incident, revocations } = found;
+    const report = await stopReport(revocations, signal);
     const finished = revocations.every(isFinal);
-    await update([incident, revocations, holders], () => {
+    await update([incident, revocations, report], () => {
       const cutShort = incident.roots > revocations.length;
       refill(
         top,
         el("section", "card", incidentFacts(incident)),
         cutShort && notice("caution", `This page covers only ${count(revocations.length, "root")}.`),
       );
-      fill(evidence, finished && !cutShort && bundleCard(incident, revocations, signal));
-      refill(rest, progress(revocations), card("Roots", showRoots(uncleanFirst(revocations))));
+      refill(rest, progress(revocations, report), card("Roots", showRoots(uncleanFirst(revocations))));
     });
-    return finished;
+    await updateEvidence([finished, incident.roots], () =>
+      fill(evidence, finished && incident.roots <= revocations.length && bundleCard(incident, revocations, signal)),
+    );
+    // The revoke of another root can still change what the page says of a rebound carrier.
+    return finished && report.shared.every(({ id }) => hasStopped(id));
   });
 }
 

@@ -1,6 +1,7 @@
 // Chooses the page that the address names. Leaving a page aborts its calls, so a late reply never draws over the next.
 
 import { hasReason, session } from "./api.js";
+import { blocksPage } from "./blocks.js";
 import { clusterPage } from "./cluster.js";
 import { el, fill } from "./dom.js";
 import { incidentPage, incidentsPage } from "./incidents.js";
@@ -21,6 +22,7 @@ const PAGES = new Map([
   ["revoke", { tab: "Roots", open: revokePage }],
   ["incidents", { tab: "Incidents", open: incidentsPage }],
   ["incident", { tab: "Incidents", open: incidentPage }],
+  ["blocks", { tab: "Blocks", open: blocksPage }],
   ["permits", { tab: "Permits", open: permitsPage }],
   ["cluster", { tab: "Cluster", open: clusterPage }],
 ]);
@@ -29,7 +31,7 @@ let visit = new AbortController();
 
 /** @param {string | undefined} current */
 function navigation(current) {
-  const tabs = ["Roots", "Incidents", "Permits", "Cluster"].map((tab) =>
+  const tabs = ["Roots", "Incidents", "Blocks", "Permits", "Cluster"].map((tab) =>
     el("a", { href: address(tab.toLowerCase()), ariaCurrent: tab === current ? "page" : null }, tab),
   );
   const signOut = button(

@@ -10,9 +10,15 @@
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
  *   unconfirmed: boolean, observed: string[], incomplete: boolean, suspension?: Suspension | null}} Revocation
- * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string}} Suspension
+ * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string, state: string,
+ *   others: Suspension[]}} Suspension
+ * @typedef {RootEpoch & {state: string}} Holder
+ * @typedef {{id: string, name: string, listedBy: RootEpoch[], holders: Holder[], keeper?: Holder | null}} SharedCarrier
+ * @typedef {{revocations: Revocation[], shared: SharedCarrier[], findings: string[],
+ *   next: {purpose: string, commands: string[]}[]}} StopReport
+ * @typedef {{labels: Record<string, string>, blockedBy: string, reason: string, blockedAt: string}} Block
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
- *   revocation: Revocation, expiresAt: string}} Root
+ *   revocation: Revocation, expiresAt: string, incidentId: string}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter
  * @typedef {RootEpoch & {attemptId: string, service: string, carrier: string, key: string, operation: string,
  *   ageMs: string, fenced: boolean, overdue: boolean}} Permit
@@ -31,7 +37,7 @@
 /**
  * A carrier has a bucket, and the fields after it, only in a certificate.
  * @typedef {"accepted-before-cut" | "rejected" | "rebound" | "indeterminate"} Bucket
- * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean,
+ * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean, amended?: boolean,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
  *   carriers: Carrier[], observed?: string[],
@@ -47,7 +53,8 @@
  * @typedef {{carrier: string, service: string, operation: string, key: string, status: string, time: string}} Effect
  * @typedef {{id: string, name: string, committed: string, refused: string, read: string, notProcessed: string,
  *   unknown: string, abandoned: string, openPermits: number, latest: Effect[]}} CarrierActivity
- * @typedef {{carriers: CarrierActivity[], open: Effect[], latest: Effect[], unreachable: string[]}} Activity
+ * @typedef {{carriers: CarrierActivity[], open: Effect[], latest: Effect[], unreachable: string[],
+ *   shared: number}} Activity
  * @typedef {{id: string, revokedBy: string, reason: string, beganAt: string, lastAt: string, roots: number,
  *   partial: boolean}} Incident
  */
@@ -57,18 +64,23 @@
  * @typedef {{
  *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
  *     {roots: Root[], nextPageToken: string}],
- *   "Authority/GetRevocation": [RootEpoch, Revocation],
+ *   "Authority/GetStopReport": [{roots: RootEpoch[]}, StopReport],
+ *   "Authority/ParseLabels": [{text: string}, {labels: Record<string, string>}],
+ *   "Authority/ListBlocks": [{labels?: Record<string, string>}, {blocks: Block[]}],
+ *   "Authority/Unblock": [{labels: Record<string, string>, requestId: string}, {}],
  *   "Authority/GetRoot": [RootEpoch, Root],
  *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
  *   "Authority/GetCertificate": [RootEpoch, {envelope: string}],
  *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true, explainWaits: boolean} |
- *     {roots: RootEpoch[], reason: string, waitMs: number},
+ *     {roots: RootEpoch[], reason: string, waitMs: number} |
+ *     {labels: Record<string, string>, block: boolean, requestId: string, reason: string, waitMs: number},
  *     {revocations: Revocation[]}],
- *   "Authority/Suspend": [{roots: RootEpoch[], reason: string, requestId: string}, {suspensions: Suspension[]}],
+ *   "Authority/Suspend": [{roots: RootEpoch[], reason: string, requestId: string, waitMs: number}, {}],
  *   "Authority/Resume": [{roots: RootEpoch[], suspension: number}, {}],
  *   "Authority/ListPermits": [{dueOnly: boolean}, {permits: Permit[], unreachable: string[], nextPageToken: string}],
  *   "Authority/GetActivity": [RootEpoch & {carrier: string}, Activity],
- *   "Authority/ListIncidents": [{contains: string, untilMs: number}, {incidents: Incident[], more: boolean}],
+ *   "Authority/ListIncidents": [{contains: string, pageToken: string},
+ *     {incidents: Incident[], more: boolean, nextPageToken: string}],
  *   "Authority/GetIncident": [{id: string}, {incident: Incident, revocations: Revocation[]}],
  *   "Authority/GetBundle": [{roots: RootEpoch[], incident: string}, {bundle: string}],
  *   "Cluster/GetHealth": [{}, Health],

@@ -1,10 +1,10 @@
 // How far the revoke of one epoch, or of many, has come: as a whole, and at each service.
 
-/** @import {Revocation, State, Wait} from "./messages.js" */
+/** @import {Revocation, State, StopReport, Wait} from "./messages.js" */
 /** @import {Tone} from "./widgets.js" */
 import { el } from "./dom.js";
 import { count, number } from "./format.js";
-import { pendingNotice, stateBadges, survivorNotice, unconfirmedNotice } from "./survivors.js";
+import { observedNotice, pendingNotice, stateBadges, survivorsView, unconfirmedNotice } from "./survivors.js";
 import { badge, card, listing, mark, muted, named, notice, rootLink, row, table } from "./widgets.js";
 
 const NAMED_WAITS = 3;
@@ -24,8 +24,15 @@ const STEPS = [
 /** @param {Revocation} revocation */
 export const isFinal = ({ state }) => state === "acknowledged" || state === "forced";
 
-/** @param {Revocation[]} revocations */
-export function progress(revocations) {
+/** Returns the function that shows a revoke, and keeps the reader's place in its survivors. */
+export function progressView() {
+  const showSurvivors = survivorsView();
+  return (/** @type {Revocation[]} */ revocations, /** @type {StopReport} */ report) =>
+    progress(revocations, report, showSurvivors(revocations, report));
+}
+
+/** @param {Revocation[]} revocations @param {StopReport} report @param {HTMLElement[]} survivors */
+function progress(revocations, report, survivors) {
   const forced = revocations.filter(({ state }) => state === "forced").length;
   const services = [...new Set(revocations.flatMap((r) => r.services))].sort();
   const releases = revocations.flatMap((r) => r.waitingOn).filter(({ step }) => step === "release");
@@ -36,9 +43,16 @@ export function progress(revocations) {
       "steps",
       STEPS.map((step) => stepItem(step, revocations)),
     ),
-    survivorNotice(revocations),
-    pendingNotice(revocations.filter((r) => r.state !== "live" && !isFinal(r) && !r.unconfirmed)),
-    unconfirmedNotice(revocations.filter((r) => r.unconfirmed)),
+    survivors,
+    observedNotice([...new Set(revocations.flatMap((r) => r.observed))].sort()),
+    pendingNotice(
+      revocations.filter((r) => r.state !== "live" && !isFinal(r) && !r.unconfirmed),
+      report,
+    ),
+    unconfirmedNotice(
+      revocations.filter((r) => r.unconfirmed),
+      report,
+    ),
     forced > 0 &&
       notice(
         "bad",
@@ -122,9 +136,6 @@ const isClean = (r) => r.state === "acknowledged" && r.rebound + r.indeterminate
 /** @param {Revocation} r */
 const revocationRow = (r) =>
   row(rootLink(r), String(r.epoch), stateBadges(r), number(r.carriers), r.services.join(", "));
-
-/** @param {Revocation[]} revocations */
-export const survivorsOf = (revocations) => revocations.flatMap((r) => r.survivors);
 
 /** @param {Revocation[]} revocations */
 export const uncleanFirst = (revocations) => revocations.toSorted((a, b) => Number(isClean(a)) - Number(isClean(b)));

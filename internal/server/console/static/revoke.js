@@ -3,28 +3,24 @@
 
 /** @import {Child} from "./dom.js" */
 /** @import {Revocation, RootEpoch} from "./messages.js" */
-import { ApiError, call, hasReason, isPassing, listRoots, session } from "./api.js";
+import { call, listRoots, session } from "./api.js";
+import { blockNotice, similarNotice } from "./blocks.js";
 import { el, fill, refill } from "./dom.js";
 import { count, number } from "./format.js";
-import { learnHolders } from "./holders.js";
 import { address, filterParameters, readEpochs, readFilter, selects } from "./links.js";
-import { isFinal, progress, rootsListing, survivorsOf, uncleanFirst } from "./progress.js";
+import { blockable, confirmAndCut, inParts } from "./preview.js";
+import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js";
+import { hasStopped, stopReport } from "./report.js";
 import { ticked } from "./roots.js";
-import { survivorNotice, total } from "./survivors.js";
+import { survivorsView } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
-import { card, empty, facts, failure, field, form, heading, labelChips, named, notice, rootLink } from "./widgets.js";
+import { card, empty, failure, heading, named, notice, rootLink } from "./widgets.js";
 
-const EPOCHS_PER_CALL = 5000;
 // How many epochs from earlier revokes the page reads.
 const MAX_ENDED = 50_000;
 const REFRESH_MS = 300;
+const HOLDERS_REFRESH_MS = 2000;
 const FIRST_ROWS = 20;
-
-/** Splits epochs into the lists that calls take. @param {RootEpoch[]} epochs */
-const inParts = (epochs) =>
-  Array.from({ length: Math.ceil(epochs.length / EPOCHS_PER_CALL) }, (_, i) =>
-    epochs.slice(i * EPOCHS_PER_CALL, (i + 1) * EPOCHS_PER_CALL).map(({ root, epoch }) => ({ root, epoch })),
-  );
 
 /** @param {Revocation} revocation */
 const isLive = ({ state }) => state === "live";
@@ -75,9 +71,9 @@ const partialNotice = (earlier) =>
 async function earlierCard(finding, signal) {
   try {
     const earlier = await finding;
-    await learnHolders(survivorsOf(earlier), signal);
+    const survivors = survivorsView()(earlier, await stopReport(earlier, signal));
     /** @type {Child[]} */
-    const notices = [partialNotice(earlier), earlierNotice(earlier, undefined), survivorNotice(earlier)];
+    const notices = [partialNotice(earlier), earlierNotice(earlier, undefined), ...survivors];
     return earlier.length > 0 && card("Revoked earlier", notices, rootsListing()(uncleanFirst(earlier)));
   } catch (error) {
     return failure("The roots that were revoked earlier could not be loaded.", error);
@@ -97,18 +93,36 @@ export async function revokePage(page, signal, query) {
   const finding = ended(query, unfinished, signal);
   const earlier = live.length > 0 ? [] : await finding;
   const revocations = [...unfinished, ...earlier];
-  if (revocations.length === 0)
-    return fill(stage, el("section", "card", empty("Nothing to revoke", "No root matches.")));
+  const labels = blockable(query);
+  const asks = live.length > 0 || (labels !== undefined && query.has("block"));
+  if (revocations.length === 0 && !asks) {
+    const nothing = el("section", "card", empty("Nothing to revoke", "No root matches."));
+    return fill(stage, nothing, labels && (await blockNotice(labels, signal)));
+  }
 
   const rootsTable = rootsListing();
   const [summary, past] = [el("div", "stack"), el("div", "slot", partialNotice(earlier))];
-  fill(stage, summary, card("Roots", rootsTable(revocations)), past);
+  const [verdict, listed] = [el("div", "stack slot"), el("div", "slot")];
+  const showRoots = () =>
+    refill(listed, revocations.length > 0 && card("Roots", rootsTable(uncleanFirst(revocations))));
+  fill(stage, verdict, summary, listed, past);
+  showRoots();
   const pastShown = live.length > 0 && earlierCard(finding, signal).then((shown) => fill(past, shown));
-  const reason = live.length > 0 ? await confirmAndCut(summary, live, query, signal) : undefined;
+  if (asks && labels && live.length === 0) fill(verdict, await similarNotice(labels, signal));
+  const reason = asks ? await confirmAndCut(summary, live, query, signal) : undefined;
   ticked.clear();
+  if (asks && labels) {
+    history.replaceState(null, "", address("revoke", filterParameters(readFilter(query))));
+    // A block also cuts the roots that were created since the preview.
+    const shown = new Set([...revocations, ...(await finding.catch(() => []))].map(keyOf));
+    const cutSince = await matching(query, ["cut", "fenced", "acknowledged", "forced"], MAX_ENDED, signal).catch(
+      () => [],
+    );
+    revocations.push(...cutSince.filter((r) => !shown.has(keyOf(r))));
+  }
 
-  const update = onChange();
-  await watch(page, signal, REFRESH_MS, async () => {
+  const [update, progress] = [onChange(), progressView()];
+  async function refresh() {
     const places = [...revocations.entries()].filter(([, r]) => !isFinal(r));
     const fresh = await look(
       places.map(([, r]) => r),
@@ -116,16 +130,26 @@ export async function revokePage(page, signal, query) {
       true,
     );
     for (const [i, [place, old]] of places.entries()) revocations[place] = fresh[i] ?? old;
-    const holders = await learnHolders(survivorsOf(revocations), signal);
-    await update([fresh, holders], () => {
-      refill(summary, earlierNotice(revocations, reason), progress(revocations));
-      rootsTable(uncleanFirst(revocations));
+    const report = await stopReport(revocations, signal);
+    await update([fresh, report], () => {
+      refill(summary, earlierNotice(revocations, reason), revocations.length > 0 && progress(revocations, report));
+      showRoots();
     });
+    return report;
+  }
+  await watch(page, signal, REFRESH_MS, async () => {
+    await refresh();
     if (!revocations.every(isFinal)) return false;
     await pastShown;
-    summary.prepend(await conclusion(query, signal));
+    const notices = [
+      revocations.length > 0 && (await conclusion(query, signal)),
+      labels && (await blockNotice(labels, signal)),
+    ];
+    verdict.append(...notices.flatMap((part) => part || []));
     return true;
   });
+  // The revoke of another root can still change what the page says of a rebound carrier.
+  await watch(page, signal, HOLDERS_REFRESH_MS, async () => (await refresh()).shared.every(({ id }) => hasStopped(id)));
 }
 
 /** @param {Revocation} revocation */
@@ -170,88 +194,4 @@ async function conclusion(query, signal) {
     "This revoke does not cover what was authorized after its preview.",
     links,
   );
-}
-
-/** @param {Revocation[]} live @param {URLSearchParams} query */
-function previewFacts(live, query) {
-  const { contains, issuer, labels } = readFilter(query);
-  const matching = [
-    contains && el("div", {}, "id contains ", named(contains)),
-    issuer && el("div", {}, "issued by ", named(issuer)),
-    ...labelChips(labels),
-  ];
-  return facts([
-    ["Chosen by", query.has("root") ? "id" : matching],
-    ["Live roots", number(live.length)],
-    ["Carriers", number(live.reduce((sum, r) => sum + r.carriers, 0))],
-    ["Shared with other roots", number(total(live, "shared"))],
-    ["Services", [...new Set(live.flatMap((r) => r.services))].sort().join(", ") || "none"],
-  ]);
-}
-
-/**
- * Resolves with the reason, once the user has confirmed, and every epoch is cut.
- * @param {HTMLElement} summary @param {Revocation[]} live @param {URLSearchParams} query @param {AbortSignal} signal
- * @returns {Promise<string>}
- */
-function confirmAndCut(summary, live, query, signal) {
-  const reason = el("input", {
-    required: true,
-    pattern: ".*\\S.*",
-    title: "Say why.",
-    placeholder: "It goes into the certificates",
-  });
-  const typed = el("input", { inputMode: "numeric" });
-  const submit = el("button", "danger", `Revoke ${count(live.length, "root")}`);
-  const problem = el("div", "slot");
-  const arm = () => {
-    submit.disabled = live.length > 1 && typed.value.replace(/[,\s]/g, "") !== String(live.length);
-  };
-  typed.oninput = arm;
-  arm();
-  // A later refusal does not undo what an unanswered attempt may have cut.
-  let uncertain = false;
-  return new Promise((resolve) => {
-    async function revoke() {
-      submit.disabled = typed.disabled = true;
-      try {
-        const given = reason.value;
-        await cut(live, given, signal);
-        fill(summary, el("p", "loading", "Every root is cut. Asking how far the revoke has come…"));
-        resolve(given);
-      } catch (error) {
-        uncertain ||= isPassing(error);
-        const title = uncertain
-          ? "The revoke is not confirmed: these roots may or may not be live. It is safe to revoke again."
-          : "Nothing was revoked.";
-        fill(problem, failure(title, error));
-        submit.disabled = typed.disabled = false;
-      }
-    }
-    const fields = [field("Reason", reason), live.length > 1 && field(`Type ${live.length} to confirm`, typed)];
-    const cancel = el(
-      "a",
-      { className: "button", href: address("roots", filterParameters(readFilter(query))) },
-      "Cancel",
-    );
-    const warning = notice(
-      "caution",
-      "A revoke cannot be undone.",
-      "Every carrier of these roots stops for good, unless another live root holds it.",
-    );
-    fill(
-      summary,
-      card("Preview", previewFacts(live, query), warning, problem, form("filters", revoke, fields, submit, cancel)),
-    );
-  });
-}
-
-/** @param {RootEpoch[]} epochs @param {string} reason @param {AbortSignal} signal */
-async function cut(epochs, reason, signal) {
-  const calls = inParts(epochs).map((roots) => call("Authority/Revoke", { roots, reason, waitMs: 0 }, signal));
-  const failures = (await Promise.allSettled(calls)).flatMap((part) =>
-    part.status === "rejected" && !hasReason(part.reason, "PENDING", "FORCED") ? [part.reason] : [],
-  );
-  if (failures.length === calls.length) throw failures.find(isPassing) ?? failures[0];
-  if (failures.length > 0) throw new ApiError("OUTCOME_UNKNOWN", `Only some are cut: ${failures[0].message}`);
 }

@@ -1,17 +1,17 @@
 // One epoch of a root: its manifest while it is live, and then its revoke and its certificate.
 
-/** @import {Carrier, Root, RootEpoch} from "./messages.js" */
+/** @import {Activity, Carrier, Root, RootEpoch, SharedCarrier} from "./messages.js" */
 /** @import {Child} from "./dom.js" */
 import { activityView } from "./activity.js";
 import { call, hasReason, session } from "./api.js";
 import { certificateView, predicateOf } from "./certificate.js";
 import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
-import { hasStopped, learnHolders } from "./holders.js";
 import { address, epochParameters, readEpochs } from "./links.js";
-import { isFinal, progress } from "./progress.js";
+import { isFinal, progressView } from "./progress.js";
+import { asReported, fate, hasStopped, stopReport } from "./report.js";
 import { stateBadges } from "./survivors.js";
-import { suspensionView } from "./suspend.js";
+import { suspensionsOf, suspensionView } from "./suspend.js";
 import { carrierTree } from "./tree.js";
 import { onChange, watch } from "./watch.js";
 import { card, facts, heading, labelChips, muted, named, notice } from "./widgets.js";
@@ -27,58 +27,65 @@ export async function rootPage(page, signal, query) {
     el("div", "stack slot"),
     el("div", "slot"),
   ];
-  const [effects, search] = [el("div", "stack slot"), el("div", "slot")];
+  const [effects, search] = [el("div", "stack slot"), el("div", "stack slot")];
   const pause = suspensionView(signal);
   fill(page, search, top, pause.elements, effects, evidence);
   const carrier = query.get("carrier") ?? "";
-  const showActivity = activityView();
+  const [showActivity, progress] = [activityView(), progressView()];
   const manifest = card("Carriers");
   const showTree = carrierTree(carrier);
   const showCertificate = certificateView(showTree);
   const [updateTop, updateEvidence, updateEffects] = [onChange(), onChange(), onChange()];
   /** @type {Carrier[]} */
   let carriers = [];
-  /** The certificate's rebound carriers. @type {Carrier[]} */
-  let shown = [];
 
   await watch(page, signal, REFRESH_MS, async () => {
     const newest = await call("Authority/GetRoot", { root: wanted.root, epoch: 0 }, signal);
     wanted.epoch ||= newest.epoch;
     const root = newest.epoch === wanted.epoch ? newest : await call("Authority/GetRoot", wanted, signal);
-    const { revocation } = root;
+    const report = await stopReport([root.revocation], signal);
+    const revocation = asReported(root.revocation, report);
+    root.revocation = revocation;
     const live = revocation.state === "live";
-    pause.show(root);
-    const holders = await learnHolders([...revocation.survivors, ...shown], signal);
-    await updateTop([root, newest, holders], () => {
+    pause.show(revocation, report);
+    await updateTop([root, newest, report], () => {
       refill(top, title(root), newest.epoch > root.epoch && newerEpoch(newest), el("section", "card", rootFacts(root)));
-      refill(steps, !live && progress([revocation]));
+      refill(steps, !live && progress([revocation], report));
       // What matters most comes first: the revoke until it is acknowledged, and then the certificate.
       const above = revocation.state === "acknowledged" ? evidence : top;
       if (above.nextSibling !== steps) above.after(steps);
     });
-    await updateEvidence({ ...revocation, waitingOn: revocation.waitingOn.length, holders }, async () => {
-      if (live) {
-        ({ carriers } = await call("Authority/ListCarriers", wanted, signal));
-        refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
-        refill(evidence, manifest);
-      } else {
-        const { envelope } = await call("Authority/GetCertificate", wanted, signal);
-        const predicate = predicateOf(envelope);
-        ({ carriers } = predicate);
-        shown = predicate.carriers.filter(({ reboundTo }) => reboundTo);
-        await learnHolders(shown, signal);
-        fill(evidence, await showCertificate(envelope, predicate));
-      }
-    });
+    await updateEvidence(
+      { ...revocation, waitingOn: revocation.waitingOn.length, holders: report.shared },
+      async () => {
+        if (live) {
+          ({ carriers } = await call("Authority/ListCarriers", wanted, signal));
+          refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
+          refill(evidence, manifest);
+        } else {
+          const { envelope } = await call("Authority/GetCertificate", wanted, signal);
+          const predicate = predicateOf(envelope);
+          ({ carriers } = predicate);
+          fill(evidence, await showCertificate(envelope, predicate));
+        }
+      },
+    );
     const found = carriers.some(({ id }) => id === carrier);
-    refill(search, carrier && carrierNotice(wanted, carrier, found));
+    const shared = report.shared.find(({ id }) => id === carrier);
+    refill(search, carrier && carrierNotice(wanted, carrier, found), shared && sharedNotice(shared));
     const activity = live && (await activityOf(wanted, found ? carrier : "", signal));
-    await updateEffects([activity, carriers.length], () => {
-      refill(effects, activity && showActivity(activity));
+    const all = shared ? await activityEverywhere(shared, signal) : activity;
+    await updateEffects([activity, all, carriers.length], () => {
+      refill(effects, all && showActivity(all));
       if (activity) refill(manifest, el("h2", {}, "Carriers"), showTree(carriers, activity.carriers));
     });
     // An amendment, or the revoke of a holder, can still change what a final certificate's page says.
-    return isFinal(revocation) && revocation.indeterminate === 0 && shown.every(hasStopped);
+    return (
+      isFinal(revocation) &&
+      revocation.indeterminate === 0 &&
+      report.shared.every(({ id }) => hasStopped(id)) &&
+      (revocation.rebound === 0 || report.shared.length > 0)
+    );
   });
 }
 
@@ -91,6 +98,27 @@ async function activityOf(epoch, carrier, signal) {
     throw error;
   }
 }
+
+/** What a shared carrier has done under every root that still holds it. @param {SharedCarrier} carrier @param {AbortSignal} signal @returns {Promise<Activity | false>} */
+async function activityEverywhere({ id, holders }, signal) {
+  const answers = await Promise.all(holders.map(({ root, epoch }) => activityOf({ root, epoch }, id, signal)));
+  const parts = answers.filter((part) => part !== false);
+  return (
+    parts.length > 0 && {
+      carriers: parts.flatMap((part) => part.carriers),
+      open: parts.flatMap((part) => part.open),
+      latest: parts.flatMap((part) => part.latest).sort((a, b) => b.time.localeCompare(a.time)),
+      unreachable: [...new Set(parts.flatMap((part) => part.unreachable))],
+      shared: 0,
+    }
+  );
+}
+
+/** @param {SharedCarrier} carrier */
+const sharedNotice = ({ keeper }) =>
+  keeper
+    ? notice("moved", "This carrier is shared.", "It ", fate(keeper), ". It stops only when all its roots do.")
+    : false;
 
 /** @param {RootEpoch} epoch @param {string} carrier @param {boolean} found */
 function carrierNotice(epoch, carrier, found) {
@@ -125,7 +153,7 @@ function newerEpoch(newest) {
 }
 
 /** @param {Root} root */
-function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt }) {
+function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt, incidentId }) {
   /** @param {string} when @param {string} who */
   const deed = (when, who) => [time(when), el("div", "muted", "by ", named(who))];
   /** @type {[string, Child | Child[]][]} */
@@ -135,8 +163,7 @@ function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt 
     ["Created", deed(createdAt, issuer)],
   ];
   if (expiresAt) entries.push(["Expires", [time(expiresAt), el("div", "muted", "unless it is renewed")]]);
-  if (revocation.suspension) {
-    const { suspendedAt, suspendedBy, reason } = revocation.suspension;
+  for (const { suspendedAt, suspendedBy, reason } of suspensionsOf(revocation)) {
     entries.push(
       ["Suspended", deed(suspendedAt, suspendedBy)],
       ["Reason", reason ? named(reason) : muted("none given")],
@@ -148,5 +175,6 @@ function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt 
       ["Reason", revocation.reason ? named(revocation.reason) : muted("none given")],
     );
   }
+  if (incidentId) entries.push(["Incident", el("a", { href: address("incident", [["id", incidentId]]) }, "Open it")]);
   return facts(entries);
 }

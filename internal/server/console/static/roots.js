@@ -2,15 +2,17 @@
 
 /** @import {Root, RootEpoch, RootFilter} from "./messages.js" */
 /** @import {Parameter} from "./links.js" */
-import { call, hasReason, listRoots, session } from "./api.js";
+import { call, hasReason, listRoots, parseLabels, session } from "./api.js";
 import { el, fill } from "./dom.js";
 import { count, number, time } from "./format.js";
 import { address, epochParameters, filterParameters, go, readFilter, selects } from "./links.js";
+import { asReported, stopReport } from "./report.js";
 import { withoutSecret } from "./secrets.js";
 import { stateBadges } from "./survivors.js";
 import {
   button,
   empty,
+  failure,
   field,
   form,
   heading,
@@ -27,6 +29,8 @@ const PAGE_SIZE = 50;
 const STATES = {
   "": "Any",
   live: "Live",
+  suspended: "Suspended",
+  expiring: "Expiring",
   "cut,fenced": "Being revoked",
   acknowledged: "Acknowledged",
   forced: "Forced",
@@ -45,7 +49,7 @@ export async function rootsPage(page, signal, query) {
   const tokens = query.getAll("page");
   const actions = el("div", "actions");
   const results = el("div", {}, el("p", "loading", "Searching…"));
-  const filters = filterForm(filter);
+  const filters = filterForm(filter, signal);
   fill(page, heading("Roots", actions), el("section", "card", filters, results));
 
   let matchesShown = false;
@@ -55,12 +59,12 @@ export async function rootsPage(page, signal, query) {
     edited = true;
     showActions();
   };
-  const { roots, next } = await listRoots(filter, tokens.at(-1) ?? "", PAGE_SIZE, signal);
+  const { roots, next } = await pageOfRoots(filter, tokens.at(-1) ?? "", signal);
   matchesShown = roots.length > 0 || tokens.length > 0;
   showActions();
   const meanings = tokens.length > 0 ? [] : await namedBy(filter.contains, signal);
   if (!matchesShown) {
-    const meant = meanings.length === 1 ? meanings[0]?.href : meanings.length === 0 && asLabel(filter);
+    const meant = meanings.length === 1 ? meanings[0]?.href : meanings.length === 0 && (await asLabels(filter, signal));
     return meant ? location.replace(meant) : fill(results, meaningsNotice(meanings) || nothingFound(filter));
   }
   const rows = roots.map((root) => rootRow(root, showActions));
@@ -70,6 +74,17 @@ export async function rootsPage(page, signal, query) {
     table(["", "Root", "Epoch", "State", "Carriers", "Issuer", "Labels", "Created"], rows),
     pager(filter, tokens, next, roots.length),
   );
+}
+
+/** @param {RootFilter} filter @param {string} token @param {AbortSignal} signal */
+async function pageOfRoots(filter, token, signal) {
+  const { roots, next } = await listRoots(filter, token, PAGE_SIZE, signal);
+  // A token only says that the node has not looked further.
+  const more = next !== "" && (await listRoots(filter, next, 1, signal)).roots.length > 0;
+  const suspended = roots.map(({ revocation }) => revocation).filter(({ suspension }) => suspension);
+  const report = await stopReport(suspended, signal);
+  for (const root of roots) root.revocation = asReported(root.revocation, report);
+  return { roots, next: more ? next : "" };
 }
 
 /**
@@ -104,39 +119,46 @@ const meaningsNotice = (meanings) =>
     meanings.map(({ text, href }) => el("div", {}, el("a", { href }, named(text)))),
   );
 
-/** Returns the address for a search that no id contains, if it is NAME=VALUE. @param {RootFilter} filter */
-function asLabel(filter) {
-  const [, name, value] = /^(.+?)\s*=\s*(.+)$/.exec(filter.contains) ?? [];
-  if (!name || !value) return undefined;
-  return address("roots", filterParameters({ ...filter, contains: "", labels: { ...filter.labels, [name]: value } }));
+/** Returns the address for a search that no id contains, if it is labels. @param {RootFilter} filter @param {AbortSignal} signal */
+async function asLabels(filter, signal) {
+  if (!filter.contains.includes("=")) return undefined;
+  const labels = { ...filter.labels, ...(await parseLabels(filter.contains, signal)) };
+  return address("roots", filterParameters({ ...filter, contains: "", labels }));
 }
 
-/** @param {RootFilter} filter */
-function filterForm(filter) {
+/** @param {RootFilter} filter @param {AbortSignal} signal */
+function filterForm(filter, signal) {
   /** @param {string} value */
   const input = (value) => el("input", { value, spellcheck: false });
-  const [contains, issuer, name, value] = [input(filter.contains), input(filter.issuer), input(""), input("")];
-  contains.placeholder = "or a token, or name=value";
+  const [contains, issuer, labels, problem] = [
+    input(filter.contains),
+    input(filter.issuer),
+    input(""),
+    el("div", "slot chosen"),
+  ];
+  contains.placeholder = "or a token";
+  labels.placeholder = "owner=ada,team=billing";
   const options = Object.entries(STATES).map(([states, text]) =>
     el("option", { value: states, selected: states === filter.states.join(",") }, text),
   );
   const state = el("select", {}, options);
-  name.oninput = value.oninput = () => {
-    name.required = value.required = name.value !== "" || value.value !== "";
-  };
-  const submit = () =>
-    search({
-      contains: withoutSecret(contains.value.trim()),
-      issuer: issuer.value.trim(),
-      labels: name.value ? { ...filter.labels, [name.value.trim()]: value.value.trim() } : filter.labels,
-      states: state.value ? [state.value] : [],
-    });
+  async function submit() {
+    try {
+      search({
+        contains: withoutSecret(contains.value.trim()),
+        issuer: issuer.value.trim(),
+        labels: { ...filter.labels, ...(labels.value.trim() && (await parseLabels(labels.value, signal))) },
+        states: state.value ? [state.value] : [],
+      });
+    } catch (error) {
+      fill(problem, failure("The labels could not be read.", error));
+    }
+  }
   const fields = [
     field("Id contains", contains),
     field("State", state),
     field("Issuer", issuer),
-    field("Label name", name),
-    field("Label value", value),
+    field("Labels", labels),
   ];
   return form(
     "filters",
@@ -144,6 +166,7 @@ function filterForm(filter) {
     fields,
     el("button", "primary", "Search"),
     el("div", "slot chosen", chosenLabels(filter)),
+    problem,
   );
 }
 
@@ -165,7 +188,7 @@ function nothingFound(filter) {
   }
   return empty(
     "No root matches",
-    "Every filter must match, and case counts in issuers and labels. ",
+    "Every filter must match, and case counts in issuers and in labels other than addresses. ",
     el("a", { href: address("roots") }, "Clear the filters"),
   );
 }
@@ -204,7 +227,7 @@ function rootRow(root, onTick) {
     state === "live" && session.mayRevoke() && box,
     rootLink(root),
     String(root.epoch),
-    stateBadges(root.revocation),
+    [...stateBadges(root.revocation), root.expiresAt && el("div", "muted", `expires ${time(root.expiresAt)}`)],
     number(carriers),
     named(root.issuer),
     labelChips(root.labels),

@@ -1,20 +1,33 @@
 // What a revoke has not stopped, and the commands that deal with it.
 
-/** @import {Revocation, Survivor, Wait} from "./messages.js" */
-import { el } from "./dom.js";
+/** @import {Child} from "./dom.js" */
+/** @import {Revocation, StopReport, Survivor} from "./messages.js" */
 import { count, number } from "./format.js";
-import { holderAndFate } from "./holders.js";
-import { badge, muted, named, notice, status } from "./widgets.js";
+import { fate, holderAndFate, nextSteps } from "./report.js";
+import { badge, listing, muted, named, notice, rootLink, row, status } from "./widgets.js";
 
-const NAMED_SURVIVORS = 20;
-const COMMANDS_PER_STEP = 3;
+const FIRST_ROWS = 20;
 
 /** @param {Revocation[]} revocations @param {"rebound" | "indeterminate" | "openPermits" | "shared"} field */
 export const total = (revocations, field) => revocations.reduce((sum, r) => sum + r[field], 0);
 
 /** An epoch's state, and what its revoke has not stopped. @param {Revocation} revocation */
-export const stateBadges = ({ state, unconfirmed, suspension, rebound, indeterminate, openPermits, observed }) => [
+export const stateBadges = ({
+  state,
+  unconfirmed,
+  suspension,
+  rebound,
+  indeterminate,
+  openPermits,
+  observed,
+  shared,
+}) => [
   unconfirmed || suspension ? badge("caution", suspension ? "suspended" : "unconfirmed") : status(state),
+  Boolean(suspension) &&
+    suspension?.state !== "acknowledged" &&
+    openPermits === 0 &&
+    badge("waiting", "effects may still land"),
+  Boolean(suspension) && shared > 0 && badge("moved", `${number(shared)} shared`),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),
@@ -30,52 +43,67 @@ export const observedNotice = (services) =>
     "Requests without a token could pass there. No revoke stops them, and no certificate counts them.",
   );
 
-/** @param {Survivor} survivor */
-const survivorLine = ({ name, carrier, why, reboundTo, reboundToEpoch }) =>
-  el(
-    "div",
-    {},
-    named(name),
-    " ",
-    muted("(", named(carrier), ")"),
-    why && ` is indeterminate: ${why}.`,
-    reboundTo && [
-      why ? " It was rebound to " : " was rebound to ",
-      ...holderAndFate({ reboundTo, reboundToEpoch }),
-      ".",
-    ],
-  );
+/** @param {string} name @param {string} id */
+const carrierName = (name, id) => [named(name), " ", muted("(", named(id), ")")];
 
-/** @param {Revocation[]} revocations */
-export function survivorNotice(revocations) {
-  const [rebound, indeterminate] = [total(revocations, "rebound"), total(revocations, "indeterminate")];
-  if (rebound + indeterminate === 0) return false;
-  const counts = [
-    rebound > 0 && count(rebound, "rebound carrier"),
-    indeterminate > 0 && count(indeterminate, "indeterminate carrier"),
-  ];
-  const shown = revocations.flatMap((r) => r.survivors).slice(0, NAMED_SURVIVORS);
-  const unnamed = rebound + indeterminate - shown.length;
-  return notice(
-    indeterminate > 0 ? "bad" : "moved",
-    `This revoke leaves ${counts.filter(Boolean).join(" and ")}.`,
-    shown.map(survivorLine),
-    unnamed > 0 && muted(`and ${number(unnamed)} more, which the certificates name`),
+/** @param {Survivor} survivor @returns {Child[]} */
+const survivorLine = (survivor) => [
+  ...carrierName(survivor.name, survivor.carrier),
+  survivor.why && ` is indeterminate: ${survivor.why}.`,
+  ...(survivor.reboundTo
+    ? [survivor.why ? " It was rebound to " : " was rebound to ", ...holderAndFate(survivor.carrier, survivor), "."]
+    : []),
+];
+
+/** Names every carrier that goes on, and leads to the certificates for the rest. @param {Revocation[]} revocations @param {StopReport} report */
+function survivorLines(revocations, { shared }) {
+  const listed = Map.groupBy(
+    shared.flatMap((carrier) => carrier.listedBy.map(({ root, epoch }) => ({ key: `${root}/${epoch}`, carrier }))),
+    ({ key }) => key,
   );
+  return revocations
+    .filter((r) => r.rebound + r.indeterminate > 0)
+    .flatMap((r) => {
+      const going = (listed.get(`${r.root}/${r.epoch}`) ?? []).flatMap(({ carrier: { id, name, keeper } }) =>
+        keeper && !r.survivors.some(({ carrier }) => carrier === id)
+          ? [[...carrierName(name, id), " ", ...fate(keeper), "."]]
+          : [],
+      );
+      const rest = r.rebound + r.indeterminate - r.survivors.length - going.length;
+      const more = rest > 0 ? [[`${number(rest)} more are in the certificate of `, rootLink(r), "."]] : [];
+      return [...r.survivors.map(survivorLine), ...going, ...more];
+    });
 }
 
-/** @param {Revocation[]} unconfirmed */
-export const unconfirmedNotice = (unconfirmed) =>
+/** Returns the function that shows the rebound and indeterminate carriers of some epochs. */
+export function survivorsView() {
+  const showLines = listing(["Not stopped, or not known"], (/** @type {Child[]} */ line) => row(line), FIRST_ROWS);
+  return (/** @type {Revocation[]} */ revocations, /** @type {StopReport} */ report) => {
+    const [rebound, indeterminate] = [total(revocations, "rebound"), total(revocations, "indeterminate")];
+    if (rebound + indeterminate === 0) return [];
+    const counts = [
+      rebound > 0 && count(rebound, "rebound carrier"),
+      indeterminate > 0 && count(indeterminate, "indeterminate carrier"),
+    ];
+    const title = `This revoke leaves ${counts.filter(Boolean).join(" and ")}.`;
+    const lines = showLines(survivorLines(revocations, report));
+    lines.classList.add("lines");
+    return [notice(indeterminate > 0 ? "bad" : "moved", title), lines];
+  };
+}
+
+/** @param {Revocation[]} unconfirmed @param {StopReport} report */
+export const unconfirmedNotice = (unconfirmed, report) =>
   unconfirmed.length > 0 &&
   notice(
     "caution",
     `${count(unconfirmed.length, "root")} cut, and perhaps acknowledged already.`,
     "The authority has a new leader, which cannot confirm that until the services answer it. An acknowledgement stands.",
-    nextSteps(unconfirmed.flatMap((r) => r.waitingOn)),
+    nextSteps(report),
   );
 
-/** Says what is already fenced, what may still land, and what to run. @param {Revocation[]} pending */
-export function pendingNotice(pending) {
+/** Says what is already fenced, what may still land, and what to run. @param {Revocation[]} pending @param {StopReport} report */
+export function pendingNotice(pending, report) {
   if (pending.length === 0) return false;
   const waits = pending.flatMap((r) => r.waitingOn);
   const unfenced = [...new Set(waits.filter(({ step }) => step === "fence").map(({ service }) => service))].sort();
@@ -87,56 +115,6 @@ export function pendingNotice(pending) {
     "waiting",
     `${stage}${calls > 0 ? `, with ${count(calls, "call")} that may still land` : ""}.`,
     shared > 0 && `${count(shared, "shared carrier")} may go on under another root.`,
-    nextSteps(waits),
+    nextSteps(report),
   );
-}
-
-/** @param {string} text */
-const shellQuote = (text) => (/^[\w./:-][\w./:=-]*$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
-
-/** @param {Wait} wait */
-function declareCommand({ service, wouldEnd }) {
-  const flag = wouldEnd === "finished-within" ? "--finished-within DURATION" : shellQuote(`--${wouldEnd}`);
-  return `rootfence service declare ${flag} ${shellQuote(service)}`;
-}
-
-/** @param {Wait} wait */
-const followCommand = ({ service }) =>
-  `rootfence service set --job-url URL --job-field FIELD --job-committed STATUS ${shellQuote(service)}`;
-
-/** @param {Wait[]} waits */
-function nextSteps(waits) {
-  const permits = waits.filter(({ step }) => step === "permit");
-  /** @param {string} command */
-  const forEachPermit = (command) => permits.map(({ attemptId }) => `${command} ${shellQuote(attemptId)}`);
-  /** @type {[purpose: string, commands: string[]][]} */
-  const steps = [
-    [
-      "If a proxy's API answers 202 for a job, have later calls followed to their end " +
-        "(do not declare that 202 final; settle the calls that are open now):",
-      permits.filter(({ wouldEnd }) => wouldEnd === "final-status=202").map(followCommand),
-    ],
-    ["To see which nodes must come back:", permits.length < waits.length ? ["rootfence status"] : []],
-    [
-      "To see the other revokes, under which a shared carrier may have a call open:",
-      waits.some(({ step }) => step === "release") ? ["rootfence root list --state cut,fenced"] : [],
-    ],
-    [
-      "If the service's owner vouches for it, a key with the role operator can end such calls, now and later:",
-      permits.filter(({ wouldEnd }) => wouldEnd).map(declareCommand),
-    ],
-    [
-      "Once the upstream shows a call's OUTCOME (committed, failed, or unknown --upstream-finished):",
-      forEachPermit("rootfence permit settle --outcome OUTCOME --note TEXT"),
-    ],
-    [
-      "If nobody can tell (that revoke is then forced, never acknowledged):",
-      forEachPermit("rootfence permit abandon --note TEXT"),
-    ],
-    ["To see the other calls:", permits.length > COMMANDS_PER_STEP ? ["rootfence permit list --due"] : []],
-  ];
-  return steps.map(([purpose, commands]) => {
-    const shown = [...new Set(commands)].slice(0, COMMANDS_PER_STEP).map((line) => el("code", "command", line));
-    return shown.length > 0 && el("p", "step", purpose, shown);
-  });
 }

@@ -1,61 +1,85 @@
-// Pauses a live root, and lets it go on.
+// Pauses a live root, and lets it go on. What the page says of a suspension comes from the node's report at each
+// refresh, never from the answer to a click, so it is the same after a reload and for every operator.
 
-/** @import {Root, RootEpoch} from "./messages.js" */
-import { call, hasReason, session } from "./api.js";
-import { el, fill } from "./dom.js";
-import { button, card, failure, field, form, notice } from "./widgets.js";
+/** @import {Revocation, RootEpoch, StopReport, Suspension} from "./messages.js" */
+import { call, hasReason, requestId, session } from "./api.js";
+import { el, fill, refill } from "./dom.js";
+import { nextSteps } from "./report.js";
+import { button, card, failure, field, form, named, notice } from "./widgets.js";
 
-/** It is drawn again only when the suspension changes, so a reason that is being typed stays. @param {AbortSignal} signal */
+/** Each key has its own. @param {Revocation} revocation */
+export const suspensionsOf = ({ suspension }) => (suspension ? [suspension, ...suspension.others] : []);
+
+/** @param {Suspension} suspension @param {StopReport} report */
+function holdNotice({ state }, report) {
+  if (state === "acknowledged" && report.findings.length === 0) {
+    return notice("good", "Suspended. Nothing commits under it until it is resumed.");
+  }
+  const details = [...report.findings.map((line) => el("div", {}, named(line))), ...nextSteps(report)];
+  if (state === "acknowledged") return notice("moved", "Suspended, but not everything has stopped.", details);
+  return notice(state === "forced" ? "bad" : "waiting", "Suspended, but effects may still land.", details);
+}
+
+/** The controls are drawn again only when a suspension changes, so a reason that is being typed stays. @param {AbortSignal} signal */
 export function suspensionView(signal) {
-  const [controls, outcome] = [el("div", "slot"), el("div", { className: "slot", ariaLive: "polite" })];
-  /** What is drawn: a suspension's number, 0 for none, or -1 for nothing. */
-  let drawn = -1;
-  /** The suspension that the outcome speaks of, or 0 for a resume. */
-  let spokenOf = -1;
+  const controls = el("fieldset", "slot");
+  const [hold, outcome] = [el("div", { className: "slot", ariaLive: "polite" }), el("div", "slot")];
+  /** The numbers of the suspensions that the controls are for. @type {string | undefined} */
+  let drawn;
+  let resumed = false;
 
-  /** @param {() => Promise<number>} change returns the suspension that stands then @param {string} doing @param {string} done */
-  async function run(change, doing, done) {
-    spokenOf = -1;
-    fill(outcome, notice("waiting", doing));
+  /** The controls stay off until the page shows the change, so a second click does nothing. @param {() => Promise<unknown>} change */
+  async function run(change) {
+    if (controls.disabled) return;
+    const before = drawn;
+    controls.disabled = true;
+    fill(outcome);
     try {
-      spokenOf = await change();
-      fill(outcome, notice("good", done));
+      await change();
     } catch (error) {
-      const title = hasReason(error, "PENDING", "FORCED")
-        ? "It has not taken hold everywhere."
-        : "It is not confirmed.";
-      if (!signal.aborted) fill(outcome, failure(title, error));
+      if (hasReason(error, "PENDING", "FORCED") || signal.aborted || drawn !== before) return;
+      fill(outcome, failure("It is not confirmed. It is safe to try again.", error));
+      controls.disabled = false;
     }
   }
 
   /** @param {RootEpoch[]} roots */
   function suspendForm(roots) {
     const why = el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 });
-    const suspend = async () => {
-      const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
-      const { suspensions } = await call("Authority/Suspend", { roots, reason: why.value.trim(), requestId }, signal);
-      return suspensions[0]?.number ?? -1;
-    };
-    const submit = () => run(suspend, "Suspending…", "Suspended. Nothing commits under it until it is resumed.");
+    const request = { roots, requestId: requestId(), waitMs: 0 };
+    const submit = () => run(() => call("Authority/Suspend", { ...request, reason: why.value.trim() }, signal));
     return form("filters", submit, field("Why suspend it", why), el("button", {}, "Suspend"));
   }
 
-  /** @param {RootEpoch[]} roots @param {number} suspension */
-  function resumeButton(roots, suspension) {
-    const resume = () => call("Authority/Resume", { roots, suspension }, signal).then(() => 0);
-    const go = button("Resume", () => run(resume, "Resuming…", "Resumed. The same tokens work again."));
-    return el("div", "actions", go);
+  /** @param {RootEpoch[]} roots @param {Suspension} suspension */
+  function resumeButton(roots, { number, suspendedBy }) {
+    async function resume() {
+      await call("Authority/Resume", { roots, suspension: number }, signal);
+      resumed = true;
+    }
+    return button(suspendedBy === session.name() ? "Resume" : `End the suspension by ${suspendedBy}`, () =>
+      run(resume),
+    );
   }
 
-  /** @param {Root} root */
-  function show({ root, epoch, revocation }) {
-    const live = revocation.state === "live" && session.mayRevoke();
-    const now = live ? (revocation.suspension?.number ?? 0) : -1;
-    if (now === drawn) return;
-    drawn = now;
-    if (!live || (spokenOf >= 0 && spokenOf !== now)) fill(outcome);
-    const roots = [{ root, epoch }];
-    fill(controls, live && card("Suspension", now > 0 ? resumeButton(roots, now) : suspendForm(roots)));
+  /** @param {Revocation} revocation as the report has it @param {StopReport} report */
+  function show(revocation, report) {
+    const { root, epoch, state, suspension } = revocation;
+    const standing = suspensionsOf(revocation);
+    const now = state === "live" ? standing.map(({ number }) => number).join() : "revoked";
+    if (now !== drawn) {
+      resumed &&= now === "";
+      drawn = now;
+      controls.disabled = false;
+      const roots = [{ root, epoch }];
+      const ends = standing.map((s) => resumeButton(roots, s));
+      const own = standing.some(({ suspendedBy }) => suspendedBy === session.name());
+      const offered = [ends.length > 0 && el("div", "actions", ends), !own && suspendForm(roots)];
+      fill(controls, state === "live" && session.mayRevoke() && card("Suspension", offered));
+      fill(outcome);
+    }
+    const running = resumed && now === "" && notice("good", "Resumed. The same tokens work again.");
+    refill(hold, suspension ? holdNotice(suspension, report) : running);
   }
-  return { elements: [controls, outcome], show };
+  return { elements: [hold, controls, outcome], show };
 }

@@ -5,8 +5,8 @@
 import { counts, lastCall } from "./activity.js";
 import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
-import { holderAndFate } from "./holders.js";
 import { MAX_INDENT, matching, outline, unfolded } from "./outline.js";
+import { holderAndFate } from "./report.js";
 import { badge, button, empty, listing, mark, muted, named, row, status, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 200;
@@ -23,7 +23,9 @@ const BUCKETS = [
 
 /** Says why a carrier is not known to have stopped. @param {Carrier} carrier */
 export const outcome = (carrier) =>
-  carrier.reboundTo ? [carrier.why && `${carrier.why}; `, "rebound to ", ...holderAndFate(carrier)] : carrier.why;
+  carrier.reboundTo
+    ? [carrier.why && `${carrier.why}; `, "rebound to ", ...holderAndFate(carrier.id, carrier)]
+    : carrier.why;
 
 class Tree {
   /** @type {Line[]} */
@@ -149,11 +151,14 @@ class Tree {
         foldable && !this.isOpen(line) && foldedCounts(line),
       ),
     );
-    const state = carrier.bucket ? status(carrier.bucket) : badge("calm", carrier.shared ? "live, shared" : "live");
+    const state = [
+      carrier.bucket ? status(carrier.bucket) : badge("calm", carrier.shared ? "live, shared" : "live"),
+      carrier.amended && badge("caution", "amended"),
+    ];
     const done = this.done.get(carrier.id);
     const cells = carrier.bucket
       ? [number(carrier.accepted ?? 0), carrier.bucket === "rejected" ? muted("made no effect") : outcome(carrier)]
-      : [done && counts(done), done && lastCall(done)];
+      : [done && counts(done, carrier.shared ? "none under this epoch" : "none"), done && lastCall(done)];
     const element = row(branch, el("code", {}, named(carrier.id)), state, ...cells);
     element.style.setProperty("--depth", String(Math.min(depth, MAX_INDENT)));
     element.className = carrier.bucket ? TONES[carrier.bucket] : "calm";

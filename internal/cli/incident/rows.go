@@ -1,0 +1,159 @@
+package incident
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/textfile"
+)
+
+// Rows are single effects, as a person picked them from a ledger export.
+type Rows struct {
+	source string
+	rows   []row
+}
+
+// row has its cells as they were written. A spreadsheet may have changed them, so each has its readings.
+type row struct {
+	line                                 int
+	Root, Service, Carrier, Key, Outcome string
+	Epoch                                uint32
+}
+
+// ParseRows reads JSON Lines, or a table that has a column "key" or "carrier". It also returns the epochs whose
+// ledgers have the rows. For any other text it returns nothing.
+func ParseRows(source string, content []byte) (*Rows, *List, error) {
+	r, epochs, lines := &Rows{source: source}, &List{source: source}, textfile.Lines(content)
+	switch {
+	case slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(trimBlanks(line), `{"`) }):
+		r.readJSON(lines, epochs)
+	case findHeader(lines, "key") != nil || findHeader(lines, "carrier") != nil:
+		if err := r.readTable(content, epochs); err != nil {
+			return nil, nil, err
+		}
+	default:
+		return nil, nil, nil
+	}
+	for _, row := range r.rows {
+		// A rebound carrier's effect is in the ledger of the root that it ran under.
+		e := entry{line: row.line, text: row.Root, epoch: row.Epoch}
+		if carrier, err := ident.ParseCarrier(restore(cleanest(row.Carrier))); err == nil && row.Root == "" {
+			e.text, e.epoch = carrier.Birth.Name(), carrier.Birth.Epoch()
+		}
+		epochs.entries = append(epochs.entries, e)
+	}
+	return r, epochs, nil
+}
+
+func (r *Rows) readJSON(lines []string, epochs *List) {
+	for i, line := range lines {
+		next := row{line: i + 1}
+		if trimBlanks(line) == "" || isRemark(line) {
+			continue
+		}
+		if err := json.Unmarshal([]byte(line), &next); err != nil || next.Carrier == "" {
+			epochs.complain(next.line, "it is not a row of a ledger export")
+		} else {
+			r.rows = append(r.rows, next)
+		}
+	}
+}
+
+// readTable reads each column as a list, and joins them by line.
+func (r *Rows) readTable(content []byte, epochs *List) error {
+	columns := map[string]map[int]entry{}
+	for _, heading := range []string{"carrier", "service", "key", "root", "outcome"} {
+		list, err := ParseList(r.source, content, heading)
+		if err != nil && heading != "root" && heading != "outcome" {
+			return fmt.Errorf(`%s names single effects, so it needs the columns "service", "carrier" and "key"`, r.source)
+		} else if err != nil {
+			continue
+		}
+		columns[heading] = map[int]entry{}
+		for _, e := range slices.DeleteFunc(list.entries, func(e entry) bool { return e.remark }) {
+			columns[heading][e.line] = e
+			if heading == "carrier" {
+				r.rows, epochs.problems = append(r.rows, row{line: e.line, Carrier: e.text}), list.problems
+			}
+		}
+	}
+	for i := range r.rows {
+		row := &r.rows[i]
+		cell := func(heading string) entry { return columns[heading][row.line] }
+		row.Service, row.Key, row.Outcome = cell("service").text, cell("key").text, cell("outcome").text
+		row.Root, row.Epoch = cell("root").text, cell("root").epoch
+	}
+	return nil
+}
+
+// UnknownEffects returns those of the set's ledgers whose outcome is unknown or, with rows, those among the rows.
+// It refuses rows that are in no ledger, or that say another outcome than the one that they are to get.
+func UnknownEffects(
+	ctx context.Context, c *client.Client, set Epochs, rows *Rows, outcome string,
+) (unknown []*apiv1.Receipt, err error) {
+	if rows == nil {
+		set = set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || r.Indeterminate > 0 })
+	}
+	wanted := rows.byReading()
+	found := map[int][]*apiv1.Receipt{}
+	asRead := func(page []*apiv1.Receipt) ([]*apiv1.Receipt, error) { return page, nil }
+	err = inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]*apiv1.Receipt]) error) error {
+		// A row that a restore has lost cannot be amended anyway.
+		_, err := emitLedger(ctx, c, set[i], asRead, emit)
+		return err
+	}, func(_, _ int, page []*apiv1.Receipt) error {
+		for _, r := range page {
+			lines := wanted[[3]string{r.Service, r.Carrier, r.Key}]
+			for _, line := range lines {
+				found[line] = append(found[line], r)
+			}
+			if r.Outcome == ident.Unknown.String() && (rows == nil || len(lines) > 0) {
+				unknown = append(unknown, r)
+			}
+		}
+		return nil
+	})
+	if err != nil || rows == nil {
+		return unknown, err
+	}
+	return unknown, rows.check(found, outcome)
+}
+
+// byReading has the lines that may mean each service, carrier and key.
+func (r *Rows) byReading() map[[3]string][]int {
+	lines := map[[3]string][]int{}
+	if r == nil {
+		return lines
+	}
+	for _, row := range r.rows {
+		for _, carrier := range readings(row.Carrier) {
+			for _, key := range readings(row.Key) {
+				reading := [3]string{cleanest(row.Service), carrier, key}
+				lines[reading] = slices.Compact(append(lines[reading], row.line))
+			}
+		}
+	}
+	return lines
+}
+
+func (r *Rows) check(found map[int][]*apiv1.Receipt, outcome string) error {
+	list := &List{source: r.source}
+	for _, row := range r.rows {
+		switch effects, said := found[row.line], columnName(row.Outcome); {
+		case len(effects) == 0:
+			list.complain(row.line, "%.160q has no effect with the key %.160q at %.80q", row.Carrier, row.Key, row.Service)
+		case len(effects) > 1:
+			list.complain(row.line, "it may mean the key %q or %q; amend that effect by itself",
+				effects[0].Key, effects[1].Key)
+		case effects[0].Outcome == ident.Unknown.String() && !slices.Contains([]string{"", "unknown", outcome}, said):
+			list.complain(row.line, "it says %.40q, and --outcome says %s; make one list for each outcome", said, outcome)
+		}
+	}
+	return list.refusal(nil)
+}

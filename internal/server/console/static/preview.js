@@ -1,0 +1,142 @@
+// Shows what a revoke will hit, asks, and cuts.
+
+/** @import {Revocation, RootEpoch, SharedCarrier} from "./messages.js" */
+import { ApiError, call, hasReason, isPassing } from "./api.js";
+import { blocker } from "./blocks.js";
+import { el, fill } from "./dom.js";
+import { count, number } from "./format.js";
+import { address, filterParameters, readFilter } from "./links.js";
+import { stopReport } from "./report.js";
+import { total } from "./survivors.js";
+import { card, facts, failure, field, form, labelChips, named, notice } from "./widgets.js";
+
+const EPOCHS_PER_CALL = 5000;
+
+/** Splits epochs into the lists that calls take. @param {RootEpoch[]} epochs */
+export const inParts = (epochs) =>
+  Array.from({ length: Math.ceil(epochs.length / EPOCHS_PER_CALL) }, (_, i) =>
+    epochs.slice(i * EPOCHS_PER_CALL, (i + 1) * EPOCHS_PER_CALL).map(({ root, epoch }) => ({ root, epoch })),
+  );
+
+/** Returns the address's labels, if it chooses by nothing else. A block goes by labels alone. @param {URLSearchParams} query */
+export function blockable(query) {
+  const { contains, issuer, labels } = readFilter(query);
+  return !query.has("root") && !contains && !issuer && Object.keys(labels).length > 0 ? labels : undefined;
+}
+
+/** @param {Revocation[]} live @param {URLSearchParams} query @param {SharedCarrier[]} shared */
+function previewFacts(live, query, shared) {
+  const repeats = shared.reduce((sum, { listedBy }) => sum + listedBy.length - 1, 0);
+  const { contains, issuer, labels } = readFilter(query);
+  const matching = [
+    contains && el("div", {}, "id contains ", named(contains)),
+    issuer && el("div", {}, "issued by ", named(issuer)),
+    ...labelChips(labels),
+  ];
+  return facts([
+    ["Chosen by", query.has("root") ? "id" : matching],
+    ["Live roots", number(live.length)],
+    ["Carriers", number(live.reduce((sum, r) => sum + r.carriers, 0) - repeats)],
+    ["Shared with other roots", number(total(live, "shared") - repeats)],
+    ["Services", [...new Set(live.flatMap((r) => r.services))].sort().join(", ") || "none"],
+  ]);
+}
+
+/**
+ * Resolves with the reason, once the user has confirmed, every epoch is cut, and any block stands.
+ * @param {HTMLElement} summary @param {Revocation[]} live @param {URLSearchParams} query @param {AbortSignal} signal
+ * @returns {Promise<string>}
+ */
+export function confirmAndCut(summary, live, query, signal) {
+  const reason = el("input", {
+    required: true,
+    pattern: ".*\\S.*",
+    title: "Say why.",
+    placeholder: "It goes into the certificates",
+  });
+  const typed = el("input", { inputMode: "numeric" });
+  const labels = blockable(query);
+  const [block, setBlock] = [
+    el("input", { type: "checkbox", checked: query.has("block") }),
+    labels && blocker(labels, signal),
+  ];
+  const submit = el(
+    "button",
+    "danger",
+    live.length > 0 ? `Revoke ${count(live.length, "root")}` : "Block these labels",
+  );
+  // The question does not wait for the counts to be exact.
+  const counts = el("div", {}, previewFacts(live, query, []));
+  stopReport(live, signal).then(
+    ({ shared }) => fill(counts, previewFacts(live, query, shared)),
+    () => undefined,
+  );
+  const problem = el("div", "slot");
+  const arm = () => {
+    submit.disabled = live.length > 1 && typed.value.replace(/[,\s]/g, "") !== String(live.length);
+  };
+  typed.oninput = arm;
+  arm();
+  // A later refusal does not undo what an unanswered attempt may have cut.
+  let uncertain = false;
+  return new Promise((resolve) => {
+    async function revoke() {
+      submit.disabled = typed.disabled = true;
+      let allCut = false;
+      try {
+        const given = reason.value;
+        // A block waits for every shard, which the cuts must not.
+        if (live.length > 0) await cut(live, given, signal);
+        allCut = true;
+        if (block.checked) await setBlock?.(given);
+        fill(summary, el("p", "loading", "Every root is cut. Asking how far the revoke has come…"));
+        resolve(given);
+      } catch (error) {
+        uncertain ||= isPassing(error);
+        const title = uncertain
+          ? "The revoke is not confirmed: these roots may or may not be live. It is safe to revoke again."
+          : "Nothing was revoked.";
+        fill(
+          problem,
+          failure(
+            allCut ? "The roots in the preview are cut, but the block is not confirmed. Try again." : title,
+            error,
+          ),
+        );
+        submit.disabled = typed.disabled = false;
+      }
+    }
+    const fields = [field("Reason", reason), live.length > 1 && field(`Type ${live.length} to confirm`, typed)];
+    const blockChoice =
+      labels &&
+      live.length > 0 &&
+      el("label", "chosen", block, "Also block these labels: revoke or refuse every later root that has them");
+    const cancel = el(
+      "a",
+      { className: "button", href: address("roots", filterParameters(readFilter(query))) },
+      "Cancel",
+    );
+    const warning =
+      live.length > 0
+        ? notice(
+            "caution",
+            "A revoke cannot be undone.",
+            "Every carrier of these roots stops for good, unless another live root holds it.",
+          )
+        : notice("calm", "No live root has these labels.", "A block refuses new ones, until it is lifted.");
+    fill(
+      summary,
+      card("Preview", counts, warning, problem, form("filters", revoke, blockChoice, fields, submit, cancel)),
+    );
+  });
+}
+
+/** @param {RootEpoch[]} epochs @param {string} reason @param {AbortSignal} signal */
+async function cut(epochs, reason, signal) {
+  const calls = inParts(epochs).map((roots) => call("Authority/Revoke", { roots, reason, waitMs: 0 }, signal));
+  const failures = (await Promise.allSettled(calls)).flatMap((part) =>
+    part.status === "rejected" && !hasReason(part.reason, "PENDING", "FORCED") ? [part.reason] : [],
+  );
+  if (failures.length === calls.length) throw failures.find(isPassing) ?? failures[0];
+  if (failures.length > 0) throw new ApiError("OUTCOME_UNKNOWN", `Only some are cut: ${failures[0].message}`);
+}

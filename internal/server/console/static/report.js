@@ -1,0 +1,75 @@
+// The node's report of what has stopped and what still acts, which the command line prints too.
+// A certificate says only who held a carrier at its cut. This says who holds it now.
+
+/** @import {Revocation, SharedCarrier, StopReport} from "./messages.js" */
+import { call, isPassing } from "./api.js";
+import { el } from "./dom.js";
+import { rootLink } from "./widgets.js";
+
+// The most epochs that one refresh asks about. The carriers of the others are shown as not known.
+const MAX_SHARING = 5000;
+const MAX_STOPPING = 200;
+
+/** @type {StopReport} */
+const NOTHING = { revocations: [], shared: [], findings: [], next: [] };
+
+/** The last report's shared carriers, by id. @type {Map<string, SharedCarrier>} */
+let known = new Map();
+
+/** @param {Revocation} r */
+const mayShare = (r) => r.shared + r.rebound + r.indeterminate > 0;
+
+/** @param {Revocation} r */
+const isStopping = (r) => r.state === "cut" || r.state === "fenced" || Boolean(r.suspension);
+
+/**
+ * Asks about the epochs of which there may be something to say. Without an answer, nothing is known to have stopped.
+ * @param {Revocation[]} revocations @param {AbortSignal} signal
+ */
+export async function stopReport(revocations, signal) {
+  const roots = [
+    ...revocations.filter(isStopping).slice(0, MAX_STOPPING),
+    ...revocations.filter(mayShare).slice(0, MAX_SHARING),
+  ].map(({ root, epoch }) => ({ root, epoch }));
+  let report = NOTHING;
+  try {
+    if (roots.length > 0) report = await call("Authority/GetStopReport", { roots }, signal);
+  } catch (error) {
+    if (!isPassing(error)) throw error;
+  }
+  known = new Map(report.shared.map((carrier) => [carrier.id, carrier]));
+  return report;
+}
+
+/** Returns the report's state of a suspended epoch, which says what may still land. @param {Revocation} r @param {StopReport} report */
+export const asReported = (r, { revocations }) =>
+  (r.suspension && revocations.find(({ root, epoch }) => root === r.root && epoch === r.epoch)) || r;
+
+/** Reports that every root that held the carrier is acknowledged. @param {string} id */
+export const hasStopped = (id) => known.get(id)?.holders.every(({ state }) => state === "acknowledged") ?? false;
+
+/** Names the root that a carrier was rebound to, and says what has become of it. @param {string} id @param {{reboundTo?: string, reboundToEpoch?: number}} carrier */
+export function holderAndFate(id, { reboundTo: root = "", reboundToEpoch: epoch = 0 }) {
+  const [holder, keeper] = [[rootLink({ root, epoch }), `, epoch ${epoch}, `], known.get(id)?.keeper];
+  if (!known.has(id)) return [...holder, "and may run on there"];
+  if (!keeper) return [...holder, hasStopped(id) ? "which is revoked too, so it has stopped" : "which is revoked too"];
+  const stayed = keeper.root === root && keeper.epoch === epoch && keeper.state === "live";
+  return stayed ? [...holder, "and runs on until that is revoked"] : [...holder, "and ", ...fate(keeper)];
+}
+
+/** @param {import("./messages.js").Holder} keeper */
+export function fate(keeper) {
+  const words = { live: "still acts under ", suspended: "is suspended under " }[keeper.state] ?? "may still act under ";
+  return [words, rootLink(keeper), `, epoch ${keeper.epoch}`];
+}
+
+/** @param {StopReport} report */
+export const nextSteps = ({ next }) =>
+  next.map(({ purpose, commands }) =>
+    el(
+      "p",
+      "step",
+      `${purpose}:`,
+      commands.map((line) => el("code", "command", line)),
+    ),
+  );
