@@ -79,7 +79,8 @@ func (r *revokeCommand) checkResemblance(command *cobra.Command, c *client.Clien
 		return nil
 	}
 	return fmt.Errorf("these labels stop nothing, and %s with similar ones can still act: %s has %s\n"+
-		"if you meant those, give the labels as they are spelled here, and lift the other block with `rootfence unblock`",
+		"if you meant those, give the labels as they are spelled here, "+
+		"and lift the other block with `rootfence unblock`",
 		count(len(similar), "root"), revocation.Name(similar[0]), selector.Spell(similar[0].Labels))
 }
 

@@ -81,7 +81,8 @@ func newIncidentShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.C
 				if left := int(i.Roots) - len(found.Revocations); left > 0 {
 					say(w, "and %d more, which are not counted below", left)
 				} else {
-					bundle := stopreport.CommandLine(cluster.cluster, "bundle --out incident.zip --incident-id "+i.Id, "")
+					bundle := stopreport.CommandLine(cluster.cluster,
+						"bundle --out incident.zip --incident-id "+i.Id, "")
 					report.Next = append(report.Next,
 						&apiv1.NextStep{Purpose: "To hand over the evidence", Commands: []string{bundle}})
 				}

@@ -46,7 +46,8 @@ func confirmRows[M proto.Message](
 	return true, nil
 }
 
-// doEach returns the results of those that succeed, in order. One that fails stops no other, and is named among several.
+// doEach returns the results of those that succeed, in order.
+// One that fails stops no other, and is named among several.
 func doEach[Item, Result any](items []Item, name func(Item) string, do func(Item) (Result, error)) ([]Result, error) {
 	results, failures := make([]Result, len(items)), make([]error, len(items))
 	var calls errgroup.Group

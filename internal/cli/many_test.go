@@ -113,7 +113,9 @@ func amendingRows(s *shift) {
 func aCarrierInPlaceOfARoot(s *shift) {
 	s.roots("team/run")
 	s.write("list", "team/run/1/1\n")
-	for _, args := range [][]string{{"revoke", "team/run/1/1"}, {"suspend", "team/run/1/1"}, {"revoke", "--from", "list"}} {
+	for _, args := range [][]string{
+		{"revoke", "team/run/1/1"}, {"suspend", "team/run/1/1"}, {"revoke", "--from", "list"},
+	} {
 		s.run(append(args, "--reason", "x")...).ends(1, `id of a carrier.*epoch 1 of the root "team/run"`)
 	}
 	s.run("revoke", "team/run/1", "--reason", "x").ends(1, `for an epoch of "team/run", give that id with --epoch 1`)
@@ -126,7 +128,9 @@ func theStatesThatAListPrints(s *shift) {
 	s.roots("state-running")
 	s.run("root", "create", "state-mortal", "--service", "crm", "--ttl", "1h").ends(0)
 	s.run("suspend", "state-paused", "--reason", "x", "--wait", "1ms").ends(3)
-	for states, want := range map[string]int{"suspended": 1, "expiring": 1, "suspended, expiring": 2, "live": 3, "unconfirmed": 0} {
+	for states, want := range map[string]int{
+		"suspended": 1, "expiring": 1, "suspended, expiring": 2, "live": 3, "unconfirmed": 0,
+	} {
 		listed := s.run("root", "list", "--contains", "state-", "--state", states).ends(0)
 		if strings.Count(listed, "\n") != want {
 			s.Fatalf("%s lists:\n%s", states, listed)

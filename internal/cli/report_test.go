@@ -15,7 +15,8 @@ import (
 func TestNoStopIsReportedThatDidNotHappen(t *testing.T) {
 	t.Parallel()
 	// No test sends the proxy a request.
-	spec := local.Spec{Colocate: true, Shards: 2, Services: []local.Service{local.Protected("orders", "http://127.0.0.1:1")}}
+	proxy := local.Protected("orders", "http://127.0.0.1:1")
+	spec := local.Spec{Colocate: true, Shards: 2, Services: []local.Service{proxy}}
 	onShift(t, spec, labelsAsTheyArePrinted, anAddressInAnotherCase, aBlockThatNearlyMatches, listsInFlags,
 		aSuspensionWithSharedCarriers, aSuspensionAtAnObservedService, aSuspensionThatHasNotTakenHold)
 }
@@ -128,29 +129,46 @@ func aSuspensionThatHasNotTakenHold(s *shift) {
 	s.run("revocation", "busy").ends(3, "1 of 1 suspended")
 }
 
-func TestAStoreThatIsDownHoldsUpNoSuspension(t *testing.T) {
+func TestReportsOnArchivedRoots(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir() + "/archive"
-	onShift(t, local.Spec{Colocate: true, Shards: 1, Archive: store, ArchiveAfter: time.Second}, func(s *shift) {
-		s.roots("archived")
-		token := localtest.Carrier(s, s.api, "live", "payments")
-		s.run("revoke", "archived", "--reason", "done", "--yes").ends(0)
-		localtest.Eventually(s, func() error {
-			request := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "archived"}, {Root: "live"}}, DryRun: true}
-			states, err := s.api.Revoke(s.Context(), request)
-			if err == nil && !states.Revocations[0].Brief {
-				return errors.New("it is not archived yet")
-			}
-			return err
-		})
-		// A node may make the directory again in between.
-		localtest.Eventually(s, func() error {
-			return errors.Join(os.RemoveAll(store), os.WriteFile(store, nil, 0o600))
-		})
-		s.run("suspend", "archived", "live", "--reason", "x").ends(0, "live/1 is suspended", "archived/1 was revoked")
-		s.commits(token, "a", reason.Suspended)
-		s.run("revocation", "archived", "live").ends(3, "1 of 2 suspended, 1 revoked")
-		s.run("resume", "archived", "live").ends(0, "live/1 is live")
-		s.commits(token, "a", "")
+	onShift(t, local.Spec{Colocate: true, Shards: 1, Archive: store, ArchiveAfter: time.Second},
+		anArchivedRootsSurvivor, func(s *shift) { aStoreThatIsDown(s, store) })
+}
+
+// awaitArchived needs a root that stays live, since an answer about archived roots alone is not brief.
+func (s *shift) awaitArchived(root, live string) {
+	s.Helper()
+	localtest.Eventually(s, func() error {
+		request := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: root}, {Root: live}}, DryRun: true}
+		states, err := s.api.Revoke(s.Context(), request)
+		if err == nil && !states.Revocations[0].Brief {
+			return errors.New("it is not archived yet")
+		}
+		return err
 	})
+}
+
+func anArchivedRootsSurvivor(s *shift) {
+	s.roots("lender", "borrower")
+	s.rebind("borrower", "lender/1/1")
+	s.run("revoke", "borrower", "--reason", "done", "--yes").ends(0)
+	s.awaitArchived("borrower", "lender")
+	s.run("revocation", "borrower").ends(0, "rebound to lender/1, so this revoke does not stop it")
+	s.run("revoke", "lender", "--reason", "done", "--yes").ends(0)
+	s.run("revocation", "borrower").ends(0, "rebound to lender/1, which is revoked too")
+}
+
+func aStoreThatIsDown(s *shift, store string) {
+	s.roots("archived")
+	token := localtest.Carrier(s, s.api, "live", "payments")
+	s.run("revoke", "archived", "--reason", "done", "--yes").ends(0)
+	s.awaitArchived("archived", "live")
+	// A node may make the directory again in between.
+	localtest.Eventually(s, func() error { return errors.Join(os.RemoveAll(store), os.WriteFile(store, nil, 0o600)) })
+	s.run("suspend", "archived", "live", "--reason", "x").ends(0, "live/1 is suspended", "archived/1 was revoked")
+	s.commits(token, "a", reason.Suspended)
+	s.run("revocation", "archived", "live").ends(3, "1 of 2 suspended, 1 revoked")
+	s.run("resume", "archived", "live").ends(0, "live/1 is live")
+	s.commits(token, "a", "")
 }

@@ -228,7 +228,8 @@ func hostileIDs(s *shift) {
 		"../../escape", "=cmd|' /C calc'!A0", "a;@SUM(1)", "\u202egnp.exe", `say "hi", twice`, "Case", "case",
 	}
 	for _, id := range ids {
-		s.run("root", "create", id, "--service", "payments", "--label", "scene=hostile", "--label", "-x="+strconv.Quote(id)).ends(0)
+		s.run("root", "create", id, "--service", "payments", "--label", "scene=hostile",
+			"--label", "-x="+strconv.Quote(id)).ends(0)
 	}
 	sheet := s.run("root", "list", "--label", "scene=hostile", "--csv").ends(0)
 	if regexp.MustCompile(`(?m)(^|[,;])"?[=+\-@]|\x{202e}`).MatchString(sheet) {

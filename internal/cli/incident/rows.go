@@ -71,7 +71,8 @@ func (r *Rows) readTable(content []byte, epochs *List) error {
 	for _, heading := range []string{"carrier", "service", "key", "root", "outcome"} {
 		list, err := ParseList(r.source, content, heading)
 		if err != nil && heading != "root" && heading != "outcome" {
-			return fmt.Errorf(`%s names single effects, so it needs the columns "service", "carrier" and "key"`, r.source)
+			return fmt.Errorf(`%s names single effects, so it needs the columns "service", "carrier" and "key"`,
+				r.source)
 		} else if err != nil {
 			continue
 		}
@@ -147,7 +148,8 @@ func (r *Rows) check(found map[int][]*apiv1.Receipt, outcome string) error {
 	for _, row := range r.rows {
 		switch effects, said := found[row.line], columnName(row.Outcome); {
 		case len(effects) == 0:
-			list.complain(row.line, "%.160q has no effect with the key %.160q at %.80q", row.Carrier, row.Key, row.Service)
+			list.complain(row.line, "%.160q has no effect with the key %.160q at %.80q",
+				row.Carrier, row.Key, row.Service)
 		case len(effects) > 1:
 			list.complain(row.line, "it may mean the key %q or %q; amend that effect by itself",
 				effects[0].Key, effects[1].Key)

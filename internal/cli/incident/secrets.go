@@ -49,7 +49,8 @@ func (l *List) CheckLeaked(report stopreport.Report) error {
 	for _, e := range l.entries {
 		leaked, err := token.Parse(secrets.FindString(e.text))
 		if birth := births[leaked.Carrier.Birth]; err == nil && !e.remark && birth != nil {
-			failures = append(failures, checkStopped(leaked.Carrier, birth, shared[leaked.Carrier.String()], report.Whole))
+			failures = append(failures,
+				checkStopped(leaked.Carrier, birth, shared[leaked.Carrier.String()], report.Whole))
 		}
 	}
 	return errors.Join(failures...)
