@@ -40,7 +40,6 @@ type job struct {
 	rounds int
 	holder string
 	permit string
-	owner  *apiv1.Declarations
 
 	result  Result
 	actErr  error
@@ -73,8 +72,8 @@ func (g *Guard) newJob(ctx context.Context, effect *Effect, upstream Upstream) (
 		Carrier: parsed.Carrier, Key: e.Key, Operation: e.Operation, PayloadDigest: e.digest(&j.digest),
 		KeyScope: scopeFor(parsed, &e), VoidScope: e.VoidScope, running: j,
 	}}
-	if parsed.Caveats != "" {
-		j.call = e.Call // Nodes before the fourth version may refuse the field.
+	if e.Call != e.Operation {
+		j.call = e.Call // Otherwise it is sent once.
 	}
 	j.holder = g.lock.newHolder(j.act.KeyScope)
 	j.step.Store(admitting)
@@ -109,7 +108,8 @@ func (j *job) admitted(answer *apiv1.SinkAnswer, err error, b *burst) {
 		return
 	}
 	identifyCaller(j.ctx, j.act.Carrier)
-	j.permit, j.act.ID, j.owner = answer.Permit, answer.AttemptId, answer.Declarations
+	j.permit, j.act.ID = answer.Permit, answer.AttemptId
+	j.act.Declarations = declared.At(answer.Declarations, j.act.VoidScope)
 	switch {
 	case answer.Receipt != nil:
 		j.unused(answer.Receipt, b)
@@ -157,7 +157,7 @@ func (j *job) begin(b *burst) {
 // acted takes what the upstream returned.
 func (j *job) acted(result Result, actErr error) {
 	g := j.guard
-	j.verdict, j.actErr = Classify(observe(result, actErr, j.read), declared.At(j.owner, j.act.VoidScope)), actErr
+	j.verdict, j.actErr = Classify(observe(result, actErr, j.read), j.act.Declarations), actErr
 	if j.verdict.Holds && !j.voidable && g.hasResolver.Load() {
 		g.warnUnvoidable.Do(func() { g.log.Warn(unvoidableWarning, "attempt", j.act.ID) })
 	}

@@ -14,6 +14,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [A root belongs to its issuer](roots-and-issuers.md)
 - [Permits and the guard](permits-and-the-guard.md)
 - [Outside results and declarations](outside-results.md)
+- [A permit belongs to its upstream and its tenant](a-permits-upstream.md)
+- [Calls with no effects, and one language of patterns](calls-with-no-effects.md)
 - [Tokens carry one MAC for each service](tokens.md)
 - [The certificate's format](certificate-format.md)
 - [The certificate's second format](second-format.md)
@@ -25,6 +27,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 - [Replication is actors behind one small interface](actors.md)
 - [Every start is suspect](restart-rule.md)
+- [A clean stop leaves a farewell with its peers](farewell.md)
 - [After a restart of a whole group, only cuts go on until the store answers](rollback-without-the-store.md)
 - [One log for all of a node's groups](shared-log.md)
 - [The store is Pebble with no log of its own](store.md)
@@ -91,6 +94,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Lists, running again, and the speed of evidence](incident-commands.md)
 - [Reading a list of roots without guessing](lists-without-guesses.md)
 - [Showing what a revoke has not stopped](survivors.md)
+- [One report for every stop, and one parser for labels](one-report-and-one-parser.md)
 - [Suspending, expiring and blocking](suspending-expiring-and-blocking.md)
 - [Nothing stands between `rootfence revoke` and the cut](cut-first.md)
 - [Seeing a root at work, and finding a revoke again](activity-and-incidents.md)

@@ -3,6 +3,7 @@ package httpguard
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	keylessScope = "no key"
 	// jobScope marks a permit that was admitted with no resolver, so the upstream may have no record of its attempt.
 	jobScope = "job only"
+	// upstreamField has the upstream's fingerprint, beside the tenant's headers, whose names are never in lower case.
+	upstreamField = "at"
 )
 
 var errUpstreamForgotten = errors.New("the request went to an upstream that the service no longer remembers, " +
@@ -33,22 +36,22 @@ var errUpstreamForgotten = errors.New("the request went to an upstream that the 
 // bind says in the call's effect how its permit may be decided, whatever is set later.
 func (r *rules) bind(c *call) {
 	e := &c.effect
-	e.Voidable, e.VoidScope = r.canDecide(), r.place
+	e.Voidable, e.VoidScope = r.canDecide(), r.scopeEnd
 	switch {
 	case r.resolver == nil && r.jobs != nil:
-		e.VoidScope = jobScope + r.place
+		e.VoidScope = jobScope + r.scopeEnd
 	case c.keyless:
-		e.VoidScope = keylessScope + r.place
+		e.VoidScope = keylessScope + r.scopeEnd
 	}
 	if !e.Voidable {
 		return
 	}
-	if tenant := r.headers.ofTenant(c.header); tenant != nil {
-		// Asking without these headers would get another tenant's answer, so then nobody asks.
-		scope := externalref.WithPrivate(e.VoidScope, url.Values(tenant).Encode())
-		if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
-			e.VoidScope = scope
-		}
+	private := url.Values{upstreamField: {r.fingerprint}}
+	maps.Copy(private, r.headers.ofTenant(c.header))
+	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
+	scope := externalref.WithPrivate(e.VoidScope, private.Encode())
+	if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
+		e.VoidScope = scope
 	}
 }
 
@@ -62,7 +65,7 @@ func (l *liveRules) IsResting() bool {
 
 // Resolve implements guard.Resolver.
 func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
-	scope, place := declared.CutPlace(attempt.VoidScope)
+	scope, place, _ := declared.CutPlace(attempt.VoidScope)
 	r, err := l.at(place)
 	if err != nil {
 		return guard.Resolution{}, err
@@ -71,6 +74,10 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	if err != nil {
 		return guard.Resolution{}, err
 	}
+	if tenant.Has(upstreamField) && tenant.Get(upstreamField) != r.fingerprint {
+		return guard.Resolution{}, errUpstreamForgotten // The nodes' configuration has been edited since.
+	}
+	tenant.Del(upstreamField)
 	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
 		outcome, err := r.followJob(ctx, started, http.Header(tenant))
 		return guard.Resolution{Outcome: outcome}, err

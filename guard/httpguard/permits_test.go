@@ -14,22 +14,15 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 )
 
-// declare adds to the service's declarations, and returns once every node has them.
 func (r *rig) declare(t testing.TB, declarations *apiv1.Declarations) {
-	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
-	localtest.Eventually(t, func() error {
-		request := &apiv1.DeclareRequest{Service: service, Declarations: declarations, Add: true}
-		change, err := cluster.Declare(t.Context(), request)
-		if len(change.GetUnconfirmed()) > 0 {
-			return fmt.Errorf("%v have not confirmed", change.Unconfirmed)
-		}
-		return err
-	})
+	guardtest.Declare(t, r.Cluster, service, declarations)
 }
 
 // slowShop answers every order with 504, and works on it until it is told to finish.
@@ -83,6 +76,24 @@ func TestAPermitBelongsToItsUpstreamAndTenant(t *testing.T) {
 	r.set(t, &apiv1.ProxySettings{AllowHeaders: tenants})
 	if a := start(r.root(t).Token); a.outcome() != "open" {
 		t.Errorf("got %v", a)
+	}
+}
+
+func TestAnEditedConfigurationDecidesNoOlderPermit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, new(slowShop), true)
+	root := r.root(t)
+	request{line: "POST /", token: root.Token, headers: []string{"X-Tenant: acme"}}.send(t, r.embed(t, httpguard.Config{
+		Resolver: r.upstream.URL + "/resolve", AllowHeaders: []string{"X-Tenant"},
+	}), "")
+	open := must.Get(localtest.Connect(t, r.File).Guard(service).OpenAttempts(t.Context(), root.Name))
+	for base, isAsked := range map[string]bool{"/v1/": true, "/v2": false} {
+		proxy := must.Get(httpguard.New(httpguard.Config{
+			Upstream: r.upstream.URL + base, Resolver: r.upstream.URL + "/resolve",
+		}))
+		if found, err := proxy.Resolver.Resolve(t.Context(), open[0]); (err == nil) != isAsked {
+			t.Errorf("%s got %v, %v", base, found, err)
+		}
 	}
 }
 
@@ -193,7 +204,8 @@ func TestS3sAnswers(t *testing.T) {
 			t.Errorf("%s got %v, want %s", line, a, want)
 		}
 	}
-	request{line: "GET /?leak&header=Content-Encoding:gzip", token: token}.send(t, r.proxies[0], reason.AnswerUnavailable)
+	leak := request{line: "GET /?leak&header=Content-Encoding:gzip", token: token}
+	leak.send(t, r.proxies[0], reason.AnswerUnavailable)
 }
 
 func TestObserveModeSendsARequestOnce(t *testing.T) {

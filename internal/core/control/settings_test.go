@@ -72,7 +72,8 @@ func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
 		change(&pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
 	}
 	declare := func(add bool, statuses ...int32) {
-		request := &apiv1.DeclareRequest{Service: "crm", Add: add, Declarations: &apiv1.Declarations{FinalStatuses: statuses}}
+		request := &apiv1.DeclareRequest{Service: "crm", Add: add}
+		request.Declarations = &apiv1.Declarations{FinalStatuses: statuses}
 		change(&pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: request}})
 	}
 	check := func(resolver string, byUpstream map[string]string) {
@@ -88,6 +89,10 @@ func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
 		}
 	}
 	declare(true, 500)
+	old := (&draft{ControlState: state}).service("crm").Declarations
+	if declared.At(old, declared.Moved+declared.Place(first)) != nil {
+		t.Error("a node whose map is behind applies the old upstream's declarations to the new one")
+	}
 	set(&apiv1.ProxySettings{Upstream: first, Resolver: "https://first.example/resolve?code=sesame"})
 	declare(true, 503)
 	set(&apiv1.ProxySettings{Upstream: second})
