@@ -33,8 +33,11 @@ func scopeOf(services, ofRoot []string) (s scope, lacking string) {
 	return s, ""
 }
 
-// names appends the scope's services, sorted.
+// names appends the scope's services, sorted. The result may be the root's own list.
 func (s scope) names(to, ofRoot []string) []string {
+	if to == nil && bits.OnesCount64(uint64(s)) == len(ofRoot) {
+		return slices.Clip(ofRoot)
+	}
 	for ; s != 0; s &= s - 1 {
 		to = append(to, ofRoot[bits.TrailingZeros64(uint64(s))])
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -19,9 +20,10 @@ const (
 	// maxAdopting bounds the carriers that one shard is asked to adopt at a time. Others wait up to maxAdoptionWait.
 	maxAdopting     = 512
 	maxAdoptionWait = time.Second
-	// A step starts rebinds of about carriersPerStep to each shard. While cuts pile up, it then pauses.
-	carriersPerStep = 64
-	yieldingPause   = 50 * time.Millisecond
+	// A step starts rebinds of about carriersPerStep to each shard. While cuts pile up, it then pauses. A refusal
+	// costs far less, and most rebinds that wait behind a mass revoke get one.
+	carriersPerStep, refusalsPerStep = 64, 1024
+	yieldingPause                    = 50 * time.Millisecond
 
 	// In a storm of revokes, each step of a rebind waits for an entry or a fence that is made anyway. An adoption
 	// waits little, since a cut may overtake it. The later steps stay ahead of every cut that comes after them.
@@ -152,7 +154,7 @@ func (r *rebinder) queueAdoption(b *rebind) {
 func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now replica.Instant) {
 	var sent []*rebind
 	request, carriers := &pb.Adopts{}, 0
-	for seen := 0; len(n.rebinds) > 0 && seen < carriersPerStep; {
+	for seen := 0; len(n.rebinds) > 0 && carriers < carriersPerStep && seen < refusalsPerStep; {
 		b := n.rebinds[0]
 		n.rebinds[0], n.rebinds = nil, n.rebinds[1:]
 		seen += max(len(b.Carriers), 1)
@@ -193,32 +195,33 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 func (r *rebinder) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
 	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
 	for i, key := range b.Carriers {
-		adoption, err := r.adoption(ident.CarrierFromKey(key), b.Rebind)
-		switch {
-		case err != nil:
-			b.errs[i] = err
-		case now-b.queuedAt > maxAdoptionWait:
+		carrier := ident.CarrierFromKey(codec.View(key))
+		b.errs[i] = r.checkRebind(carrier, b.Rebind)
+		if b.errs[i] == nil && now-b.queuedAt > maxAdoptionWait {
 			b.errs[i] = errTooManyRebinds
-		default:
-			adopt.Carriers = append(adopt.Carriers, adoption)
+		}
+		if b.errs[i] == nil {
+			adopt.Carriers = append(adopt.Carriers, r.adoption(carrier))
 		}
 	}
 	return adopt
 }
 
-// adoption describes a carrier to the root that is to adopt it. It refuses one
-// that step 2 is sure to refuse, which would only clutter that root's manifest.
-func (r *rebinder) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adoption, error) {
+// checkRebind refuses what step 2 is sure to refuse, which would only clutter the new root's manifest.
+func (r *rebinder) checkRebind(carrier ident.Carrier, request *pb.Rebind) error {
 	if !r.knows(carrier) {
-		return nil, reason.NotFound.Errorf("there is no carrier %s; send an id that Spawn returned", carrier)
+		return reason.NotFound.Errorf("there is no carrier %s; send an id that Spawn returned", carrier)
 	}
 	birth := r.peek(carrier.Birth)
 	if err := r.mayUse(request, carrier.Birth, birth); err != nil {
-		return nil, err
+		return err
 	}
-	if err := mayHold(carrier, birth, ident.Root(request.To)); err != nil {
-		return nil, err
-	}
+	return mayHold(carrier, birth, viewRoot(request.To))
+}
+
+// adoption describes a carrier to the root that is to adopt it.
+func (r *rebinder) adoption(carrier ident.Carrier) *pb.Adoption {
+	birth := r.peek(carrier.Birth)
 	e := r.manifests.get(carrier.Birth, birth).at(carrier.Ordinal)
 	spec := e.spec(birth.Services)
 	return &pb.Adoption{
@@ -226,7 +229,7 @@ func (r *rebinder) adoption(carrier ident.Carrier, request *pb.Rebind) (*pb.Adop
 		Parent:  e.parent(carrier.Birth).Key(),
 		Spec:    spec,
 		Layouts: ident.Layouts(birth.Layouts).Only(spec.Services),
-	}, nil
+	}
 }
 
 func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {

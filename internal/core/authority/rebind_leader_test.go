@@ -89,3 +89,19 @@ func TestRebindsGiveWayToManyCutsAndStillEnd(t *testing.T) {
 		w.Must(reason.FromProto(results.Errors[0]))
 	}
 }
+
+func TestRebindsThatAMassRevokeOvertookAreRefusedSoon(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	cut := &pb.Cut{Actor: "operator", Roots: [][]byte{[]byte(r)}}
+	for i := range 500 {
+		cut.Roots = append(cut.Roots, []byte(w.Root(fmt.Sprint("r", i, "-"), 0, "pay")))
+	}
+	w.Ask(w.Shard(r), cut)
+	request := &pb.Rebind{Carriers: [][]byte{c.Key()}, To: []byte(q), Actor: "issuer"}
+	rebinds := w.Send(w.Shard(r), &pb.Rebinds{Rebinds: slices.Repeat([]*pb.Rebind{request}, 3000)})
+	w.Run(200 * time.Millisecond)
+	w.Check(rebinds.Done, "they still wait")
+	for _, results := range rebinds.Reply.(*pb.CarrierResultsList).Results {
+		w.Want(reason.FromProto(results.Errors[0]), reason.Revoked)
+	}
+}

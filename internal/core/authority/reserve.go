@@ -97,6 +97,9 @@ func adoptedBytes(root ident.Root, adopted []*pb.Adoption, i int) int {
 // insertAdoption adds a carrier to a root's record, and what that needs to the reserve.
 func (m *machine) insertAdoption(root ident.Root, record *pb.RootRecord, a *pb.Adoption) {
 	f, reached := m.manifests.get(root, record), m.adoptedReach(root, record)
+	if slices.Equal(a.Spec.Services, record.Services) {
+		a.Spec.Services = record.Services // A list of its own would be most of the adoption's memory.
+	}
 	at, _ := findAdoption(record, a.Carrier)
 	before := adoptedBytes(root, record.Adopted, at)
 	record.Adopted = slices.Insert(record.Adopted, at, a)
