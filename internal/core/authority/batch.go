@@ -61,6 +61,7 @@ type batcher struct {
 func newBatcher(leader replica.Leader, begin func(ident.Root)) *batcher {
 	r := &batcher{proposer: leader, begin: begin, evidenceWindow: window{limit: maxEvidenceBytes}}
 	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
+	r.scheduler.InRounds(leader.Round)
 	return r
 }
 

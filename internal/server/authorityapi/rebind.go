@@ -97,7 +97,7 @@ func (a *Server) rebindAll(ctx context.Context, actor string, rebinds ...*rebind
 			last := request.Rebinds[len(request.Rebinds)-1]
 			last.Carriers = append(last.Carriers, item.carriers[item.place].Key())
 		}
-		call := &relay.Call{To: c.shard, Writes: true, Holds: grantWait}
+		call := &relay.Call{To: c.shard, Writes: true, Gathered: true, Holds: grantWait}
 		list, err := relay.Ask(ctx, a.config.Caller, request, call)
 		var refusals []*apiv1.Error
 		for _, results := range list.GetResults() {

@@ -165,7 +165,7 @@ func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn, entered fun
 		return
 	}
 	request.OnlyPrompt = m.ClusterVersion() >= topology.FourthVersion
-	call := &relay.Call{To: m.Group(shard), Writes: true}
+	call := &relay.Call{To: m.Group(shard), Writes: true, Gathered: true}
 	replies, err := a.askToSpawn(request, call)
 	if slices.ContainsFunc(replies, (*pb.SpawnReply).GetPassedOver) {
 		sent, replies = a.sendPassedOver(sent, request, replies, *call, entered)

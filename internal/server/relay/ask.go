@@ -28,6 +28,8 @@ type Call struct {
 	// Writes says that an attempt without an answer may have changed something.
 	Writes             bool
 	Urgent, Background bool
+	// Gathered is as in replica.CallOptions.
+	Gathered bool
 	// Holds is how long the leader may rightly keep the request before it answers.
 	Holds time.Duration
 	// uncertain is set once an attempt may have changed something.
@@ -54,7 +56,9 @@ func Ask[R proto.Message](
 	var reply R
 	err := Retry(ctx, call, func(timeout time.Duration) error {
 		answers := make(chan answer, 1)
-		options := replica.CallOptions{Timeout: timeout, Urgent: call.Urgent, Background: call.Background}
+		options := replica.CallOptions{
+			Timeout: timeout, Urgent: call.Urgent, Background: call.Background, Gathered: call.Gathered,
+		}
 		replica.Call(caller, call.To.ID, request, options, func(reply R, err error) { answers <- answer{reply, err} })
 		select {
 		case a := <-answers:
