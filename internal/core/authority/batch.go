@@ -35,9 +35,11 @@ const (
 	cutDebt, maxCutDebt = 2 * time.Millisecond, time.Second
 	// maxEvidenceBytes bounds the evidence that a cut can find ahead of it, but for the last command's.
 	maxEvidenceBytes = 512 << 10
-	// An entry takes births of up to birthsPerEntry in cost. The API's nodes bound what they have under way, except
-	// while the shard is silent, so only then can maxWaitingBirths be reached.
-	birthsPerEntry, maxWaitingBirths = 1 << 20, 16 << 20
+	// Each step of a revoke waits for the births that are being applied. So an entry takes few, and they leave
+	// one of the scheduler's places in flight free.
+	birthsPerEntry, maxBirthEntries = 256 << 10, 2
+	// The API's nodes bound what they have under way, so maxWaitingBirths is reached only while the shard is silent.
+	maxWaitingBirths = 16 << 20
 )
 
 // batcher puts the commands of all jobs into shared entries.
@@ -47,6 +49,8 @@ type batcher struct {
 	evidenceWindow window
 	births         []waitingBirth
 	birthsCost     int
+	// birthEntries counts those in flight that have births.
+	birthEntries int
 	// birthsAsked says that the scheduler has been asked for an entry for them.
 	birthsAsked bool
 	// begin is told of each root that an entry has cut.
@@ -93,7 +97,7 @@ func (r *batcher) submitBirth(b waitingBirth) {
 }
 
 func (r *batcher) askForBirths() {
-	if len(r.births) > 0 && !r.birthsAsked {
+	if len(r.births) > 0 && !r.birthsAsked && r.birthEntries < maxBirthEntries {
 		r.birthsAsked = true
 		r.scheduler.AddRequired(schedule.Cost(1, 0), 0, command{})
 	}
@@ -101,12 +105,17 @@ func (r *batcher) askForBirths() {
 
 // takeBirths removes those of one entry.
 func (r *batcher) takeBirths() (taken []waitingBirth) {
+	if len(r.births) == 0 || r.birthEntries == maxBirthEntries {
+		return nil
+	}
+	r.birthEntries++
 	n, cost := 0, 0
 	for ; n < len(r.births) && cost < birthsPerEntry; n++ {
 		cost += r.births[n].cost
 	}
 	taken, r.birthsCost = slices.Clone(r.births[:n]), r.birthsCost-cost
-	r.births = slices.Delete(r.births, 0, n)
+	clear(r.births[:n])
+	r.births = r.births[n:]
 	return taken
 }
 
@@ -153,6 +162,10 @@ func (r *batcher) proposeBatch(commands []command, done func()) {
 	}
 	replica.Propose(r.proposer, store.AppendEncoded([]byte{entryFormat}, entry), func(results []result) {
 		done()
+		if len(births) > 0 {
+			r.birthEntries--
+			r.askForBirths()
+		}
 		// Cuts come first: no other callback may meet a root that is cut and has no revoke.
 		for i := range results {
 			for _, root := range results[i].cut {
