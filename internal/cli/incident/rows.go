@@ -154,7 +154,8 @@ func (r *Rows) check(found map[int][]*apiv1.Receipt, outcome string) error {
 			list.complain(row.line, "it may mean the key %q or %q; amend that effect by itself",
 				effects[0].Key, effects[1].Key)
 		case effects[0].Outcome == ident.Unknown.String() && !slices.Contains([]string{"", "unknown", outcome}, said):
-			list.complain(row.line, "it says %.40q, and --outcome says %s; make one list for each outcome", said, outcome)
+			list.complain(row.line, "it says %.40q, and --outcome says %s; make one list for each outcome",
+				said, outcome)
 		}
 	}
 	return list.refusal(nil)
