@@ -58,6 +58,8 @@ On a fake clock, 300 permits of a revoked root end within 100 ms, behind 4,000 s
 **Base64 in lines.** A pattern with an optional break between any two characters would be compiled for six spellings of nine tokens, at each renewal.
 Instead, a text that has one of two halves of a secret's anchor is searched again with its breaks removed. A stream holds back a line break only after
 twelve characters of base64, or the end of each event would wait for the next. The first allowance for breaks, 24 bytes in every 12, widened every range request too much.
+The first search for breaks was one regular expression, and ran at 8 MB/s on any text with half an anchor. The hostile table found that under load, as a stalling agent
+that delayed its revoke by 2 s. Skipping to candidates gives 440 MB/s (`BenchmarkMask`, on a busy machine). Other texts cost 1.5 to 4 times what they did without this search.
 
 **Other nodes' OAuth tokens.** Nodes could tell each other their tokens, but a node that is cut off or has restarted misses some, and an embedded proxy has no peers.
 So they are masked by form: after `Bearer`, or with this node's token's prefix and length. A bare token with no prefix is not found.

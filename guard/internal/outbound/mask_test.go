@@ -181,6 +181,7 @@ func BenchmarkMask(b *testing.B) {
 	text := bytes.Repeat([]byte(`{"id": "cus_9s6XKzkNRiz8i3", "note": "only the owner knows"}, `), 512)
 	for name, line := range map[string]string{
 		"key": "X-Key: sk_live_4eC39HqLyjWDarjtT1zdp7dc", "words": "X-Key: only-the-proxy-knows",
+		"half a key": "X-Key: 9s6XKzLyjWDarjtT1zdp7dc",
 	} {
 		credential := credentialOf(b, line)
 		b.Run(name, func(b *testing.B) {

@@ -13,13 +13,15 @@ const (
 	minLine = 12
 	// maxBreak bounds the bytes of the breaks within usualLine characters.
 	usualLine, maxBreak = 60, 20
+	// longestBreak bounds one with its indentation.
+	longestBreak = 128
 	// base64Marks are what its two alphabets have besides letters and digits.
 	base64Marks = "+/-_"
 )
 
 // lineBreak may be escaped, and has the next line's indentation.
 var lineBreak = regexp.MustCompile(
-	`(?:(?:[\r\n]|\\+[rn]|\\+u000[aAdD]|%0[aAdD]|&#1[03];|&#x0?[aAdD];)(?:[ \t]|\\+t)*)+`)
+	`^(?:(?:[\r\n]|\\+[rn]|\\+u000[aAdD]|%0[aAdD]|&#1[03];|&#x0?[aAdD];)(?:[ \t]|\\+t)*)+`)
 
 // joinedLines is a text without its line breaks. The zero value has not been made yet.
 type joinedLines struct {
@@ -34,9 +36,22 @@ func (j *joinedLines) of(text []byte) bool {
 	if !j.made {
 		j.made = true
 		from := 0
-		for _, span := range lineBreak.FindAllIndex(text, -1) {
-			j.text, from = append(j.text, text[from:span[0]]...), span[1]
-			j.breaks, j.removed = append(j.breaks, len(j.text)), append(j.removed, from-len(j.text))
+		// Searching with the expression itself would be many times slower.
+		for at := 0; ; {
+			skipped := bytes.IndexAny(text[at:], "\r\n\\%&")
+			if skipped < 0 {
+				break
+			}
+			at += skipped
+			length := len(lineBreak.Find(text[at:min(at+longestBreak, len(text))]))
+			if length > 0 {
+				j.text, from = append(j.text, text[from:at]...), at+length
+				j.breaks, j.removed = append(j.breaks, len(j.text)), append(j.removed, from-len(j.text))
+			}
+			at += max(length, 1)
+		}
+		if j.breaks == nil {
+			return false
 		}
 		j.text = append(j.text, text[from:]...)
 	}
