@@ -153,6 +153,20 @@ func TestInDoubtASignalStopsMore(t *testing.T) {
 	p.wantLive("")
 }
 
+func TestASignalsReportNamesWhatStillActs(t *testing.T) {
+	p := newProvider(t)
+	carrier := p.root("run", "owner", "alice@example.com")
+	p.root("other")
+	request := &apiv1.RebindRequest{Carriers: []string{carrier.Id}, ToRoot: "other", ToEpoch: 1}
+	_, err := p.Client.Rebind(p.Ctx, request)
+	p.Must(err)
+	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
+	got := p.audited("signal-revoked")
+	if t.Log(got); len(got) != 1 || !regexp.MustCompile(`alice@example.com.* of 1 .*other/1`).MatchString(got[0]) {
+		t.Errorf("the audit log has %q", got)
+	}
+}
+
 func TestASignalThatIsNotActedOnIsShown(t *testing.T) {
 	p := newProvider(t)
 	p.root("run", "session", "s1")

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/time/rate"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -181,6 +182,24 @@ func TestEveryCertificateIsAnnouncedAcrossFailovers(t *testing.T) {
 	}
 	if len(bodies) != len(roots) {
 		t.Errorf("%d certificates have %d ids", len(roots), len(bodies))
+	}
+}
+
+func TestAReceiverThatLimitsItsRateIsNotFlooded(t *testing.T) {
+	limit := rate.NewLimiter(30, 30)
+	r := newReceiver(t, func(event) int { return map[bool]int{true: 200, false: 429}[limit.Allow()] })
+	f := fleet.Start(t, local.Spec{Colocate: true, Shards: 4, Services: fleet.StandIns("tickets"), Webhook: r.URL})
+	roots := make([]string, 150)
+	for i := range roots {
+		roots[i] = fmt.Sprint("run-", i)
+		f.Root(roots[i], 1, "tickets")
+	}
+	f.Acknowledge(roots...)
+	for _, root := range roots {
+		r.await(f, "certificate.final", root)
+	}
+	if t.Logf("%d requests for %d events", len(r.tried()), len(roots)); len(r.tried()) > 3*len(roots) {
+		t.Error("that is too many")
 	}
 }
 

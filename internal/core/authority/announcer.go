@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -24,6 +25,8 @@ const (
 type announcer struct {
 	reporter
 	ticking bool
+	// pendingSince has when this leader first saw each pending revoke. The cut's own time is of a clock that may step.
+	pendingSince map[ident.Root]replica.Instant
 }
 
 func (r *announcer) propose(command *pb.OutboxCommand, items int, then func()) {
@@ -74,8 +77,22 @@ func (r *announcer) takeSent(request *pb.EventsSent, reply replica.Answer[*pb.Em
 func (r *announcer) keepTicking() {
 	if !r.ticking && len(r.outbox.Subscriptions) > 0 {
 		r.ticking = true
+		r.notePending()
 		r.after(stuckCheck, r.tick)
 	}
+}
+
+func (r *announcer) notePending() {
+	pending := r.pending.all()
+	since := make(map[ident.Root]replica.Instant, len(pending))
+	for _, root := range pending {
+		at, seen := r.pendingSince[root]
+		if !seen {
+			at = r.leader.Now()
+		}
+		since[root] = at
+	}
+	r.pendingSince = since
 }
 
 func (r *announcer) tick() {
@@ -92,13 +109,15 @@ func (r *announcer) tick() {
 
 // announceStuck proposes one entry at a time, until every stuck revoke has its event.
 func (r *announcer) announceStuck(done func()) {
-	stuck, cutBefore := &pb.Stuck{}, r.leader.WallTime().Add(-stuckAfter).UnixMilli()
+	stuck, now := &pb.Stuck{}, r.leader.Now()
 	for _, root := range r.pending.all() {
 		if len(stuck.Revocations) == stuckPerEntry {
 			break
 		}
-		record := r.root(root)
-		if !record.AnnouncedStuck && record.Cut.TimeMs <= cutBefore && !r.acknowledged(root, record) {
+		if since, seen := r.pendingSince[root]; !seen || now-since < stuckAfter {
+			continue
+		}
+		if record := r.root(root); !record.AnnouncedStuck && !r.acknowledged(root, record) {
 			state := r.revocation(root, record)
 			state.WaitingOn, state.Survivors = state.WaitingOn[:min(len(state.WaitingOn), waitsPerEvent)], nil
 			stuck.Revocations = append(stuck.Revocations, state)

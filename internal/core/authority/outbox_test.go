@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -143,5 +144,39 @@ func TestAStuckRevokeIsAnnouncedOnceByAnyLeader(t *testing.T) {
 		g.now += adoptionDelay
 		g.tell(&pb.GetGauges{})
 		g.wantEvents(1, false, eventStuck, root)
+	}
+}
+
+func TestAStepOfTheClockNeitherHastensNorHidesAStuckRevoke(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		g := newRig(t)
+		g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
+		root := g.root(issuer, "r", 0)
+		g.child(itself(root), "c")
+		g.want(g.cut(root), "")
+		g.stepped = step
+		pass := func(span time.Duration) {
+			for end := g.now + span; g.now < end; g.now += stuckCheck / 2 {
+				g.tell(&pb.GetGauges{})
+			}
+		}
+		pass(stuckAfter / 2)
+		g.wantEvents(1, false, "")
+		pass(stuckAfter)
+		g.wantEvents(1, false, eventStuck, root)
+	}
+}
+
+func TestTheReserveCoversTheEventsOfADeadReceiver(t *testing.T) {
+	g := newRig(t)
+	root := g.root(issuer, "r", 0)
+	m := g.shardOf(root).machine
+	without := m.Reserve()
+	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1, 2}})
+	added := m.Reserve() - without
+	g.want(g.cut(root), "")
+	event := g.tell(&pb.ReadEvents{Webhook: 1}).(*pb.EventPage).Events[0]
+	if added < int64(2*2*len(event)) || m.Reserve() != 0 {
+		t.Errorf("two webhooks added %d bytes for events of %d, and %d are left", added, len(event), m.Reserve())
 	}
 }

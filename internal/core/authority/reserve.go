@@ -26,6 +26,8 @@ const (
 	tallyBytes   = 8
 	releaseBytes = 64
 	fenceBytes   = 192
+	// eventBytes covers the events of a revoke that is first stuck, for a webhook that accepts none.
+	eventBytes = 1024
 )
 
 // A compaction needs room for a second copy of what it rewrites, which is a small part of a large store. The log
@@ -38,7 +40,10 @@ const (
 func withSpare(bytes, spare int64) int64 { return bytes + min(bytes, spare) }
 
 // Reserve implements replica.Reserver.
-func (m *machine) Reserve() int64 { return withSpare(m.reserve.EvidenceBytes, spareEvidenceBytes) }
+func (m *machine) Reserve() int64 {
+	events := int64(eventBytes * len(m.outbox.Subscriptions) * m.unacknowledged.sorted.Len())
+	return withSpare(m.reserve.EvidenceBytes+events, spareEvidenceBytes)
+}
 
 // openReserve adds up the roots if the store has no total by these sizes.
 func (m *machine) openReserve() {

@@ -27,7 +27,9 @@ type rig struct {
 	layout *topology.Map
 	shards map[topology.GroupID]*shard
 	now    time.Duration
-	work   []func()
+	// stepped is added to the wall clock alone.
+	stepped time.Duration
+	work    []func()
 	// version is that of the next entries, and entries counts those so far.
 	version topology.Version
 	entries int
@@ -96,9 +98,11 @@ func (s *shard) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	})
 }
 
-func (s *shard) Now() replica.Instant      { return s.rig.now }
-func (s *shard) Arrived() replica.Instant  { return s.rig.now }
-func (s *shard) WallTime() time.Time       { return time.Unix(1_800_000_000, 0).Add(s.rig.now) }
+func (s *shard) Now() replica.Instant     { return s.rig.now }
+func (s *shard) Arrived() replica.Instant { return s.rig.now }
+func (s *shard) WallTime() time.Time {
+	return time.Unix(1_800_000_000, 0).Add(s.rig.now + s.rig.stepped)
+}
 func (s *shard) Map() *topology.Map        { return s.rig.layout }
 func (s *shard) Version() topology.Version { return s.rig.version }
 func (s *shard) Hurry()                    {}

@@ -35,7 +35,12 @@ func (a *Server) GetStopReport(ctx context.Context, r *apiv1.GetStopReportReques
 	if len(r.Roots) == 0 {
 		return nil, reason.Invalid.Errorf("roots is empty; name the epochs to report on")
 	}
-	states, err := a.look(ctx, distinct(rootsOf(r.Roots)))
+	return a.StopReport(ctx, distinct(rootsOf(r.Roots)))
+}
+
+// StopReport is GetStopReport for the node's own use, which needs no key.
+func (a *Server) StopReport(ctx context.Context, roots []ident.Root) (*apiv1.StopReport, error) {
+	states, err := a.look(ctx, roots)
 	if err == nil {
 		err = a.askSuspended(ctx, states)
 	}

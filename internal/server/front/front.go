@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/access"
@@ -120,6 +121,11 @@ func (f *Front) Unfenced() map[string]uint64 { return f.sinks.Unfenced() }
 func (f *Front) Run(ctx context.Context) {
 	context.AfterFunc(ctx, f.stop)
 	f.sinks.Run()
+}
+
+// StopReport says what has stopped under the epochs, and what still acts. It needs an authority node.
+func (f *Front) StopReport(ctx context.Context, roots []ident.Root) (*apiv1.StopReport, error) {
+	return f.authority.StopReport(ctx, roots)
 }
 
 // KeepSignatures has every final certificate's signature stored. On an authority node it runs until ctx ends.

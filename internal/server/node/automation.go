@@ -20,7 +20,9 @@ func (n *node) startAutomation() {
 	if !c.Authority {
 		return
 	}
-	n.providers = providers.New(providers.Config{Caller: n.host, Self: c.ID, Cache: n.cache, Dir: c.Dir, Log: n.log})
+	n.providers = providers.New(providers.Config{
+		Caller: n.host, Self: c.ID, Cache: n.cache, StopReport: n.front.StopReport, Dir: c.Dir, Log: n.log,
+	})
 	n.automation = []automaton{
 		n.providers,
 		webhooks.New(webhooks.Config{Caller: n.host, Self: c.ID, State: n.cache.State, Dir: c.Dir, Log: n.log}),

@@ -40,6 +40,8 @@ type Config struct {
 	Caller replica.Caller
 	Self   topology.NodeID
 	Cache  *control.Cache
+	// StopReport says what has stopped under the epochs, and what still acts.
+	StopReport func(context.Context, []ident.Root) (*apiv1.StopReport, error)
 	// Dir has the node's node.json.
 	Dir string
 	Log *slog.Logger
@@ -206,6 +208,7 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	case len(cut) == 0:
 		return "unmatched", nil
 	}
+	r.recordStop(ctx, provider, s, cut)
 	return "revoked", nil
 }
 

@@ -6,8 +6,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -28,7 +30,13 @@ const (
 )
 
 // deliveryError says why a receiver did not accept an event. It has neither the URL nor words of the answer.
-type deliveryError struct{ error }
+type deliveryError struct {
+	error
+	// pause is how long to send the receiver nothing.
+	pause time.Duration
+	// stops says that the rest of the page would fare no better.
+	stops bool
+}
 
 // message is the body of a request.
 type message struct {
@@ -102,12 +110,14 @@ func (s *Sender) post(ctx context.Context, to string, secrets []*standard.Webhoo
 	request.Header.Set(standard.HeaderWebhookSignature, strings.Join(signatures, " "))
 	answer, err := s.web.Do(request)
 	if err != nil {
-		return deliveryError{err}
+		timeout, ok := errors.AsType[net.Error](err)
+		return deliveryError{error: err, stops: ok && timeout.Timeout()}
 	}
 	defer answer.Body.Close()
 	_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer)
 	if answer.StatusCode/100 != 2 {
-		return deliveryError{fmt.Errorf("it answered with the status %d", answer.StatusCode)}
+		pause, asked := pauseAfter(answer)
+		return deliveryError{fmt.Errorf("it answered with the status %d", answer.StatusCode), pause, asked}
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -48,6 +49,8 @@ type Sender struct {
 	web    *relay.Outside
 	// failures has the last error of each lane whose retries are failing.
 	failures sync.Map
+	// paces has a *pace for each URL.
+	paces sync.Map
 }
 
 // lane is one queue of one webhook in one shard, with the address that it is sent to.
@@ -102,8 +105,9 @@ func (s *Sender) drain(ctx context.Context, l lane) {
 	defer s.failures.Delete(l)
 	for wait, backOff := time.Duration(0), firstPause; pause.For(ctx, wait); {
 		accepted, failure := s.sendPage(ctx, l)
+		refusal, _ := errors.AsType[deliveryError](failure)
 		switch {
-		case accepted > 0:
+		case accepted > 0 || refusal.stops && refusal.pause > 0: // The pace has the pause.
 			wait, backOff = 0, firstPause
 		case failure == nil && !l.retries:
 			wait = tick
@@ -134,22 +138,50 @@ func (s *Sender) sendPage(ctx context.Context, l lane) (accepted int, failure er
 	if err != nil {
 		return 0, err
 	}
-	sent := &pb.EventsSent{Webhook: l.webhook, Retries: l.retries, Next: page.First + uint64(len(page.Events))}
-	for i, err := range relay.Concurrently(len(page.Events), func(i int) error {
-		return s.post(ctx, l.url, secrets, m.Proto.ClusterId, page.Events[i])
-	}) {
+	errs := s.postInTurn(ctx, l, page.Events, func(event []byte) error {
+		return s.post(ctx, l.url, secrets, m.Proto.ClusterId, event)
+	})
+	sent := &pb.EventsSent{Webhook: l.webhook, Retries: l.retries, Next: page.First + uint64(len(errs))}
+	for i, err := range errs {
 		if err != nil {
 			sent.Failed, failure = append(sent.Failed, page.First+uint64(i)), err
 		}
 	}
-	accepted = len(page.Events) - len(sent.Failed)
-	if accepted == 0 && l.retries && !page.More {
+	accepted = len(errs) - len(sent.Failed)
+	if accepted == 0 && l.retries && !page.More && len(errs) == len(page.Events) {
 		return 0, failure // The queue would be the same afterwards.
 	}
 	if _, err := relay.Ask(ctx, s.config.Caller, sent, &relay.Call{To: call.To}); err != nil {
 		return 0, failure
 	}
 	return accepted, failure
+}
+
+// postInTurn posts a page's first events at the receiver's pace, and returns the error of each that it tried.
+// It leaves the rest once the receiver has had enough, or the shard is due a report.
+func (s *Sender) postInTurn(ctx context.Context, l lane, events [][]byte, post func([]byte) error) []error {
+	stored, _ := s.paces.LoadOrStore(l.url, &pace{})
+	p, errs, tried := stored.(*pace), make([]error, len(events)), 0
+	var posting sync.WaitGroup
+	var enough atomic.Bool
+	for due := time.Now().Add(postTimeout); tried < len(events); tried++ {
+		p.enter(ctx, l.retries)
+		if ctx.Err() != nil || tried > 0 && (enough.Load() || time.Now().After(due)) {
+			p.leave(l.retries, 0, context.Canceled)
+			break
+		}
+		i := tried
+		posting.Go(func() {
+			began := time.Now()
+			errs[i] = post(events[i])
+			if refusal, _ := errors.AsType[deliveryError](errs[i]); refusal.stops {
+				enough.Store(true)
+			}
+			p.leave(l.retries, time.Since(began), errs[i])
+		})
+	}
+	posting.Wait()
+	return errs[:tried]
 }
 
 // Problems returns what needs attention, as lines for `rootfence status`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -19,7 +21,9 @@ import (
 // A miss is a signal that a provider has signed, and that could not be acted on. Somebody's agents may still act.
 
 const (
-	missAction = "signal-missed"
+	missAction, stopAction = "signal-missed", "signal-revoked"
+	// reportTimeout is how long a report may delay the answer to a provider, and maxReport bounds its text.
+	reportTimeout, maxReport = 2 * time.Second, 4096
 	// missShown is how long `rootfence status` names a miss, unless the provider's settings change.
 	missShown = time.Hour
 	// Whoever gets signals from the same keys can send them here, so a node records only so many.
@@ -40,13 +44,34 @@ type miss struct {
 
 func newMisses() misses { return misses{rate.NewLimiter(missesPerSecond, missesAtOnce), &sync.Map{}} }
 
-// recordMiss returns an error if the audit log may lack the miss. The provider must then send the signal again.
-func (r *Receiver) recordMiss(ctx context.Context, p *apiv1.Provider, s *signal, why string) error {
+func (s *signal) name() string {
 	text := fmt.Sprintf("event %.100q", s.id)
 	if len(s.labels) > 0 {
 		text += fmt.Sprintf(", %.60s of %.100q", s.kind, s.labels[0].Value)
 	}
-	text += ": " + why
+	return text
+}
+
+// recordStop puts into the audit log the report that a command would print. The cuts are there in any case.
+func (r *Receiver) recordStop(ctx context.Context, p *apiv1.Provider, s *signal, cut []ident.Root) {
+	if r.config.Caller.Map().ClusterVersion() < topology.FourthVersion {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	report, err := r.config.StopReport(ctx, cut)
+	if err == nil {
+		text := strings.Join(append([]string{s.name() + ": " + report.Summary}, report.Findings...), "; ")
+		err = r.record(ctx, p, stopAction, strings.ToValidUTF8(text[:min(len(text), maxReport)], ""))
+	}
+	if err != nil {
+		r.config.Log.Warn("a provider's signal has cut roots, and lacks a report", "signal", s.name(), "error", err)
+	}
+}
+
+// recordMiss returns an error if the audit log may lack the miss. The provider must then send the signal again.
+func (r *Receiver) recordMiss(ctx context.Context, p *apiv1.Provider, s *signal, why string) error {
+	text := s.name() + ": " + why
 	r.misses.last.Store(p.Name, miss{p, time.Now(), text})
 	if !r.misses.recording.Allow() {
 		return nil
