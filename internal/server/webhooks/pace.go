@@ -87,7 +87,7 @@ func (p *pace) leave(retries bool, took time.Duration, err error) {
 	switch {
 	case refusal.pause > 0 || refusal.stops:
 		w.extra /= 2
-	case took > w.lone+queueing:
+	case took > min(w.lone+queueing, postTimeout/2): // A lone request may have waited behind other nodes'.
 		w.extra = max(w.extra-1, 0)
 	case err == nil && len(w.waiting) > 0 && time.Since(p.resume) > limitedPause:
 		w.extra = min(w.extra+1, maxWindow-1)
