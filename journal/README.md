@@ -100,6 +100,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [Seeing a root at work, and finding a revoke again](activity-and-incidents.md)
 - [The console revokes what it previewed](console-revokes-what-it-previewed.md)
 - [Events out, and events in](webhooks-and-providers.md)
+- [A checkpoint gets only bytes](checkpoints-get-bytes.md)
+- [Installing from a git URL](installing.md)
 - [Observe mode, without a certificate that lies](observe-mode.md)
 
 ## Checking it

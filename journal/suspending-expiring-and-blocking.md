@@ -58,3 +58,14 @@ Each shard must check a block in `Apply`, so each has a copy. Had every shard re
 retried after an `Unblock` would have blocked the rest. So one shard owns a set of labels and numbers its changes, and the others keep the highest number.
 
 A block that matches no root still pins its empty set. Otherwise its retry, after the `Unblock`, would revoke the roots created since.
+
+## One suspension for each key
+
+At first a new suspension replaced the one that stood. So a team that paused and resumed its own roots also lifted security's suspension, and nobody was told.
+Refusing the second suspension would have let the first key's resume undo the second key's wish instead. Since version 4 each key has its own.
+The partitions know nothing of this: they hear of each new step, and of an end only when the last has ended. Request ids are now kept apart by key too,
+or two keys that chose the same id would have shared one suspension. Another key's ends only by its number or its key's name.
+
+A repeated `Resume` waited for every partition that the manifest reached, also for one that joined after the resume and was never told of it.
+Taking "no step" at a partition for an answer would have passed one that has yet to apply the suspension. The shard knows better: it now names only the partitions
+whose feeds still hold a step of the root.
