@@ -5,7 +5,7 @@
 A table gave its checkpoint the messages themselves, and another goroutine encoded them. To keep them still, the table copied a value at
 its first `Get` during a checkpoint. That protected only callers who got a value anew each time. The outbox and the observed marks kept
 their pointers, so a checkpoint could store them as they were some entries later. A webhook's span then named events that the checkpoint
-lacked. After a restart the sender rendered an empty event, and panicked. Eleven more tables had switched the copy off, on a promise that nothing checked.
+lacked. After a restart the sender rendered an empty event, and panicked. Other tables had switched the copy off, on a promise that nothing checked.
 
 Revoking for 45 s with a receiver that refused three events in four, and then killing every node, made two of three nodes panic at the next start.
 

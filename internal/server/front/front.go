@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/authorityapi"

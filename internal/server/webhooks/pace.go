@@ -60,7 +60,8 @@ func (p *pace) enter(ctx context.Context, retries bool) {
 	w.admit()
 	p.mu.Unlock()
 	<-turn
-	for wait := p.pause(); wait > 0 && pause.For(ctx, wait); wait = p.pause() {
+	for p.pause() > 0 && ctx.Err() == nil {
+		pause.For(ctx, p.pause())
 	}
 }
 

@@ -94,7 +94,8 @@ func TestRetryAfterIsHonouredWithinALimit(t *testing.T) {
 			"7": 7 * time.Second, "86400": maxRetryAfter, "0": limitedPause, "-1": limitedPause, "soon": limitedPause,
 			time.Now().Add(time.Minute).UTC().Format(http.TimeFormat): time.Minute,
 		} {
-			answer := &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {header}}}
+			answer := &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{}}
+			answer.Header.Set("Retry-After", header)
 			if got, _ := pauseAfter(answer); got != want {
 				t.Errorf("Retry-After: %s gives %v", header, got)
 			}
