@@ -41,8 +41,11 @@ var installs = map[string]string{
 		"$3" -m build --no-isolation --wheel --outdir . "$1/sdk/python"
 		"$3" -m pip install --quiet --no-index --target site rootfence-*.whl
 		PYTHONPATH=site "$3" -c "$(cat "$2/revoke.py.txt")"`,
-	"typescript from git": `
-		npm init --yes && npm install --no-audit "git+file://$1"
+	"typescript and temporal from git": `
+		npm init --yes && npm install --no-audit "git+file://$1" @temporalio/{client,worker,workflow}@1.28.0
+		node --input-type=module --eval '
+			import { workflowInterceptorModule } from "rootfence/temporal";
+			await import(workflowInterceptorModule)'
 		test -s node_modules/rootfence/build/src/index.d.ts
 		node --input-type=module <"$2/revoke.js.txt"`,
 	"typescript and temporal from packages": `
