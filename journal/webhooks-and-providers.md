@@ -35,7 +35,7 @@ answers take at most a second longer than a lone one's. These are 2,400 events f
 | 20 a second, and then 503 | 5,928 | 119 s, 120 s |
 
 Two first guesses were wrong. A lone request may itself wait behind other nodes', so the windows crept up to the timeout: 2,819 requests in the first row.
-They now shrink beyond half the timeout. And a window that grew straight after a 429 made 4,572 in the third.
+They now shrink beyond half the timeout, and the time of a lone request falls at once but rises slowly. And a window that grew straight after a 429 made 4,572 in the third.
 A 503 pauses for only 100 ms, since it may be about one event, which must not hold up the others.
 
 **A revoke is stuck by the leader's monotonic clock,** from when that leader first saw it pending. The cut's wall time made the event come at once, or never,

@@ -32,7 +32,9 @@ type pace struct {
 // window bounds the open requests. It starts at one, and grows while the receiver answers them as fast as a lone one.
 type window struct {
 	open, extra int
-	lone        time.Duration
+	// peak is how many were open when the last one began. A window that is half empty does not grow.
+	peak int
+	lone time.Duration
 	// waiting has the turns of those who found it full, oldest first.
 	waiting []chan struct{}
 }
@@ -48,7 +50,7 @@ func (p *pace) window(retries bool) *window {
 func (w *window) admit() {
 	for ; len(w.waiting) > 0 && w.open <= w.extra; w.open++ {
 		close(w.waiting[0])
-		w.waiting = w.waiting[1:]
+		w.waiting, w.peak = w.waiting[1:], w.open+1
 	}
 }
 
@@ -82,15 +84,19 @@ func (p *pace) leave(retries bool, took time.Duration, err error) {
 	if resume := time.Now().Add(refusal.pause); refusal.pause > 0 && resume.After(p.resume) {
 		p.resume = resume
 	}
-	if err == nil && w.extra == 0 {
+	switch {
+	case err != nil:
+	case w.lone == 0 || took < w.lone:
 		w.lone = took
+	case w.extra == 0: // It rises slowly, since even a lone request may have waited behind other nodes'.
+		w.lone = min(took, w.lone+queueing/4)
 	}
 	switch {
 	case refusal.pause > 0 || refusal.stops:
 		w.extra /= 2
-	case took > min(w.lone+queueing, postTimeout/2): // A lone request may have waited behind other nodes'.
+	case took > min(w.lone+queueing, postTimeout/2):
 		w.extra = max(w.extra-1, 0)
-	case err == nil && len(w.waiting) > 0 && time.Since(p.resume) > limitedPause:
+	case err == nil && 2*w.peak > w.extra && time.Since(p.resume) > limitedPause:
 		w.extra = min(w.extra+1, maxWindow-1)
 	}
 }
