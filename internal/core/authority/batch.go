@@ -24,7 +24,7 @@ type command struct {
 type waitingBirth struct {
 	*pb.Birth
 	cost int
-	done func(born)
+	done birthTaker
 }
 
 const (
@@ -89,7 +89,7 @@ func (r *batcher) submitLive(root ident.Root, cost int, c command) {
 
 func (r *batcher) submitBirth(b waitingBirth) {
 	if r.birthsCost >= maxWaitingBirths {
-		b.done(born{err: errTooManySpawns})
+		b.done.take(born{err: errTooManySpawns})
 		return
 	}
 	r.births, r.birthsCost = append(r.births, b), r.birthsCost+b.cost
@@ -177,7 +177,7 @@ func (r *batcher) proposeBatch(commands []command, done func()) {
 			c.applied(results[i])
 		}
 		for i, b := range births {
-			b.done(results[len(commands)].born[i])
+			b.done.take(results[len(commands)].born[i])
 		}
 	})
 	if r.hurried {

@@ -25,13 +25,14 @@ type born struct {
 	err       error
 }
 
-func (m *machine) births(command *pb.Births) []born {
-	out := make([]born, len(command.Births))
+// births makes the children's keys only if they are awaited.
+func (m *machine) births(command *pb.Births, awaited bool) []born {
+	out, keys := make([]born, len(command.Births)), make([][]byte, len(command.Births))
 	for i, b := range command.Births {
 		if i%warmBatch == 0 {
 			m.warmBirths(command.Births[i:min(i+warmBatch, len(out))])
 		}
-		out[i] = m.birth(b)
+		out[i] = m.birth(b, keys[i:i:i+1], awaited)
 	}
 	return out
 }
@@ -46,8 +47,8 @@ func (m *machine) warmBirths(births []*pb.Birth) {
 }
 
 // birth enters all of one parent's new children in a manifest, or none.
-func (m *machine) birth(b *pb.Birth) born {
-	out, writes := m.planBirth(b)
+func (m *machine) birth(b *pb.Birth, room [][]byte, awaited bool) born {
+	out, writes := m.planBirth(b, room)
 	if !writes {
 		return out
 	}
@@ -58,8 +59,11 @@ func (m *machine) birth(b *pb.Birth) born {
 	for i, data := 0, b.Entries; len(data) > 0; i++ {
 		var e entry
 		e, data = nextEntry(data)
-		if out.carriers[i] == nil {
-			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: m.manifests.add(root, f, e)}.Key()
+		if out.carriers[i] != nil {
+			continue
+		}
+		if ordinal := m.manifests.add(root, f, e); awaited {
+			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: ordinal}.Key()
 		}
 	}
 	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
@@ -68,8 +72,9 @@ func (m *machine) birth(b *pb.Birth) born {
 }
 
 // planBirth finds the children that exist, and reports whether the others are to be entered.
-// The parent is either at home under that root, or has been rebound to it.
-func (m *machine) planBirth(b *pb.Birth) (out born, writes bool) {
+// The parent is either at home under that root, or has been rebound to it. The keys are appended to room.
+func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) {
+	out.carriers = room
 	root := viewRoot(b.Root)
 	record := m.peek(root)
 	if err := m.checkHere(root, record); err != nil {

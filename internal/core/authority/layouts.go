@@ -54,9 +54,10 @@ func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
 
 // replyToSpawn adds what the children's tokens must name. A child that was born under a root that its parent
 // was rebound to has that root's layouts. It never takes a missing record for layout 0, where no fence would follow.
-func (m *machine) replyToSpawn(parent ident.Carrier, children []*apiv1.CarrierSpec, b born) *pb.SpawnReply {
+func (m *machine) replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, children []*apiv1.CarrierSpec, b born) {
 	if len(b.carriers) == 0 {
-		return b.reply(nil, nil)
+		b.fill(out, nil, nil)
+		return
 	}
 	home := m.peek(parent.Birth)
 	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil && !isTombstone(home)
@@ -71,7 +72,7 @@ func (m *machine) replyToSpawn(parent ident.Carrier, children []*apiv1.CarrierSp
 	if !known {
 		b = born{err: reason.Unavailable.Errorf("shard %s has no record of the parent's root; try again", m.group.Name)}
 	}
-	return b.reply(all, scopedKeys)
+	b.fill(out, all, scopedKeys)
 }
 
 func addLayouts(all []*pb.RootLayouts, root ident.Root, layouts ident.Layouts) []*pb.RootLayouts {

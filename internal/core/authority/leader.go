@@ -28,6 +28,8 @@ type leadership struct {
 	timers    timers
 	questions perShard[[]stateQuestion]
 	archivist *archivist
+	// plannedKeys is room for a plan whose keys nobody reads.
+	plannedKeys [1][]byte
 	// clockZero is when the shard's clock, by which roots expire, would have read 0.
 	clockZero replica.Instant
 }

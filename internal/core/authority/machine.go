@@ -204,7 +204,7 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 	case *pb.ShardEntry_Authorize:
 		return m.authorize(c.Authorize, timeMs)
 	case *pb.ShardEntry_Births:
-		return result{born: m.births(c.Births)}
+		return result{born: m.births(c.Births, entry.Awaited)}
 	case *pb.ShardEntry_Naming:
 		return result{born: []born{m.name(c.Naming)}}
 	case *pb.ShardEntry_Adopt:

@@ -15,41 +15,84 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// usualEntryBytes is enough for most entries of a manifest.
+const usualEntryBytes = 24
+
 // spawner enters children in manifests.
 type spawner struct{ *leadership }
 
+// spawnRequest is a pb.Spawns until it is answered. Its spawns share its memory.
+type spawnRequest struct {
+	spawner
+	out   pb.SpawnReplies
+	left  int
+	reply replica.Answer[*pb.SpawnReplies]
+}
+
+// spawning is one spawn of a request.
+type spawning struct {
+	request  *spawnRequest
+	parent   ident.Carrier
+	children []*apiv1.CarrierSpec
+	birth    pb.Birth
+	reply    pb.SpawnReply
+}
+
+// birthTaker is told the outcome of a pb.Birth. It is no function, so that a spawn need allocate none.
+type birthTaker interface{ take(born) }
+
+type takeFunc func(born)
+
+func (f takeFunc) take(b born) { f(b) }
+
 func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnReplies]) {
-	out := &pb.SpawnReplies{Replies: make([]*pb.SpawnReply, len(request.Spawns))}
-	left := len(request.Spawns)
-	if left == 0 {
-		reply(out, nil)
-	}
-	give := func(i int, answer *pb.SpawnReply) {
-		out.Replies[i] = answer
-		if left--; left == 0 {
-			reply(out, nil)
-		}
-	}
-	finish := func(i int, parent ident.Carrier, b born) {
-		give(i, r.replyToSpawn(parent, request.Spawns[i].Children, b))
-	}
-	for i, s := range request.Spawns {
+	spawns := make([]spawning, len(request.Spawns))
+	q := &spawnRequest{spawner: r, left: 1 + len(spawns), reply: reply}
+	q.out.Replies = make([]*pb.SpawnReply, len(spawns))
+	entries := make([]byte, usualEntryBytes*len(spawns))
+	for i, asked := range request.Spawns {
 		if i%warmBatch == 0 {
-			r.warmSpawns(request.Spawns[i:min(i+warmBatch, len(request.Spawns))])
+			r.warmSpawns(request.Spawns[i:min(i+warmBatch, len(spawns))])
 		}
-		parent := ident.CarrierFromKey(codec.View(s.Parent))
-		if request.OnlyPrompt && r.isRebound(parent) {
-			give(i, &pb.SpawnReply{PassedOver: true})
-			continue
+		s := &spawns[i]
+		s.request, s.parent, s.children = q, ident.CarrierFromKey(codec.View(asked.Parent)), asked.Children
+		q.out.Replies[i], s.birth.Entries, entries = &s.reply, entries[:0:usualEntryBytes], entries[usualEntryBytes:]
+		if request.OnlyPrompt && r.isRebound(s.parent) {
+			s.reply.PassedOver = true
+			q.endOne()
+		} else {
+			r.enter(&s.birth, s.parent.Birth, s.parent, s.children, s)
 		}
-		r.spawn(parent, s.Children, false, func(b born) {
-			if b.err != nil || !r.restsOnHolders(parent) {
-				finish(i, parent, r.withholdSpared(parent, b).qualified(b.enrolled))
-			} else {
-				r.checkParent(parent, b, func(checked born) { finish(i, parent, checked.qualified(b.enrolled)) })
-			}
-		})
 	}
+	q.endOne()
+}
+
+func (q *spawnRequest) endOne() {
+	if q.left--; q.left == 0 {
+		q.reply(&q.out, nil)
+	}
+}
+
+func (s *spawning) take(b born) {
+	if b.elsewhere != nil {
+		s.request.spawnElsewhere(s.parent, s.children, b, s.conclude)
+	} else {
+		s.conclude(b)
+	}
+}
+
+func (s *spawning) conclude(b born) {
+	r, enrolled := s.request, b.enrolled
+	if b.err != nil || !r.restsOnHolders(s.parent) {
+		s.answer(r.withholdSpared(s.parent, b).qualified(enrolled))
+	} else {
+		r.checkParent(s.parent, b, func(checked born) { s.answer(checked.qualified(enrolled)) })
+	}
+}
+
+func (s *spawning) answer(b born) {
+	s.request.replyToSpawn(&s.reply, s.parent, s.children, b)
+	s.request.endOne()
 }
 
 func (m *machine) warmSpawns(spawns []*pb.Spawn) {
@@ -112,42 +155,31 @@ func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 }
 
 func (r spawner) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
-	r.enter(ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, false, func(b born) {
-		record := r.root(ident.Root(e.Root))
+	r.enter(&pb.Birth{}, ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, takeFunc(func(b born) {
+		record, out := r.root(ident.Root(e.Root)), &pb.SpawnReply{}
 		layouts := addLayouts(nil, ident.Root(e.Root), record.GetLayouts())
-		scopedKeys := slices.Repeat([]bool{record.GetScopedKeys()}, len(b.carriers))
-		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{b.reply(layouts, scopedKeys)}}, nil)
-	})
+		b.fill(out, layouts, slices.Repeat([]bool{record.GetScopedKeys()}, len(b.carriers)))
+		reply(&pb.SpawnReplies{Replies: []*pb.SpawnReply{out}}, nil)
+	}))
 }
 
-func (b born) reply(layouts []*pb.RootLayouts, scopedKeys []bool) *pb.SpawnReply {
-	if !slices.Contains(scopedKeys, true) {
-		scopedKeys = nil // Nodes before the third version refuse the field.
+func (b born) fill(out *pb.SpawnReply, layouts []*pb.RootLayouts, scopedKeys []bool) {
+	out.Carriers, out.Error, out.Layouts = b.carriers, reason.ToProto(b.err), layouts
+	if slices.Contains(scopedKeys, true) {
+		out.ScopedKeys = scopedKeys
 	}
-	return &pb.SpawnReply{Carriers: b.carriers, Error: reason.ToProto(b.err), Layouts: layouts, ScopedKeys: scopedKeys}
-}
-
-// spawn creates children of a parent whose home is here.
-func (r spawner) spawn(parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born)) {
-	r.enter(parent.Birth, parent, children, lastResort, func(b born) {
-		if b.elsewhere == nil {
-			done(b)
-			return
-		}
-		r.spawnElsewhere(parent, children, b, done)
-	})
 }
 
 // spawnElsewhere enters the missing children of a rebound parent under the root
 // that was last added to it, and tries the one before if that is cut or suspended.
 func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
 	if len(found.elsewhere) == 0 {
-		r.spawn(parent, children, true, func(b born) {
+		r.enter(&pb.Birth{LastResort: true}, parent.Birth, parent, children, takeFunc(func(b born) {
 			if found.suspended != nil && errors.Is(b.err, reason.Unavailable) {
 				b.err = found.suspended
 			}
 			done(b)
-		})
+		}))
 		return
 	}
 	holder := found.elsewhere[len(found.elsewhere)-1]
@@ -213,26 +245,31 @@ func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carri
 }
 
 // enter queues children for a root's manifest, after checking them against
-// what never changes: the root's services, and the parent's.
+// what never changes: the root's services, and the parent's. It fills in the birth.
 func (r spawner) enter(
-	root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, lastResort bool, done func(born),
+	birth *pb.Birth, root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, done birthTaker,
 ) {
-	birth := &pb.Birth{Root: codec.BytesOf(string(root)), LastResort: lastResort}
 	var err error
-	if birth.Entries, err = r.encodeChildren(root, parent, children); err != nil {
-		done(born{err: err})
+	birth.Root = codec.BytesOf(string(root))
+	if birth.Entries, err = r.appendChildren(birth.Entries, root, parent, children); err != nil {
+		done.take(born{err: err})
 		return
 	}
-	plan := func() (born, bool) { return r.planBirth(birth) }
-	decide(r.leadership, plan, done, func() { r.queueBirth(birth, len(children), done) })
+	b := waitingBirth{birth, birthCost(len(children), len(birth.Entries)), done}
+	r.manifestLimit = int(r.leader.Map().Proto.ManifestLimit)
+	if _, writes := r.planBirth(birth, r.plannedKeys[:0]); writes {
+		r.queueBirth(b)
+		return
+	}
+	decide(r.leadership, func() (born, bool) { return r.planBirth(birth, nil) }, done.take, func() { r.queueBirth(b) })
 }
 
-func (r spawner) queueBirth(birth *pb.Birth, children int, done func(born)) {
+func (r spawner) queueBirth(b waitingBirth) {
 	if r.leader.LowOnDisk() {
-		done(born{err: errLowOnDisk})
-		return
+		b.done.take(born{err: errLowOnDisk})
+	} else {
+		r.submitBirth(b)
 	}
-	r.submitBirth(waitingBirth{birth, birthCost(children, len(birth.Entries)), done})
 }
 
 // birthCost counts a spawn as one operation, and each child as a further quarter of one.
@@ -240,7 +277,9 @@ func birthCost(children, bytes int) int {
 	return schedule.Cost(1+children/4, bytes)
 }
 
-func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec) ([]byte, error) {
+func (r spawner) appendChildren(
+	encoded []byte, root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec,
+) ([]byte, error) {
 	record := r.peek(root)
 	if err := r.checkHere(root, record); err != nil {
 		return nil, err
@@ -254,7 +293,7 @@ func (r spawner) encodeChildren(root ident.Root, parent ident.Carrier, children 
 	if parent.Birth == root && parent.Ordinal > 0 {
 		allowed = r.manifests.scopeAt(root, record, parent.Ordinal)
 	}
-	encoded := make([]byte, 0, 24*len(children))
+	encoded = slices.Grow(encoded, usualEntryBytes*len(children))
 	for _, child := range children {
 		s, lacking := scopeOf(child.Services, record.Services)
 		if wider := s &^ allowed; wider != 0 {

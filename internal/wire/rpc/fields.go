@@ -7,6 +7,7 @@ const (
 	FieldSinkService protowire.Number = 1
 	FieldSinkCalls   protowire.Number = 2
 	FieldSpawnCalls  protowire.Number = 1
+	FieldCarriers    protowire.Number = 2
 
 	FieldID     protowire.Number = 1
 	FieldSpawn  protowire.Number = 2

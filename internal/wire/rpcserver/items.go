@@ -55,7 +55,7 @@ func (q *decodeQueue) unmarshalBinary(encoded []byte, into proto.Message) error 
 	count := func() int { return binaryItems(encoded, into.ProtoReflect().Descriptor()) }
 	if batch, ok := into.(*apiv1.SpawnBatch); ok {
 		// This copies no text. The Authority API checks all that it uses.
-		return q.bounded(len(encoded), count, func() error { return batch.UnmarshalVTUnsafe(encoded) })
+		return q.bounded(len(encoded), count, func() error { return new(spawnDecoder).batch(encoded, batch) })
 	}
 	return q.bounded(len(encoded), count, func() error { return proto.Unmarshal(encoded, into) })
 }

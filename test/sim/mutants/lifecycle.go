@@ -32,7 +32,7 @@ var lifecycleMutants = []mutant{
 	{"suspended-holder-stops-spawns", []edit{
 		{shard + "spawn.go", "case errors.Is(err, reason.Suspended):", "case false:"},
 	}},
-	{"suspended-parent-gets-spared-child", []edit{{shard + "spawn.go", "r.withholdSpared(parent, b)", "b"}}},
+	{"suspended-parent-gets-spared-child", []edit{{shard + "spawn.go", "r.withholdSpared(s.parent, b)", "b"}}},
 	{"suspended-holder-vouches-for-parent", []edit{{shard + "liveness.go", "case suspended:", "case false:"}}},
 	{"suspended-holder-is-no-survivor", []edit{{shard + "release.go", "state == onlySuspended", "false"}}},
 	{"suspension-evicts", []edit{{sink + "eviction.go", "case refusal == suspended:", "case false:"}}},
