@@ -17,7 +17,7 @@ func TestMarkingTheHeapForHugePagesDoesNotTouchIt(t *testing.T) {
 	garbage = nil
 	runtime.GC()
 	before := peak()
-	if err := useHugePages(); err != nil {
+	if err := useHugePages(t.Context()); err != nil {
 		t.Logf("this system has no huge pages: %v", err)
 	}
 	if grown := peak() - before; grown > 512<<20 {

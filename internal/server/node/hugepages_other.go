@@ -2,4 +2,6 @@
 
 package node
 
-func useHugePages() error { return nil }
+import "context"
+
+func useHugePages(context.Context) error { return nil }

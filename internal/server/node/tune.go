@@ -27,8 +27,8 @@ const (
 // tune applies the settings that the environment does not override, until ctx ends.
 func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	settings := c.Runtime
-	if settings.HugePages {
-		if err := useHugePages(); err != nil {
+	if settings.HugePages && os.Getenv("RF_NOHUGE") == "" {
+		if err := useHugePages(ctx); err != nil {
 			log.Warn("running without huge pages, which costs more CPU", "error", err)
 		}
 	}
