@@ -28,6 +28,8 @@ type objects struct {
 	fault       string
 	chance      float64
 	faultyUntil time.Duration
+	// A script may have the store refuse to write any name that has refused in it, and most that have slow.
+	refused, slow string
 }
 
 // change has nil data for an object that the store has forgotten.
@@ -134,7 +136,8 @@ func flipped(data []byte, at int) []byte {
 func (o *objects) Put(name string, data []byte) error {
 	old, exists := o.data[name]
 	switch {
-	case o.meets("down", "full"):
+	case o.refused != "" && strings.Contains(name, o.refused),
+		o.slow != "" && strings.Contains(name, o.slow+"stream") && o.w.chance(0.5), o.meets("down", "full"):
 		return errStore
 	case o.meets("lost write"):
 		return nil

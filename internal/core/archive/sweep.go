@@ -78,16 +78,18 @@ func (w *Worker) sweepKeys() {
 func (w *Worker) sweepSome(full bool) {
 	next, state, entry := w.sweeper, w.host.State, &pb.ArchiveEntry{}
 	s, againPrefix := w.host.Stream.state, w.host.AgainPrefix
-	prefixes, earliest := slices.AppendSeq([]byte{w.host.RootsPrefix}, maps.Keys(w.host.Stream.mirrored)), uint64(0)
+	// The checkpoint that it begins at must follow the stream's start and any loss, and be recent.
+	earliest := max(s.LackedThrough, s.Sealed-min(s.Sealed, cmp.Or(w.config.SweepBatches, minSweptBatches)/2))
+	prefixes := slices.AppendSeq([]byte{w.host.RootsPrefix}, maps.Keys(w.host.Stream.mirrored))
 	if full {
-		prefixes, earliest = append(prefixes, againPrefix), s.LackedThrough
+		prefixes = append(prefixes, againPrefix)
 	}
 	slices.Sort(prefixes)
 	w.host.Leader.Offload(replica.Background, func() {
 		if next.from == 0 {
 			stored := storedState(state)
 			if stored.Generation == 0 || stored.Sealed < earliest {
-				return // Some changes that the archive lacks are not yet in the store.
+				return
 			}
 			next.from, next.after = stored.Sealed+1, nil
 		}

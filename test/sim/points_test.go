@@ -1,0 +1,126 @@
+//go:build !race
+
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+func TestRestorePointScripts(t *testing.T) {
+	t.Parallel()
+	plan := func(s script) plan {
+		p := s.plan()
+		p.archive = archivePlan{after: 8 * time.Second, sweepBatches: 3}
+		return p
+	}
+	runScriptsOn(t, plan, []script{
+		{"roots are certified while points are gathered", three, certifiedWhileGathering},
+		{"a partition goes down before it has uploaded certified rows", three, partitionIsBehind},
+		{"the store loses its last seconds", three, storeLosesItsLastSeconds},
+		{"an idle group sweeps", three, idleGroupSweeps},
+	})
+}
+
+// checkEveryPoint loses the cluster right after each point from that change of the store on.
+func (w *world) checkEveryPoint(from int) {
+	changes, ledger := w.objects.changes, w.exportLedger()
+	for i := from; i < len(changes); i++ {
+		if changes[i].data == nil || !strings.Contains(changes[i].name, archive.PointsFolder) {
+			continue
+		}
+		point, err := findPoint(w.objects.after(i+1), w.trust, false)
+		if err != nil {
+			history.Violate(history.P3, "%s cannot be restored: %v", changes[i].name, err)
+		}
+		w.checkRestore(point, ledger, false)
+	}
+}
+
+func (w *world) certifySoon(root *history.Root) {
+	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() && w.certify(root) })
+}
+
+// One shard is slow to answer, which leaves time for a whole root between the point's steps.
+func certifiedWhileGathering(w *world) {
+	w.awaitPoint()
+	w.objects.slow = "/" + w.layout.Shards[0].Name + "/"
+	for range 40 {
+		root, _ := w.agent()
+		w.certifySoon(root)
+		w.sleep(250 * ms)
+	}
+	w.objects.slow = ""
+	w.checkEveryPoint(0)
+}
+
+func partitionIsBehind(w *world) {
+	w.awaitPoint()
+	g := w.paymentService()
+	w.objects.refused = "/" + g.Name + "/"
+	root, _ := w.agent()
+	w.certifySoon(root)
+	members := slices.DeleteFunc(slices.Clone(g.Members), func(id topology.NodeID) bool {
+		return slices.Contains(w.layout.Groups[0].Members, id)
+	})
+	for _, id := range members {
+		w.node(id).crash(false)
+	}
+	w.sleep(16 * time.Second)
+	health := insist(w, topology.Control, &pb.GetGauges{}).RestorePoint
+	if health.AgeMs > 10_000 || !slices.Contains(health.Stale, g.Name) {
+		history.Violate(history.Progress, "with %s down, the newest restore point is %v", g.Name, health)
+	}
+	w.objects.refused = ""
+	for _, id := range members {
+		w.node(id).start()
+	}
+	w.checkEveryPoint(0)
+	if w.counts["restored: rows that are said to be missing"] == 0 {
+		history.Violate(history.P3, "no point has had the certificate of %s without its rows", root)
+	}
+}
+
+// It loses a certificate's pack too, which the shard can still make again.
+func storeLosesItsLastSeconds(w *world) {
+	w.awaitPoint()
+	before := len(w.objects.changes)
+	live, _ := w.agent()
+	ended, _ := w.agent()
+	w.certifySoon(ended)
+	w.sleep(3 * time.Second)
+	for _, c := range w.objects.changes[before:] {
+		w.objects.set(c.name, nil, false)
+	}
+	w.awaitPoint()
+	point, err := findPoint(w.objects.after(len(w.objects.changes)), w.trust, false)
+	if err != nil {
+		history.Violate(history.P3, "the archive has not been mended: %v", err)
+	}
+	s := w.restoreFrom(point)
+	for _, root := range []*history.Root{live, ended} {
+		detail, err := ask(s, w.shard(root.ID), inspection(root))
+		if err != nil || (detail.Loss == nil) != (root == ended) || len(w.checkRestoredRows(s, root, detail, true)) == 0 {
+			history.Violate(history.P3, "the mended archive lacks %s or its rows: %v", root, err)
+		}
+	}
+}
+
+func idleGroupSweeps(w *world) {
+	w.agent()
+	w.sleep(90 * time.Second)
+	point, err := findPoint(w.objects.after(len(w.objects.changes)), w.trust, false)
+	must(err)
+	for _, at := range point.Positions {
+		if at.Last.Number < 12 || at.Last.Number-at.Last.RestoreFrom > 8 {
+			history.Violate(history.Progress, "a restore of an idle group would read the batches of %v", at.Last)
+		}
+	}
+}
