@@ -41,6 +41,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Three costs that grew with history](history-and-amendments.md)
 - [History leaves by the root, and a group's leader moves it](archive.md)
 - [A restore is a new cluster, from a stream that the group itself has sealed](restore.md)
+- [A restore uses only a restore point](restore-points.md)
 
 ## Speed
 

@@ -48,7 +48,7 @@ The price is that a certificate which nobody fetches holds the time back by up t
   the others' batches from 10 s before its own last one. Reading all their notes would multiply a restore's time by the number of shards.
 - Incomplete certificates lacked `observed`. The marks are now in the stream. They go only into certificates, since the new control group numbers its periods afresh.
 
-The control group has no stream, so its webhooks, providers and observe mode are lost, and the restore says so.
+The control group has no stream. Its settings are in the [restore points](restore-points.md), which also replaced the choice of each group's last batch.
 
 ## Figures
 

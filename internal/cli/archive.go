@@ -37,8 +37,8 @@ func newArchiveSetCommand() *cobra.Command {
 		Long: `Give a cluster an archive: an s3:// URL, or a directory that this machine and every node share.
 It rewrites each node's node.json and keys.json in DIR. Copy those to the nodes, and do a rolling restart.
 
-To move an archive, copy all of it first. Copy what was added since once the nodes have restarted, since
-a root that left the nodes in between is only in the old place.`,
+To move an archive, copy all of it first. The nodes fetch what they have added since when they restart, so keep
+the old place until ` + "`rootfence archive check`" + ` finds the new one sound.`,
 		Example: "  rootfence archive set s3://acme-fence/production --after 24h --dir cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -56,6 +56,10 @@ a root that left the nodes in between is only in the old place.`,
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
 				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
 				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
+			if setting.MovedFrom != "" {
+				say(command.OutOrStdout(), "Keep %s until then, and until `rootfence archive check` finds the new place sound.",
+					setting.MovedFrom)
+			}
 			return err
 		},
 	}

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -58,10 +58,10 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	writeGaps(w, s)
 	if !s.Pinned {
 		say(w, "\nWithout --trust, the archive's own keys were believed. Anyone who can write to it can change them,")
-		say(w, "so compare them with the lost cluster's trust.json before you rely on a certificate:")
+		say(w, "so compare these fingerprints with each publicKey in the lost cluster's trust.json:")
 		for keys := s.Keys; keys != nil; keys = keys.Earlier {
 			for _, k := range keys.Keys {
-				say(w, "  %s %s SHA-256 %x", keys.Cluster, k.ID, sha256.Sum256(k.PublicKey))
+				say(w, "  %s %s %s", keys.Cluster, k.ID, base64.StdEncoding.EncodeToString(k.PublicKey))
 			}
 		}
 	}
@@ -150,7 +150,7 @@ var otherFlags = map[protoreflect.Name]string{
 }
 
 func flagOf(field protoreflect.FieldDescriptor) string {
-	if flag, other := otherFlags[field.Name()]; other {
+	if flag, other := otherFlags[field.Name()]; other || field.FullName() == "rootfence.v1.Declarations.upstream" {
 		return flag
 	}
 	flag := strings.ReplaceAll(strings.TrimSuffix(string(field.Name()), "_ms"), "_", "-")

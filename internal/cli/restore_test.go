@@ -3,6 +3,8 @@ package cli_test
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -15,8 +17,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -232,6 +236,39 @@ func TestAStoreThatLosesObjectsIsMendedAndNoRestoreGuesses(t *testing.T) {
 	}
 }
 
+func TestAnArchiveThatIsMovedKeepsWhatWasWrittenAfterTheCopy(t *testing.T) {
+	spec := payments()
+	spec.ArchiveAfter = 100 * time.Millisecond
+	s := startSite(t, spec)
+	s.pay("live", "payments", 5)
+	s.Each(s.Cluster.Pause, s.Nodes("authority")...)
+	s.Must(os.CopyFS(filepath.Join(s.d.dir, "moved"), os.DirFS(s.archive)))
+	s.Each(s.Cluster.Resume, s.Nodes("authority")...)
+	s.pay("later", "payments", 3)
+	s.pay("gone", "payments", 2)
+	s.Acknowledge("gone")
+	envelope := s.Envelope("gone")
+	s.d.await("1 with their whole ledger", "archive", "check", "archive", "--trust", "trust.json")
+
+	s.exits(0, "archive set moved --after 100ms --dir "+s.spec.Dir, "Keep "+s.archive)
+	for _, node := range s.Nodes("authority") {
+		s.Must(errors.Join(s.Cluster.Terminate(node), s.Cluster.Restart(node), s.Cluster.WaitReady(s.Ctx)))
+	}
+	s.d.await("1 with their whole ledger", "archive", "check", "moved", "--trust", "trust.json")
+	s.d.await("is sound", "archive", "check", "moved", "--trust", "trust.json")
+	s.lose()
+	s.Must(os.RemoveAll(s.archive))
+
+	s.archive = filepath.Join(s.d.dir, "moved")
+	s.restore(s.trust)
+	for root, rows := range map[string]int{"live": 5, "later": 3, "gone": 2} {
+		s.exports(root, 0, rows)
+	}
+	if s.Envelope("gone") != envelope {
+		t.Error("the certificate has changed its bytes")
+	}
+}
+
 func TestAClusterWithoutARestorePointIsUnhealthy(t *testing.T) {
 	s := startSite(t, payments())
 	s.exits(0, "status", "The newest restore point is")
@@ -311,7 +348,8 @@ func TestARestoreNeedsAWholePointOfTheRightKeysAndOnlyOneWins(t *testing.T) {
 	s.exits(1, initNext+"next --trust trust.json", "is not whole", "--older-point")
 	s.exits(1, "init next.json --out next --trust trust.json", "add --restore-from")
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(0, "init next.json --restore-from copy --older-point --out older", "was left out", "authority-1 SHA-256")
+	s.exits(0, "init next.json --restore-from copy --older-point --out older", "was left out",
+		base64.StdEncoding.EncodeToString(must.Get(certificate.ReadTrust(s.trust)).Keys[0].PublicKey))
 	s.Must(os.WriteFile(newest, sound, 0o600))
 
 	var winners atomic.Int32
@@ -425,11 +463,14 @@ func TestAnArchiveWithoutRestorePointsStillRestores(t *testing.T) {
 
 func TestARootWhoseServiceAnOldArchiveLacksCannotBeReauthorized(t *testing.T) {
 	s := oldArchive(t)
-	maps := s.objects("/maps/")
-	must.Do(t, os.Remove(maps[len(maps)-1]))
+	for _, path := range s.objects("/maps/") {
+		if bytes.Contains(must.Get(os.ReadFile(path)), []byte("refunds.0")) {
+			must.Do(t, os.Remove(path))
+		}
+	}
 	s.restore(s.trust)
 	s.exports("added", 3, 0, "a partition that the archive does not have")
-	s.exits(1, "root reauthorize added", "create a root with another id")
-	s.exits(0, "root reauthorize live")
+	s.exits(1, "root reauthorize added --after-epoch 1", "create a root with another id")
+	s.exits(0, "root reauthorize live --after-epoch 1")
 	s.Must(s.Cluster.Crashes())
 }

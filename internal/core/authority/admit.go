@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -77,15 +78,18 @@ func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1
 func (r *admitter) checkPartitionsExist(a *pb.Authorize, services []string, layouts ident.Layouts) error {
 	m := r.leader.Map()
 	for _, service := range services {
-		switch layout := layouts.Of(service); {
-		case layout == 0 && r.routes.Get(service) != nil, hasPartition(m, service, layout):
-		case a.AfterEpoch == 0:
-			return reason.Unavailable.Errorf("shard %s has not yet heard of the service %q; try again",
-				r.group.Name, service)
-		default:
-			return reason.Unavailable.Errorf("shard %s knows no partition of %q for the root %q; try again or, "+
-				"if a restore has lost that partition, create a root with another id", r.group.Name, service, a.Root)
+		layout := layouts.Of(service)
+		if layout == 0 && r.routes.Get(service) != nil || hasPartition(m, service, layout) {
+			continue
 		}
+		// An added partition that this map lacks may only be newer than the map.
+		previous := r.root(ident.NewRoot(a.Root, a.AfterEpoch))
+		if previous != nil && (layout == 0 || previous.Loss != nil || m.Group(topology.GroupID(layout)) != nil) {
+			return reason.Invalid.Errorf("a restore has lost the partition of %q that the root %q acts at; "+
+				"create a root with another id", service, a.Root)
+		}
+		return reason.Unavailable.Errorf("shard %s has not yet heard of the service %q, or of all its partitions; "+
+			"try again", r.group.Name, service)
 	}
 	return nil
 }

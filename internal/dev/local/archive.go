@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -48,7 +49,14 @@ const noUpstream = "http://" + loopback + ":0"
 
 // serviceOf takes only the kind of a lost cluster's service. A forged upstream would get the credential.
 func serviceOf(old *apiv1.Service, setups []*pb.ServiceSetup) Service {
+	// An archive without restore points does not say what runs a service that was added.
 	service := StandIn(old.Name)
+	if service.External != old.External {
+		service = Service{Name: old.Name, External: old.External}
+	}
+	if !service.External && service.Handler == "" {
+		service.Handler = standin.HandlerGeneric
+	}
 	for _, setup := range setups {
 		if setup.Service == old.Name {
 			service = Service{Name: old.Name, External: old.External, Handler: setup.Handler, Listener: setup.Listener}
@@ -110,7 +118,7 @@ func (c *Cluster) updateArchive(ctx context.Context, plan *config.Plan) error {
 		return fmt.Errorf("%s has a cluster already; restore into a new directory", c.spec.Dir)
 	}
 	want, err := c.spec.archiveSetting(have)
-	if err != nil || want == nil || have != nil && *want == *have {
+	if err != nil || want == nil || have != nil && want.Location == have.Location && want.AfterMs == have.AfterMs {
 		return err
 	}
 	return generations.SetArchive(ctx, plan, c.spec.Dir, want)

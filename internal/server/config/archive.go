@@ -32,6 +32,8 @@ type Archive struct {
 	// Location is an s3:// URL, or the absolute path of a directory that every node shares.
 	Location string `json:"location"`
 	AfterMs  int64  `json:"afterMs,omitzero"`
+	// MovedFrom is the location before this one. A node that starts copies its groups' last packs from there.
+	MovedFrom string `json:"movedFrom,omitempty"`
 }
 
 // NewArchive returns the setting for a location as a person typed it, which may be a relative path.

@@ -1,14 +1,18 @@
 package generations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -27,34 +31,68 @@ func copyArchive(ctx context.Context, location string, to archive.Store) error {
 	if _, err := newestGeneration(to); err == nil {
 		return errors.New("the new archive has a cluster's history already; choose an empty place")
 	}
-	copies, ctx := errgroup.WithContext(ctx)
-	copies.SetLimit(copiesAtOnce)
-	var walk func(name string, depth int) error
-	walk = func(name string, depth int) (err error) {
-		var inside []string
-		isPoint := path.Base(path.Dir(path.Dir(name))) == archive.PointsFolder
-		if depth < maxDepth && path.Ext(name) != ".json" && !isPoint {
-			inside, err = from.List(name)
-		} else {
-			copies.Go(func() error {
-				data, err := from.Get(name, 0, archive.MaxObject)
-				if err != nil {
-					return err
-				}
-				return archive.PutChecked(to, name, data)
-			})
-		}
-		for i := 0; err == nil && ctx.Err() == nil && i < len(inside); i++ {
-			err = walk(path.Join(name, inside[i]), depth+1)
-		}
-		return err
-	}
 	newest, err := newestGeneration(from)
 	for generation := uint32(1); err == nil && generation <= newest; generation++ {
-		err = walk(archive.GenerationFolder(generation), 1)
-	}
-	if copyErr := copies.Wait(); copyErr != nil {
-		return copyErr
+		err = copyFolder(ctx, from, to, archive.GenerationFolder(generation))
 	}
 	return err
+}
+
+// copyFolder copies the objects in a folder that the other store lacks.
+func copyFolder(ctx context.Context, from, to archive.Store, folder string) error {
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(copiesAtOnce)
+	var walk func(folder string) error
+	walk = func(folder string) error {
+		inside, err := from.List(folder)
+		if err != nil || len(inside) == 0 {
+			return err
+		}
+		there, err := to.List(folder)
+		for i := 0; err == nil && ctx.Err() == nil && i < len(inside); i++ {
+			name := path.Join(folder, inside[i])
+			if _, copied := slices.BinarySearch(there, inside[i]); !isObject(name) {
+				err = walk(name)
+			} else if !copied {
+				copies.Go(func() error {
+					data, err := from.Get(name, 0, archive.MaxObject)
+					if err != nil {
+						return err
+					}
+					return archive.PutChecked(to, name, data)
+				})
+			}
+		}
+		return cmp.Or(err, ctx.Err())
+	}
+	err := walk(folder)
+	return cmp.Or(copies.Wait(), err)
+}
+
+// isObject goes by the layout, since a listing does not tell objects from folders.
+func isObject(name string) bool {
+	parts := strings.Split(name, "/")
+	return len(parts) == maxDepth || path.Ext(name) == ".json" ||
+		len(parts) == maxDepth-1 && parts[1] == archive.PointsFolder
+}
+
+// finishMove copies the packs that the node's groups wrote to the old place after the operator had copied that.
+// The last member of a group to restart finds them all. Batches need no copy, since a group that misses one sweeps.
+func (k *Keeper) finishMove(ctx context.Context, m *topology.Map) error {
+	old, err := objectstore.OpenForNode(ctx, k.node.Archive.MovedFrom)
+	if err != nil {
+		return err
+	}
+	switch r, err := (folder{old, k.folder.generation}).record(); {
+	case errors.Is(err, archive.ErrMissing), err == nil && r.Cluster != m.Proto.ClusterId:
+		return nil // The old place has been given up.
+	case err != nil:
+		return err
+	}
+	for _, g := range k.node.Groups(m) {
+		if err := copyFolder(ctx, old, k.groups.Store, k.folder.name(g.Name, "packs")); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	// startPatience is how long a node's start waits for the store, since a cut must not depend on it.
 	startPatience = 2 * time.Second
 	watchInterval = time.Second
+	moveRetry     = time.Minute
 )
 
 // Keeper is a node's link to its archive. A nil one is that of a node without an archive.
@@ -117,10 +119,21 @@ func (k *Keeper) Stopped() <-chan error {
 	return k.stopped
 }
 
-// Run watches for a newer generation until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
-	if k != nil {
-		pause.Every(ctx, watchInterval, k.checkSuccessor)
+// Run watches for a newer generation until ctx ends, and finishes a move of the archive.
+func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slog.Logger) {
+	if k == nil {
+		return
+	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { pause.Every(ctx, watchInterval, k.checkSuccessor) })
+	for from := k.node.Archive.MovedFrom; from != "" && ctx.Err() == nil; pause.For(ctx, moveRetry) {
+		err := k.finishMove(ctx, current())
+		if err == nil {
+			log.Info("this node needs nothing more from the archive's old place")
+			return
+		}
+		log.Warn("cannot copy the last packs from the archive's old place", "error", err)
 	}
 }
 

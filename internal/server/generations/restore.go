@@ -244,10 +244,13 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 	if err != nil {
 		return err
 	}
-	if plan.Description.Archive != nil {
+	if old := plan.Description.Archive; old != nil {
+		if setting.MovedFrom = old.MovedFrom; old.Location != setting.Location {
+			setting.MovedFrom = old.Location
+		}
 		if _, err := (folder{store, plan.Map.Generation}).record(); err != nil {
 			return fmt.Errorf("the cluster's history is in %s, and not at the new location: %w; copy all of it first",
-				plan.Description.Archive.Location, err)
+				old.Location, err)
 		}
 	}
 	if err := Claim(store, plan, nil); err != nil {

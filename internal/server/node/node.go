@@ -250,7 +250,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
 		n.admin.Run,
 		func(ctx context.Context) { n.disk.run(ctx, n.config.DataDir) },
-		n.keeper.Run,
+		func(ctx context.Context) { n.keeper.Run(ctx, n.cache.Map, n.log) },
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
 	defer start(n.apiServers(ports)...)()
