@@ -1468,7 +1468,8 @@ type RestorePointHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if there is none.
 	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	AgeMs  uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Without one, it is for how long the control group's leader has had none.
+	AgeMs uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The shards and partitions whose part of it is much older.
 	Stale []string `protobuf:"bytes,3,rep,name=stale,proto3" json:"stale,omitempty"`
 	// Why the last attempt at a newer one failed.

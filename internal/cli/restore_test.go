@@ -6,12 +6,14 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -275,6 +277,14 @@ func TestAClusterWithoutARestorePointIsUnhealthy(t *testing.T) {
 	s.Must(os.Rename(s.archive, s.archive+".away"))
 	s.d.await("has no restore point that is whole", "status", "--cluster", s.Cluster.Path)
 	s.exits(3, "status")
+	s.Until("a node's metrics have the time without a point", func() bool {
+		return slices.ContainsFunc(s.Cluster.File.Nodes, func(n client.ClusterNode) bool {
+			reply := must.Get(http.Get(n.URL + "/metrics"))
+			defer reply.Body.Close()
+			return regexp.MustCompile(`archive_lag_seconds{group="control",service=""} [1-9]`).
+				Match(must.Get(io.ReadAll(reply.Body)))
+		})
+	})
 }
 
 func TestARestoreSaysWhatItLacks(t *testing.T) {

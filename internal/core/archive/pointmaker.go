@@ -45,7 +45,7 @@ type pointMachine struct {
 }
 
 func (m pointMachine) Lead(leader replica.Leader) replica.Role {
-	maker := &pointMaker{Role: m.Machine.Lead(leader), leader: leader}
+	maker := &pointMaker{Role: m.Machine.Lead(leader), leader: leader, wholeAt: leader.Now()}
 	if m.config != nil && leader.Version() >= topology.FourthVersion {
 		maker.config = m.config
 		maker.points = Points{m.config.Store, leader.Map().Proto.Generation}
@@ -64,8 +64,10 @@ type pointMaker struct {
 	// next is the number of the next point, or 0 until the store has said.
 	next uint64
 	// last is the newest point that this leader has read. It is whole unless the store has lost a part of it.
-	last    *Point
-	whole   bool
+	last  *Point
+	whole bool
+	// wholeAt is when it last had a point that is whole, or began to lead.
+	wholeAt replica.Instant
 	failure error
 	// looked says that this leader has looked for a point. Until then, questions about it wait.
 	looked  bool
@@ -84,7 +86,7 @@ func (m *pointMaker) Request(request proto.Message, reply replica.Reply) {
 }
 
 func (m *pointMaker) gauges() *pb.Gauges {
-	h := &apiv1.RestorePointHealth{}
+	h := &apiv1.RestorePointHealth{AgeMs: uint64((m.leader.Now() - m.wholeAt).Milliseconds())}
 	switch {
 	case m.config == nil:
 		h.Failure = errNoArchive.Error()
@@ -125,6 +127,9 @@ func (m *pointMaker) Step() replica.Instant {
 
 func (m *pointMaker) end(err error) {
 	m.busy, m.failure, m.looked = false, err, true
+	if m.whole {
+		m.wholeAt = m.leader.Now()
+	}
 	if !m.whole || err != nil {
 		m.dueAt = min(m.dueAt, m.leader.Now()+max(m.config.period()/4, firstPointPause))
 	}

@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -25,6 +29,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			collectGauges(out, r)
 		}
 	}
+	c.collectRestorePoint(out, led)
 	c.collectNode(series{out: out})
 	c.pools.collect(out)
 	for service, n := range c.front.Unfenced() {
@@ -113,10 +118,26 @@ func (c collector) collectReplicas(out chan<- prometheus.Metric) (led []*topolog
 	return led
 }
 
+func (s series) archiveLag(milliseconds uint64) {
+	s.seconds("archive_lag_seconds", "For how long history has waited for the archive, or uploads have failed. "+
+		"For the control group it is the age of the newest restore point.", milliseconds)
+}
+
+func (c collector) collectRestorePoint(out chan<- prometheus.Metric, led []*topology.Group) {
+	at := slices.IndexFunc(led, func(g *topology.Group) bool { return g.Kind == topology.KindControl })
+	if at < 0 || c.config.Archive == nil || c.cache.Map().ClusterVersion() < topology.FourthVersion {
+		return
+	}
+	gauges, err := control.Ask(context.Background(), c.host, topology.Control, &pb.GetGauges{},
+		replica.CallOptions{Timeout: gaugeTimeout})
+	if err == nil {
+		groupSeries(out, led[at]).archiveLag(gauges.RestorePoint.GetAgeMs())
+	}
+}
+
 func collectGauges(out chan<- prometheus.Metric, r *reading) {
 	s := groupSeries(out, r.group)
-	s.seconds("archive_lag_seconds", "For how long history has waited for the archive, or uploads have failed.",
-		max(r.Archive.GetLagMs(), r.Archive.GetFailingMs()))
+	s.archiveLag(max(r.Archive.GetLagMs(), r.Archive.GetFailingMs()))
 	s.gauge("archive_waiting_roots", "Ended roots that have not left for the archive.", r.Archive.GetWaitingRoots())
 	if r.group.Kind == topology.KindAuthority {
 		s.gauge("live_roots", "Roots that are not revoked.", r.LiveRoots)
